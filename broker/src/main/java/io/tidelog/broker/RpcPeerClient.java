@@ -19,6 +19,9 @@ final class RpcPeerClient implements PeerClient {
   private static final RpcMethod<PeerRequest, PeerResponse> METHOD =
       new RpcMethod<>("log.peerRequest", PeerRequest.class, PeerResponse.class);
 
+  /** More than one connection queues before it stops reading requests. */
+  private static final long MAX_UNSENT_BYTES = 96 << 20;
+
   private final EventLoop eventLoop;
   private final RpcClient handoffClient;
   private final RpcClient readClient;
@@ -37,7 +40,15 @@ final class RpcPeerClient implements PeerClient {
           // An exception in supplyAsync would fail the call instead of halting the process.
           var response = new CompletableFuture<CompletableFuture<PeerResponse>>();
           scheduler.execute(() -> response.complete(log.handlePeerRequest(request)));
-          return response.thenCompose(Function.identity());
+          return response
+              .thenCompose(Function.identity())
+              .thenApply(
+                  result ->
+                      result instanceof PeerResponse.TailBatches
+                              && server.getUnsentBodyBytes() > MAX_UNSENT_BYTES
+                          ? new PeerResponse.Refused(
+                              "The unsent responses exceed maxUnsentBytes=" + MAX_UNSENT_BYTES)
+                          : result);
         });
   }
 

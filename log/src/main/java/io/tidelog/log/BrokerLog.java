@@ -174,6 +174,11 @@ public final class BrokerLog implements Log {
         appender == null ? 0 : appender.getCheckpointer().getStateSizeBytes());
   }
 
+  /** Returns the memory of readers, flushes and recoveries. Call it on the scheduler. */
+  public long getChargedBytes() {
+    return context.getChargedBytes();
+  }
+
   /** Any thread may call this. */
   public long getEventCount(LogEvent event) {
     return context.getEventCount(event);

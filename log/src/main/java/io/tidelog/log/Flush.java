@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.TailSlice;
 import java.util.BitSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /**
  * The confirmed, unuploaded batches in a range of segments, which it retains until it is released.
@@ -18,6 +20,7 @@ final class Flush {
 
   private final Map<TailKey, SegmentSlice.Builder> buildersByKey = new LinkedHashMap<>();
   private final List<CompletableFuture<SegmentBatches>> segments;
+  private final long pinnedBytes;
 
   @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
   private int prefetchResult;
@@ -46,10 +49,20 @@ final class Flush {
     }
     segments =
         neededSegments.stream()
-            .mapToObj(
-                index ->
-                    source.acquireSegment(firstSegmentNumber + index, SegmentSource.Purpose.UPLOAD))
+            .mapToObj(index -> source.acquireForUpload(firstSegmentNumber + index))
             .toList();
+    pinnedBytes =
+        segments.stream()
+            .filter(segment -> segment.state() == Future.State.SUCCESS)
+            .map(segment -> segment.resultNow().buffer())
+            .filter(ByteBuf::isDirect)
+            .mapToLong(ByteBuf::capacity)
+            .sum();
+  }
+
+  /** Returns the size of the hot cache's segments among those that it retains. */
+  long getPinnedBytes() {
+    return pinnedBytes;
   }
 
   boolean isEmpty() {

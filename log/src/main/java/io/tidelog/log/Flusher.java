@@ -5,8 +5,9 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalLayout;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,7 +100,11 @@ final class Flusher {
         active ? intervalNs : backlog.hasOpenTail() ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0;
     boolean full =
         active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() >= flushSegmentCount;
-    if (full || nowNs - lastFlushTimeNs >= delayNs) {
+    // During an outage, the flush of each earlier WAL retains its part of the hot cache.
+    boolean mayPinSegments =
+        context.getFlushPinnedBytes()
+            <= Math.max(2L * ring.segmentSizeBytes(), context.hotCacheBytes * 3 / 4);
+    if (mayPinSegments && (full || nowNs - lastFlushTimeNs >= delayNs)) {
       boolean inMemory = segments.isInMemory(backlog.firstSegmentNumber());
       // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
       long segmentCount =
@@ -110,6 +115,11 @@ final class Flusher {
                   maxSegmentCount)
               : Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
       long endSegmentNumber = backlog.firstSegmentNumber() + segmentCount;
+      if (!inMemory) {
+        endSegmentNumber =
+            segments.reserveSegments(
+                listSegmentRuns(endSegmentNumber + segmentCount), endSegmentNumber);
+      }
       // Keep lastFlushTimeNs if segments remain after endSegmentNumber, so that they are due at
       // once.
       // After a full flush they are the start of the next full one instead.
@@ -119,13 +129,20 @@ final class Flusher {
       startFlush(
           new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments),
           estimateAvailableMs(Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active));
-      if (!inMemory) {
-        LongStream.range(
-                endSegmentNumber,
-                Math.min(endSegmentNumber + segmentCount, backlog.lastSegmentNumber()))
-            .forEach(segments::prefetchSegment);
-      }
+    } else {
+      segments.releaseReservations();
     }
+  }
+
+  /** Returns one confirmed, unuploaded run of each segment below {@code endSegmentNumber}. */
+  private List<SegmentRun> listSegmentRuns(long endSegmentNumber) {
+    var runsBySegmentNumber = new TreeMap<Long, SegmentRun>();
+    for (WalTail tail : tails.getWrittenTails()) {
+      tail.streamRuns(tail.getUploadedOffset(), tail.getConfirmedEndOffset())
+          .takeWhile(run -> run.segmentNumber() < endSegmentNumber)
+          .forEach(run -> runsBySegmentNumber.putIfAbsent(run.segmentNumber(), run));
+    }
+    return List.copyOf(runsBySegmentNumber.values());
   }
 
   /** A fast writer fills several segments within one tick, which does not make its flush late. */
@@ -159,6 +176,7 @@ final class Flusher {
       return;
     }
     flushing = true;
+    context.addFlushPinnedBytes(flush.getPinnedBytes());
     context.scheduler.onCompletion(
         flush.createSlices(context.dependencies.worker()),
         slices ->
@@ -172,7 +190,7 @@ final class Flusher {
                   context.corruptWalEpochs.remove(wal.walEpoch());
                   lastCommitVersion = version;
                   flushing = false;
-                  flush.releaseSegments();
+                  releaseFlush(flush);
                 },
                 error -> failFlush(flush, error)),
         error -> failFlush(flush, error));
@@ -187,6 +205,12 @@ final class Flusher {
     }
     retryTimeNs = context.scheduler.getTimeNs() + RETRY_DELAY_NS;
     flushing = false;
+    segments.releaseReservations();
+    releaseFlush(flush);
+  }
+
+  private void releaseFlush(Flush flush) {
+    context.addFlushPinnedBytes(-flush.getPinnedBytes());
     flush.releaseSegments();
   }
 }

@@ -2,6 +2,7 @@ package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,9 @@ final class HotCache {
   private boolean allocatingSpare;
   private boolean stopped;
 
+  /** Of a stopped cache. At Long.MAX_VALUE, it may get no further call. */
+  private long firstNeededNumber;
+
   HotCache(LogContext context, int segmentSizeBytes, int maxEntrySizeBytes) {
     this.context = context;
     this.segmentSizeBytes = segmentSizeBytes;
@@ -55,6 +59,7 @@ final class HotCache {
         && needsEviction(sizeBytes)) {
       evictOldestSegment();
     }
+    evictStoppedCaches(sizeBytes);
     ByteBuf buffer = spareBuffer;
     if (buffer != null && sizeBytes == segmentSizeBytes) {
       spareBuffer = null;
@@ -109,8 +114,14 @@ final class HotCache {
   /** Frees the segments below {@code number}, of a WAL that gets no more. */
   void releaseSegments(long number) {
     stopped = true;
+    firstNeededNumber = number;
     while (!segmentsByNumber.isEmpty() && segmentsByNumber.firstKey() < number) {
       evictOldestSegment();
+    }
+    if (segmentsByNumber.isEmpty()) {
+      context.stoppedCaches.remove(this);
+    } else {
+      context.stoppedCaches.add(this);
     }
     reclaimBuffers();
     if (spareBuffer != null) {
@@ -123,7 +134,7 @@ final class HotCache {
   void reclaimBuffers() {
     for (var buffers = pinnedBuffers.iterator(); buffers.hasNext(); ) {
       ByteBuf buffer = buffers.next();
-      if (stopped || buffer.refCnt() == 1) {
+      if (firstNeededNumber == Long.MAX_VALUE || buffer.refCnt() == 1) {
         buffers.remove();
         addPinnedBytes(-buffer.capacity());
         context.addSegmentBytes(-buffer.capacity());
@@ -132,10 +143,41 @@ final class HotCache {
     }
   }
 
-  /** Whatever else uses the budget, tail consumers keep a quarter of it and two segments. */
+  /**
+   * Tail consumers keep two segments, and a quarter of the budget unless earlier WALs already
+   * exceed the budget by that much.
+   */
   private boolean needsEviction(int additionalBytes) {
+    long earlierWalBytes = context.getSegmentBytes() - cachedBytes - pinnedBytes;
+    long guaranteedBytes = budgetBytes / 4 - Math.max(0, earlierWalBytes - budgetBytes);
     return context.getSegmentBytes() + additionalBytes > budgetBytes
-        && cachedBytes + additionalBytes > Math.max(2L * segmentSizeBytes, budgetBytes / 4);
+        && cachedBytes + additionalBytes > Math.max(2L * segmentSizeBytes, guaranteedBytes);
+  }
+
+  /**
+   * A WAL usually stops because its volume failed, so its cache may be the only readable copy. It
+   * is evicted only at a hard limit, starting with the WALs whose upload needs their volume anyway.
+   */
+  private void evictStoppedCaches(int additionalBytes) {
+    while (context.getSegmentBytes() + additionalBytes > budgetBytes * 3 / 2) {
+      HotCache cache =
+          context.stoppedCaches.stream()
+              .filter(HotCache::hasUnpinnedSegment)
+              .max(
+                  Comparator.<HotCache, Boolean>comparing(
+                          other -> other.segmentsByNumber.firstKey() > other.firstNeededNumber)
+                      .thenComparingLong(other -> other.cachedBytes))
+              .orElse(null);
+      if (cache == null) {
+        return;
+      }
+      cache.evictOldestSegment();
+    }
+  }
+
+  private boolean hasUnpinnedSegment() {
+    return segmentsByNumber.values().stream()
+        .anyMatch(segment -> segment.getBuffer().refCnt() == 1);
   }
 
   private void evictOldestSegment() {

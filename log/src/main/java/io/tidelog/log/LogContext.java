@@ -8,10 +8,12 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.Ring;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +33,16 @@ final class LogContext {
   final long hotCacheBytes;
   final BatchIndex batchIndex;
   final LogEffects effects;
+  final ReaderSegmentCache readerSegments;
+
+  /** Separate from the readers' budget, because a flush keeps its segments during an outage. */
+  final LoadBudget uploadBudget;
+
+  final LoadBudget recoveryBudget;
+
+  /** Runs one task at a time on the worker, for copies of up to the largest batch. */
+  final Executor largeCopyWorker;
+
   private final Supplier<ClusterView> getView;
   private final IntSupplier getHeldWalCount;
   private final AtomicLongArray eventCounts;
@@ -40,6 +52,12 @@ final class LogContext {
 
   /** The memory of the hot caches of all WALs that this broker has written. */
   private long segmentBytes;
+
+  /** The hot caches of the WALs that take no more appends and are not yet uploaded. */
+  final Set<HotCache> stoppedCaches = new LinkedHashSet<>();
+
+  /** The hot segments that the running flushes of all WALs retain. */
+  private long flushPinnedBytes;
 
   LogContext(
       LogDependencies dependencies,
@@ -53,6 +71,20 @@ final class LogContext {
     hotCacheBytes = dependencies.settings().getValue(LogSettings.HOT_CACHE_BYTES);
     batchIndex = new BatchIndex(hotCacheBytes);
     effects = new LogEffects();
+    readerSegments = new ReaderSegmentCache(new LoadBudget(getColdBytes() / 2, scheduler));
+    uploadBudget = new LoadBudget(getColdBytes(), scheduler);
+    recoveryBudget = new LoadBudget(getColdBytes(), scheduler);
+    var largeCopyLock = new Object();
+    largeCopyWorker =
+        task ->
+            dependencies
+                .worker()
+                .execute(
+                    () -> {
+                      synchronized (largeCopyLock) {
+                        task.run();
+                      }
+                    });
     eventCounts = new AtomicLongArray(LogEvent.values().length);
     corruptWalEpochs = ConcurrentHashMap.newKeySet();
   }
@@ -66,6 +98,10 @@ final class LogContext {
     hotCacheBytes = parent.hotCacheBytes;
     batchIndex = parent.batchIndex;
     effects = parent.effects;
+    readerSegments = parent.readerSegments;
+    uploadBudget = parent.uploadBudget;
+    recoveryBudget = parent.recoveryBudget;
+    largeCopyWorker = parent.largeCopyWorker;
     eventCounts = parent.eventCounts;
     corruptWalEpochs = parent.corruptWalEpochs;
   }
@@ -78,6 +114,14 @@ final class LogContext {
     segmentBytes += deltaBytes;
   }
 
+  long getFlushPinnedBytes() {
+    return flushPinnedBytes;
+  }
+
+  void addFlushPinnedBytes(long deltaBytes) {
+    flushPinnedBytes += deltaBytes;
+  }
+
   <T> T getSetting(Setting<T> setting) {
     return dependencies.settings().getValue(setting);
   }
@@ -86,11 +130,22 @@ final class LogContext {
     return getView.get();
   }
 
-  /** Returns how many segments one WAL may reread into the heap for a flush; readers get half. */
+  /** Returns one WAL's share of {@code uploadBudget}, in segments. */
   int getColdSegmentCount(Ring ring) {
-    long sizeBytes =
-        Math.min(MAX_COLD_BYTES, hotCacheBytes / 2) / Math.max(1, getHeldWalCount.getAsInt());
+    long sizeBytes = getColdBytes() / Math.max(1, getHeldWalCount.getAsInt());
     return (int) Math.max(2, sizeBytes / ring.segmentSizeBytes());
+  }
+
+  /** Returns the memory that is charged to readers, flushes and recoveries. */
+  long getChargedBytes() {
+    return flushPinnedBytes
+        + readerSegments.getUsedBytes()
+        + uploadBudget.getUsedBytes()
+        + recoveryBudget.getUsedBytes();
+  }
+
+  private long getColdBytes() {
+    return Math.min(MAX_COLD_BYTES, hotCacheBytes / 2);
   }
 
   void reportCorruptWal(long walEpoch) {

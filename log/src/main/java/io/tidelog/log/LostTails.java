@@ -28,7 +28,12 @@ final class LostTails implements SegmentSource {
   private final Map<Integer, TailKey> keysByIndex = new HashMap<>();
 
   @Override
-  public CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose) {
+  public CompletableFuture<SegmentBatches> acquireForRead(SegmentRun run) {
+    return acquireForUpload(run.segmentNumber());
+  }
+
+  @Override
+  public CompletableFuture<SegmentBatches> acquireForUpload(long number) {
     var builder = new SegmentBatches.Builder();
     DataEntries.visitEntries(
         entries.copy(),

@@ -7,6 +7,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.WalLayout;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class RecoveredWal extends HeldWal {
 
   /** Null unless this broker followed the WAL. Only the first attempt to recover uses it. */
   private WalFollower.@Nullable FollowedWal followed;
+
+  private LoadBudget.@Nullable Reservation scanMemory;
 
   /** The view version from which the tails are known to match the view. */
   private long readyVersion = Long.MAX_VALUE;
@@ -120,8 +123,9 @@ final class RecoveredWal extends HeldWal {
     }
     ClusterView view = context.getView();
     context.scheduler.onCompletion(
-        recovery.thenCompose(started -> started.recoverWal(wal, view)),
+        recovery.thenCompose(started -> started.recoverWal(wal, view, this::reserveScanMemory)),
         result -> {
+          releaseScanMemory();
           if (wal.endPosition() == Wal.UNKNOWN_END) {
             commitEnd(volume, result);
           } else if (!isClosed()) {
@@ -129,7 +133,16 @@ final class RecoveredWal extends HeldWal {
             adoptTails(volume, result, 0);
           }
         },
-        error -> opener.retryStep(() -> onReserved(volume), error));
+        error -> {
+          releaseScanMemory();
+          opener.retryStep(() -> onReserved(volume), error);
+        });
+  }
+
+  @Override
+  void onClosed(List<WalTail> removedTails, boolean fenced) {
+    releaseScanMemory();
+    segments.releaseSegments(Long.MAX_VALUE);
   }
 
   /** Only an operator may declare the volume lost. */
@@ -144,6 +157,26 @@ final class RecoveredWal extends HeldWal {
   /** The volume is deleted as a whole. */
   @Override
   public void trimSegments(long number) {}
+
+  /** Any thread may call this. The result does not complete if the WAL closes first. */
+  private CompletableFuture<Void> reserveScanMemory(long sizeBytes) {
+    var granted = new CompletableFuture<Void>();
+    context.scheduler.execute(
+        () -> {
+          if (!isClosed()) {
+            scanMemory =
+                context.recoveryBudget.reserveMemory(sizeBytes, () -> granted.complete(null));
+          }
+        });
+    return granted;
+  }
+
+  private void releaseScanMemory() {
+    if (scanMemory != null) {
+      scanMemory.releaseMemory();
+      scanMemory = null;
+    }
+  }
 
   private void commitEnd(BlockVolume volume, WalRecovery.Result recovered) {
     context.submitUntilDecided(
@@ -172,6 +205,7 @@ final class RecoveredWal extends HeldWal {
     segments =
         new SegmentLoader(
             containedContext,
+            wal.holderEpoch(),
             volume,
             WalLayout.of(wal).dataRing(),
             null,

@@ -1,10 +1,18 @@
 package io.tidelog.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.common.Scheduler;
+import io.tidelog.wal.Frames;
+import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -16,32 +24,65 @@ import org.jspecify.annotations.Nullable;
 /**
  * Provides the segments of one WAL from its hot cache, or else from its volume. One load runs at a
  * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Readers get
- * the newest segment first, and share a small cache. Confined to the log's thread.
+ * the newest segment first. A load starts once the broker's budget for its purpose has granted its
+ * memory. Confined to the log's thread.
  */
 final class SegmentLoader implements SegmentSource {
   private static final int READ_PARALLELISM = 2;
+  private static final long INITIAL_TIMEOUT_MS = 10_000;
+
+  /** A segment that has not been read yet. Each of the results gets a reference to its buffer. */
+  private record Load(long number, int sizeBytes, List<CompletableFuture<SegmentBatches>> results) {
+    CompletableFuture<SegmentBatches> addResult() {
+      results.add(new CompletableFuture<>());
+      return results.getLast();
+    }
+
+    void failResults(Throwable error) {
+      results.forEach(result -> result.completeExceptionally(error));
+    }
+  }
+
+  private record ReservedLoad(Load load, LoadBudget.Reservation reservation) {}
 
   private final LogContext context;
+  private final long holderEpoch;
   private final Ring ring;
   private final RingReader reader;
   private final @Nullable HotCache hotCache;
   private final LongSupplier getEndPosition;
   private final LongSupplier getWritePosition;
-  private final LinkedHashMap<Long, SegmentBatches> cachedSegments = new LinkedHashMap<>();
-  private final TreeMap<Long, CompletableFuture<SegmentBatches>> readerLoads = new TreeMap<>();
-  private final TreeMap<Long, CompletableFuture<SegmentBatches>> uploadLoads = new TreeMap<>();
-  private final TreeMap<Long, CompletableFuture<SegmentBatches>> prefetchedLoads = new TreeMap<>();
+  private final TreeMap<Long, Load> readerLoads = new TreeMap<>();
+  private final ArrayDeque<ReservedLoad> uploadLoads = new ArrayDeque<>();
+
+  /** The results of the upload loads that no flush has acquired. */
+  private final TreeMap<Long, CompletableFuture<SegmentBatches>> reservedSegments = new TreeMap<>();
+
+  /** The only one of {@code readerLoads} that has or awaits memory. */
+  private @Nullable ReservedLoad nextReaderLoad;
+
+  private long firstNeededNumber;
   private boolean loading;
   private boolean uploadIsNext;
 
+  /** Doubles whenever it expires, so that a volume that is merely slow is read. */
+  private long timeoutMs = INITIAL_TIMEOUT_MS;
+
+  /**
+   * Present while a read exceeds its timeout. Loads then fail, to leave the budgets to other WALs.
+   */
+  private @Nullable IOException stallError;
+
   SegmentLoader(
       LogContext context,
+      long holderEpoch,
       BlockVolume volume,
       Ring ring,
       @Nullable HotCache hotCache,
       LongSupplier getEndPosition,
       LongSupplier getWritePosition) {
     this.context = context;
+    this.holderEpoch = holderEpoch;
     this.ring = ring;
     this.hotCache = hotCache;
     this.reader = new RingReader(volume, ring, context.dependencies.worker(), READ_PARALLELISM);
@@ -50,65 +91,163 @@ final class SegmentLoader implements SegmentSource {
   }
 
   @Override
-  public CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose) {
-    HotSegment segment = hotCache == null ? null : hotCache.findByNumber(number);
+  public CompletableFuture<SegmentBatches> acquireForRead(SegmentRun run) {
+    long number = run.segmentNumber();
+    HotSegment segment = findHotSegment(number);
+    if (segment != null) {
+      return CompletableFuture.completedFuture(segment.retainBatches());
+    }
+    SegmentBatches cached = context.readerSegments.findSegment(holderEpoch, number);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached.retainBuffer());
+    }
+    CompletableFuture<SegmentBatches> result =
+        readerLoads.computeIfAbsent(number, _ -> createLoad(run)).addResult();
+    startNextLoad();
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<SegmentBatches> acquireForUpload(long number) {
+    HotSegment segment = findHotSegment(number);
     return segment == null
-        ? loadSegment(number, purpose).thenApply(SegmentBatches::retainBuffer)
+        ? requireNonNull(reservedSegments.remove(number))
         : CompletableFuture.completedFuture(segment.retainBatches());
   }
 
   @Override
-  public void prefetchSegment(long number) {
-    if (!isInMemory(number) && ring.getSegmentPosition(number + 1) <= getEndPosition.getAsLong()) {
-      prefetchedLoads.put(number, loadSegment(number, Purpose.UPLOAD));
+  public long reserveSegments(List<SegmentRun> runs, long endNumber) {
+    reservedSegments.values().removeIf(CompletableFuture::isCompletedExceptionally);
+    for (SegmentRun run : runs) {
+      long number = run.segmentNumber();
+      if (isInMemory(number) || reservedSegments.containsKey(number)) {
+        continue;
+      }
+      if (number >= endNumber && ring.getSegmentPosition(number + 1) > getEndPosition.getAsLong()) {
+        break; // The segment may grow before the next flush.
+      }
+      Load load = createLoad(run);
+      if (!context.uploadBudget.hasCapacity(load.sizeBytes())) {
+        if (number != runs.getFirst().segmentNumber()) {
+          return Math.min(number, endNumber);
+        }
+        // Two WALs that wait while they hold memory would deadlock.
+        releaseReservations();
+      }
+      reservedSegments.put(number, load.addResult());
+      uploadLoads.add(
+          new ReservedLoad(
+              load, context.uploadBudget.reserveMemory(load.sizeBytes(), this::scheduleNextLoad)));
     }
+    return endNumber;
+  }
+
+  @Override
+  public void releaseReservations() {
+    releaseResults(reservedSegments);
   }
 
   @Override
   public boolean isInMemory(long number) {
-    return hotCache != null && hotCache.findByNumber(number) != null;
+    return findHotSegment(number) != null;
   }
 
   @Override
   public void releaseSegments(long number) {
-    cachedSegments.keySet().removeIf(cachedNumber -> cachedNumber < number);
-    prefetchedLoads.headMap(number).clear();
+    firstNeededNumber = number;
+    context.readerSegments.removeSegments(holderEpoch, number);
+    releaseResults(reservedSegments.headMap(number));
   }
 
-  private CompletableFuture<SegmentBatches> loadSegment(long number, Purpose purpose) {
-    CompletableFuture<SegmentBatches> prefetched =
-        purpose == Purpose.UPLOAD ? prefetchedLoads.remove(number) : null;
-    if (prefetched != null && !prefetched.isCompletedExceptionally()) {
-      return prefetched;
+  private @Nullable HotSegment findHotSegment(long number) {
+    return hotCache == null ? null : hotCache.findByNumber(number);
+  }
+
+  private static void releaseResults(Map<Long, CompletableFuture<SegmentBatches>> results) {
+    for (CompletableFuture<SegmentBatches> result : results.values()) {
+      var _ = result.thenAccept(segment -> segment.buffer().release());
     }
-    SegmentBatches cached = cachedSegments.get(number);
-    if (cached != null) {
-      cachedSegments.putLast(number, cached);
-      return CompletableFuture.completedFuture(cached);
-    }
-    CompletableFuture<SegmentBatches> load =
-        (purpose == Purpose.UPLOAD ? uploadLoads : readerLoads)
-            .computeIfAbsent(number, _ -> new CompletableFuture<>());
-    startNextLoad();
-    return load;
+    results.clear();
+  }
+
+  /** A frame that exceeds a segment has one batch, so its only run has that batch's size. */
+  private Load createLoad(SegmentRun run) {
+    int entrySizeBytes =
+        Math.clamp(
+            (long) DataEntries.HEADER_SIZE_BYTES + run.sizeBytes(),
+            0,
+            GroupCommitter.getMaxEntrySizeBytes(ring));
+    return new Load(
+        run.segmentNumber(),
+        Math.max(ring.segmentSizeBytes(), Frames.getFrameSizeBytes(entrySizeBytes)),
+        new ArrayList<>());
+  }
+
+  /** The budgets belong to the broker, whereas this task must run in the WAL's context. */
+  private void scheduleNextLoad() {
+    context.scheduler.execute(this::startNextLoad);
   }
 
   private void startNextLoad() {
-    if (loading || (readerLoads.isEmpty() && uploadLoads.isEmpty())) {
+    if (stallError != null) {
+      failAllLoads(stallError);
+    }
+    if (loading) {
       return;
     }
+    if (nextReaderLoad == null && !readerLoads.isEmpty()) {
+      Load load = readerLoads.lastEntry().getValue();
+      nextReaderLoad =
+          new ReservedLoad(
+              load, context.readerSegments.reserveMemory(load.sizeBytes(), this::scheduleNextLoad));
+    }
     // Readers and uploads alternate, because a starved upload would fill the WAL.
-    long number =
-        readerLoads.isEmpty() || (uploadIsNext && !uploadLoads.isEmpty())
-            ? uploadLoads.firstKey()
-            : readerLoads.lastKey();
-    uploadIsNext = !uploadLoads.containsKey(number);
+    ReservedLoad uploadLoad = uploadLoads.peekFirst();
+    (uploadIsNext ? Stream.of(uploadLoad, nextReaderLoad) : Stream.of(nextReaderLoad, uploadLoad))
+        .filter(Objects::nonNull)
+        .filter(reserved -> reserved.reservation().isGranted())
+        .findFirst()
+        .ifPresent(this::startLoad);
+  }
+
+  private void startLoad(ReservedLoad reserved) {
+    long number = reserved.load().number();
+    boolean forReaders = reserved.equals(nextReaderLoad);
+    uploadIsNext = forReaders;
     loading = true;
+    Scheduler.Timer timer = context.scheduler.scheduleMs(timeoutMs, this::reportStall);
+    Consumer<Runnable> finishLoad =
+        completeResults -> {
+          timer.cancelTask();
+          if (stallError == null) {
+            if (forReaders) {
+              readerLoads.remove(number);
+              nextReaderLoad = null;
+            } else {
+              uploadLoads.removeFirst();
+            }
+            completeResults.run();
+          }
+          stallError = null;
+          loading = false;
+          startNextLoad();
+        };
+    context.scheduler.onCompletion(
+        readSegment(number),
+        segment -> finishLoad.accept(() -> completeLoad(reserved, segment, forReaders)),
+        error -> finishLoad.accept(() -> failLoad(reserved, classifyFailure(number, error))));
+  }
+
+  private CompletableFuture<SegmentBatches> readSegment(long number) {
+    SegmentBatches cached = context.readerSegments.findSegment(holderEpoch, number);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached.shareArray(() -> {}));
+    }
     context.countEvent(LogEvent.SEGMENT_LOADED);
     var builder = new SegmentBatches.Builder();
     long endPosition = Math.min(getEndPosition.getAsLong(), ring.getSegmentPosition(number + 1));
-    CompletableFuture<Void> read =
-        reader.readFrames(
+    return reader
+        .readFrames(
             ring.getSegmentPosition(number),
             endPosition,
             (_, frame, payloadIndex, payloadSizeBytes) ->
@@ -116,21 +255,42 @@ final class SegmentLoader implements SegmentSource {
                     frame,
                     payloadIndex,
                     payloadSizeBytes,
-                    (_, buffer, index) -> builder.addBatch(buffer, index)));
-    context.scheduler.onCompletion(
-        read,
-        _ -> {
-          SegmentBatches segment = builder.build();
-          if (readerLoads.containsKey(number)) {
-            cachedSegments.putLast(number, segment);
-            while (cachedSegments.size() > context.getColdSegmentCount(ring) / 2) {
-              cachedSegments.pollFirstEntry();
-            }
-          }
-          finishLoad(number, load -> load.complete(segment));
-        },
-        error ->
-            finishLoad(number, load -> load.completeExceptionally(classifyFailure(number, error))));
+                    (_, buffer, index) -> builder.addBatch(buffer, index)))
+        .thenApply(_ -> builder.build());
+  }
+
+  /** The memory stays charged until the buffer's last user has released it. */
+  private void completeLoad(ReservedLoad reserved, SegmentBatches segment, boolean forReaders) {
+    LoadBudget.Reservation reservation = reserved.reservation();
+    SegmentBatches charged =
+        segment.shareArray(() -> context.scheduler.execute(reservation::releaseMemory));
+    if (forReaders && reserved.load().number() >= firstNeededNumber) {
+      context.readerSegments.addSegment(holderEpoch, reserved.load().number(), charged);
+    }
+    reserved.load().results().forEach(result -> result.complete(charged.retainBuffer()));
+    charged.buffer().release();
+  }
+
+  private static void failLoad(ReservedLoad reserved, Throwable error) {
+    reserved.reservation().releaseMemory();
+    reserved.load().failResults(error);
+  }
+
+  private void reportStall() {
+    stallError = new IOException("A read of the WAL's volume exceeds timeoutMs=" + timeoutMs);
+    timeoutMs *= 2;
+    failAllLoads(stallError);
+  }
+
+  private void failAllLoads(IOException error) {
+    List<ReservedLoad> reservedLoads =
+        Stream.concat(uploadLoads.stream(), Stream.ofNullable(nextReaderLoad)).toList();
+    List<Load> loads = List.copyOf(readerLoads.values());
+    uploadLoads.clear();
+    readerLoads.clear();
+    nextReaderLoad = null;
+    reservedLoads.forEach(reserved -> failLoad(reserved, error));
+    loads.forEach(load -> load.failResults(error));
   }
 
   /** A load does not hold back trimming, so the ring can wrap over a segment that is being read. */
@@ -138,13 +298,5 @@ final class SegmentLoader implements SegmentSource {
     return ring.getSegmentNumber(getWritePosition.getAsLong()) - number >= ring.segmentCount()
         ? new IOException("segmentNumber=" + number + " was trimmed while it was being read")
         : error;
-  }
-
-  private void finishLoad(long number, Consumer<CompletableFuture<SegmentBatches>> complete) {
-    loading = false;
-    Stream.of(readerLoads.remove(number), uploadLoads.remove(number))
-        .filter(Objects::nonNull)
-        .forEach(complete);
-    startNextLoad();
   }
 }

@@ -1,20 +1,29 @@
 package io.tidelog.log;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Provides the unuploaded segments of one WAL. Confined to the log's thread. */
 interface SegmentSource {
-  /** Why a segment is needed. */
-  enum Purpose {
-    READ,
-    UPLOAD
+  /** Returns the segment of {@code run}, on the log's thread. The caller releases its buffer. */
+  CompletableFuture<SegmentBatches> acquireForRead(SegmentRun run);
+
+  /** Equals {@link #acquireForRead} for a segment that is in memory or reserved. */
+  CompletableFuture<SegmentBatches> acquireForUpload(long number);
+
+  /**
+   * Starts to load the first segment for a flush, and as many further ones as the memory allows.
+   * Those from {@code endNumber} are for the next flush.
+   *
+   * @param runs one run of each segment, in WAL order
+   * @return {@code endNumber}, or the first segment below it that is not reserved
+   */
+  default long reserveSegments(List<SegmentRun> runs, long endNumber) {
+    return endNumber;
   }
 
-  /** Completes on the log's thread. The caller releases the result's buffer. */
-  CompletableFuture<SegmentBatches> acquireSegment(long number, Purpose purpose);
-
-  /** Starts to load a complete segment that the next flush will probably acquire. */
-  default void prefetchSegment(long number) {}
+  /** Frees the reserved segments that no flush has acquired. */
+  default void releaseReservations() {}
 
   /** Returns whether acquiring the segment takes no further memory and no read. */
   boolean isInMemory(long number);

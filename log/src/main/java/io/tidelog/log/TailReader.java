@@ -1,7 +1,6 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
@@ -94,17 +93,23 @@ final class TailReader {
         && reader.locateInChain(
             cache, tail.hotBatches.getLastEntryId(), offset, endOffset, maxBytes, true, range)) {
       return CompletableFuture.supplyAsync(
-          () -> copyHotBatches(reader, cache, range), context.dependencies.worker());
+          () -> copyHotBatches(reader, cache, range), selectCopyWorker(range.getSizeBytes()));
     }
     SegmentRun run = tail.streamRuns(offset, endOffset).findFirst().orElseThrow();
     return scanSegment(
         run,
-        context.dependencies.worker(),
+        selectCopyWorker(run.sizeBytes()),
         segment ->
             copyBatches(
                 segment.buffer(),
                 segment.findBatches(tail.key, offset, endOffset).toArray(),
                 maxBytes));
+  }
+
+  private Executor selectCopyWorker(int maxSizeBytes) {
+    return maxSizeBytes > MAX_RESPONSE_BYTES
+        ? context.largeCopyWorker
+        : context.dependencies.worker();
   }
 
   private static PeerResponse copyHotBatches(
@@ -127,17 +132,22 @@ final class TailReader {
     if (indexes.length == 0) {
       throw new CorruptWalException("A segment lacks the batches that its tail's state lists");
     }
-    ByteBuf output = Unpooled.buffer();
-    long nextOffset = 0;
+    int batchCount = 0;
+    int totalBytes = 0;
     for (int index : indexes) {
       int sizeBytes = RecordBatches.getSizeBytes(buffer, index);
-      if (output.isReadable() && sizeBytes > maxBytes - output.readableBytes()) {
+      if (batchCount > 0 && sizeBytes > maxBytes - totalBytes) {
         break;
       }
-      output.writeBytes(buffer, index, sizeBytes);
-      nextOffset = RecordBatches.getEndOffset(buffer, index);
+      batchCount++;
+      totalBytes += sizeBytes;
     }
-    return new PeerResponse.TailBatches(ByteBufUtil.getBytes(output), nextOffset);
+    ByteBuf output = Unpooled.wrappedBuffer(new byte[totalBytes]).clear();
+    for (int batch = 0; batch < batchCount; batch++) {
+      output.writeBytes(buffer, indexes[batch], RecordBatches.getSizeBytes(buffer, indexes[batch]));
+    }
+    return new PeerResponse.TailBatches(
+        output.array(), RecordBatches.getEndOffset(buffer, indexes[batchCount - 1]));
   }
 
   private CompletableFuture<PeerResponse> searchRuns(WalTail tail, PeerRequest.SearchTail request) {
@@ -196,7 +206,7 @@ final class TailReader {
   private <T> CompletableFuture<T> scanSegment(
       SegmentRun run, Executor executor, Function<SegmentBatches, T> scan) {
     return segments
-        .acquireSegment(run.segmentNumber(), SegmentSource.Purpose.READ)
+        .acquireForRead(run)
         .thenApplyAsync(
             segment -> {
               try {

@@ -34,7 +34,7 @@ public record WalInspection(
       Predicate<TailKey> isCurrent,
       Executor worker) {
     return new WalRecovery(volume, WalLayout.of(wal), worker)
-        .recoverWal(wal, view)
+        .recoverWal(wal, view, _ -> CompletableFuture.completedFuture(null))
         .thenApply(
             result -> {
               List<WalTail> tails =

@@ -4,6 +4,7 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
+import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
 import io.tidelog.wal.WalLayout;
@@ -11,6 +12,7 @@ import io.tidelog.wal.WalMarkers;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 
 /**
  * Rebuilds the tails of a fenced WAL from its state ring and from the data frames after the last
@@ -99,14 +101,21 @@ final class WalRecovery {
   /**
    * Recovers up to the WAL's committed end, or up to the first hole if it has none. A WAL that is
    * still written, which only an inspection reads, ends at the last position known to be durable.
+   *
+   * @param reserveMemory completes once the scan of the data ring may take the given bytes of heap
    */
-  CompletableFuture<Result> recoverWal(Wal wal, ClusterView view) {
+  CompletableFuture<Result> recoverWal(
+      Wal wal, ClusterView view, LongFunction<CompletableFuture<Void>> reserveMemory) {
+    long scanBytes =
+        2L * layout.dataRing().segmentSizeBytes()
+            + GroupCommitter.getMaxEntrySizeBytes(layout.dataRing());
     var stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
     var dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
     return applyMarkers(view)
         .thenCompose(
             markers ->
                 replayState(stateReader, view)
+                    .thenCompose(_ -> reserveMemory.apply(scanBytes))
                     .thenCompose(
                         _ ->
                             wal.isWritable()

@@ -146,6 +146,7 @@ final class WriterWal extends HeldWal {
     stopWrites(fenced);
     if (appender != null) {
       appender.trimSegments(Long.MAX_VALUE);
+      requireNonNull(segmentLoader).releaseSegments(Long.MAX_VALUE);
     }
   }
 
@@ -161,6 +162,7 @@ final class WriterWal extends HeldWal {
     segmentLoader =
         new SegmentLoader(
             context,
+            wal.holderEpoch(),
             volume,
             layout.dataRing(),
             appender.getHotCache(),

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -41,6 +42,7 @@ public final class RpcServer implements AutoCloseable {
       new ConnectionLimiter(MAX_UNAUTHENTICATED_CONNECTION_COUNT);
   private final ConnectionLimiter authenticatedConnections =
       new ConnectionLimiter(MAX_AUTHENTICATED_CONNECTION_COUNT);
+  private final AtomicLong unsentBodyBytes = new AtomicLong();
   private final EventLoopGroup group;
   private final Settings settings;
   private final ChannelGroup channels;
@@ -70,6 +72,14 @@ public final class RpcServer implements AutoCloseable {
         method.name());
   }
 
+  /**
+   * Returns the size of the large responses that are encoded and not yet sent, on all connections
+   * and without their ByteBuf components.
+   */
+  public long getUnsentBodyBytes() {
+    return unsentBodyBytes.get();
+  }
+
   /** Listens on bind.host and rpc.port, or throws ConfigurationException. */
   public void startListening() {
     startListening(settings.getValue(NodeSettings.RPC_PORT));
@@ -95,7 +105,8 @@ public final class RpcServer implements AutoCloseable {
             channel
                 .pipeline()
                 .addLast(
-                    new AuthenticationListener(), new ServerConnection(channel, endpointsById));
+                    new AuthenticationListener(),
+                    new ServerConnection(channel, endpointsById, unsentBodyBytes));
             channels.add(channel);
             unauthenticatedConnections.addChannel(channel);
           }

@@ -1,6 +1,7 @@
 package io.tidelog.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -26,12 +27,19 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
   private static final AtomicLong LAST_WARNING_SECOND = new AtomicLong();
+  private static final int MIN_COUNTED_BODY_BYTES = 64 << 10;
 
   private final Channel channel;
   private final Map<Integer, Endpoint<?, ?>> endpointsById;
+
+  /** See {@link RpcServer#getUnsentBodyBytes}. */
+  private final AtomicLong unsentBodyBytes;
+
   private long unansweredBytes;
 
-  ServerConnection(Channel channel, Map<Integer, Endpoint<?, ?>> endpointsById) {
+  ServerConnection(
+      Channel channel, Map<Integer, Endpoint<?, ?>> endpointsById, AtomicLong unsentBodyBytes) {
+    this.unsentBodyBytes = unsentBodyBytes;
     this.channel = channel;
     this.endpointsById = endpointsById;
   }
@@ -92,6 +100,20 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   private void sendResponse(Frame response, int chargedBytes) {
+    int bodyBytes = response.head().readableBytes();
+    if (bodyBytes < MIN_COUNTED_BODY_BYTES) {
+      writeResponse(response, chargedBytes);
+      return;
+    }
+    unsentBodyBytes.addAndGet(bodyBytes);
+    writeResponse(response, chargedBytes);
+    // Writes complete in order, and fail once the channel closes.
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> unsentBodyBytes.addAndGet(-bodyBytes));
+  }
+
+  private void writeResponse(Frame response, int chargedBytes) {
     if (!channel.isOpen()) {
       response.releaseBuffers();
     } else if (channel.eventLoop().inEventLoop()) {
@@ -99,7 +121,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
       response.writeTo(channel);
       updateAutoRead();
     } else {
-      channel.eventLoop().execute(() -> sendResponse(response, chargedBytes));
+      channel.eventLoop().execute(() -> writeResponse(response, chargedBytes));
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -144,7 +145,8 @@ class RpcFuzzTest {
                         (request, _) -> {
                           handlerCalled.set(true);
                           return CompletableFuture.completedFuture(request);
-                        }))));
+                        })),
+                new AtomicLong()));
     ByteBuf inputBuffer = Unpooled.buffer().writeBytes(input);
     while (inputBuffer.isReadable() && channel.isOpen()) {
       channel.writeInbound(

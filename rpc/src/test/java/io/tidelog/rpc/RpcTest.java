@@ -93,6 +93,45 @@ class RpcTest {
   }
 
   @Test
+  void countsALargeResponseUntilItsClientHasReadIt() throws InterruptedException {
+    var method = new RpcMethod<>("large", Void.class, String.class);
+    var requested = new CompletableFuture<Void>();
+    var response = new CompletableFuture<String>();
+    server.addHandler(
+        method,
+        _ -> {
+          requested.complete(null);
+          return response;
+        });
+    EventLoopGroup clientGroup = Transport.createGroup("rpc-test-client", 1);
+    var resumed = new CompletableFuture<Void>();
+    try {
+      var call =
+          new RpcClient(clientGroup.next(), SETTINGS).callMethod(address, method, null, TIMEOUT_MS);
+      requested.join();
+      var paused = new CompletableFuture<Void>();
+      clientGroup.execute(
+          () -> {
+            paused.complete(null);
+            resumed.join();
+          });
+      paused.join();
+      response.complete("x".repeat(32 << 20));
+      while (server.getUnsentBodyBytes() < 32 << 20) {
+        Thread.sleep(1);
+      }
+      resumed.complete(null);
+      assertEquals(32 << 20, call.join().length());
+      while (server.getUnsentBodyBytes() != 0) {
+        Thread.sleep(1);
+      }
+    } finally {
+      resumed.complete(null);
+      Transport.closeGroup(clientGroup);
+    }
+  }
+
+  @Test
   void answersCallsOutOfOrder() {
     var blockedCall = client.callMethod(address, BLOCK, "first", RpcClient.NO_TIMEOUT);
     assertEquals("hello", client.callMethod(address, GREET, null, TIMEOUT_MS).join());

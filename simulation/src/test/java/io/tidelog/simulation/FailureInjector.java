@@ -27,6 +27,7 @@ final class FailureInjector {
   private Site armedSite;
   private boolean outOfMemory;
   private Runnable haltProcess;
+  private long allocatedBytes;
 
   FailureInjector(SimulatedProcess process, Trace trace) {
     this.process = process;
@@ -43,9 +44,21 @@ final class FailureInjector {
     armedSite = null;
   }
 
+  /** Returns the size of the segments that have not been freed. */
+  long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
   ByteBuf allocateSegment(int sizeBytes) {
     throwIfArmed(Site.SEGMENT_ALLOCATION);
+    allocatedBytes += sizeBytes;
     return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, sizeBytes, sizeBytes) {
+      @Override
+      protected void deallocate() {
+        allocatedBytes -= sizeBytes;
+        super.deallocate();
+      }
+
       @Override
       public ByteBuf setBytes(int index, ByteBuf source, int sourceIndex, int length) {
         throwIfArmed(Site.BATCH_COPY);

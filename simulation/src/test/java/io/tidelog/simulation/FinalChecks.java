@@ -37,6 +37,11 @@ final class FinalChecks {
             cluster.getBrokers().stream()
                 .allMatch(broker -> broker.getLog().getStatistics().unuploadedBytes() == 0));
     workload.readAllPartitions();
+    cluster.runUntil(
+        "every memory budget of the log is unused",
+        () ->
+            cluster.getBrokers().stream()
+                .allMatch(broker -> broker.getLog().getChargedBytes() == 0));
     stopNodes(cluster);
     verifyBucket(cluster, cluster.getState());
   }
