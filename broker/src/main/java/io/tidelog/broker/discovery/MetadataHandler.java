@@ -18,6 +18,8 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -54,6 +57,9 @@ public final class MetadataHandler implements EncodingHandler {
    * Further topics of a request are reported as unknown, and are created when the client retries.
    */
   private static final int MAX_CREATIONS_PER_REQUEST = 2000;
+
+  /** A topic's encoding, which responses may share, and its name if the client may describe it. */
+  private record TopicEntry(byte[] bytes, @Nullable String authorizedName) {}
 
   private final Supplier<ClusterView> viewSupplier;
   private final ApiRegistry.AutomaticTopicCreator topicCreator;
@@ -182,18 +188,22 @@ public final class MetadataHandler implements EncodingHandler {
             && !body.isAllTopics()
             && detector.affectsProducersOf(body.topics());
     client.recordMetadataResponse();
-    List<byte[]> topics =
-        body.isAllTopics()
-            ? encodeVisibleTopics(context, body, view, cache)
-            : body.data().topics().stream()
-                .map(topic -> hasTopicId(topic) ? topic.setName(null) : topic)
-                .distinct()
-                .map(topic -> encodeTopic(context, body, topic, view, cache, creations))
-                .toList();
+    Supplier<Stream<TopicEntry>> topics;
+    if (body.isAllTopics()) {
+      topics = encodeVisibleTopics(context, body, view, cache);
+    } else {
+      topics =
+          body.data().topics().stream()
+                  .map(topic -> hasTopicId(topic) ? topic.setName(null) : topic)
+                  .distinct()
+                  .map(topic -> encodeTopic(context, topic, view, cache, creations))
+                  .toList()
+              ::stream;
+    }
     long sizeBytes =
         topics == null
             ? cache.getAllTopicsSizeBytes()
-            : topics.stream().mapToLong(bytes -> bytes.length).sum();
+            : topics.get().mapToLong(topic -> topic.bytes().length).sum();
     return new ResponseBody(
         sizeBytes,
         topics == null ? 0 : sizeBytes,
@@ -201,7 +211,10 @@ public final class MetadataHandler implements EncodingHandler {
             Unpooled.wrappedBuffer(
                 encodePrefix(
                     view, brokers, nodeFormat, version, client.getListenerName(), throttleTimeMs),
-                topics == null ? cache.getAllTopics(view) : cache.encodeArray(topics),
+                topics == null
+                    ? cache.getAllTopics(view)
+                    : cache.encodeArray(
+                        topics.get().map(topic -> addOperations(context, body, topic)).toList()),
                 encodeSuffix(context, body, rebootstrap)));
   }
 
@@ -249,28 +262,32 @@ public final class MetadataHandler implements EncodingHandler {
     return writer.getBuffer();
   }
 
-  /** Returns null if the shared array of all topics is the answer. */
-  private @Nullable List<byte[]> encodeVisibleTopics(
+  /**
+   * Returns null if the shared array of all topics is the answer. A response that waits for memory
+   * retains the result, which has one bit for each topic.
+   */
+  private @Nullable Supplier<Stream<TopicEntry>> encodeVisibleTopics(
       RequestContext context, MetadataRequest body, ClusterView view, TopicMetadataCache cache) {
-    List<Topic> visibleTopics =
-        view.topicsByName().values().stream()
-            .filter(
-                topic ->
-                    access.isAllowed(
-                        context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()))
-            .toList();
-    if (visibleTopics.size() == view.topicsByName().size()
+    Collection<Topic> allTopics = view.topicsByName().values();
+    var visibleIndexes = new BitSet(allTopics.size());
+    int index = 0;
+    for (Topic topic : allTopics) {
+      visibleIndexes.set(
+          index++,
+          access.isAllowed(context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name()));
+    }
+    if (visibleIndexes.cardinality() == allTopics.size()
         && !body.data().includeTopicAuthorizedOperations()) {
       return null;
     }
-    return visibleTopics.stream()
-        .map(topic -> addOperations(context, body, topic.name(), cache.getTopic(topic)))
-        .toList();
+    return () ->
+        visibleIndexes.stream()
+            .mapToObj(List.copyOf(allTopics)::get)
+            .map(topic -> new TopicEntry(cache.getTopic(topic), topic.name()));
   }
 
-  private byte[] encodeTopic(
+  private TopicEntry encodeTopic(
       RequestContext context,
-      MetadataRequest body,
       MetadataRequestTopic requested,
       ClusterView view,
       TopicMetadataCache cache,
@@ -279,34 +296,35 @@ public final class MetadataHandler implements EncodingHandler {
       Uuid topicId = requested.topicId();
       Topic topic = view.topicsById().get(TopicLookup.fromKafkaId(topicId));
       if (topic == null) {
-        return cache.encodeError(null, topicId, Errors.UNKNOWN_TOPIC_ID);
+        return new TopicEntry(cache.encodeError(null, topicId, Errors.UNKNOWN_TOPIC_ID), null);
       }
       return access.authorizeOperation(
               context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
-          ? addOperations(context, body, topic.name(), cache.getTopic(topic))
-          : cache.encodeError(null, topicId, Errors.TOPIC_AUTHORIZATION_FAILED);
+          ? new TopicEntry(cache.getTopic(topic), topic.name())
+          : new TopicEntry(
+              cache.encodeError(null, topicId, Errors.TOPIC_AUTHORIZATION_FAILED), null);
     }
     String name = requested.name();
     if (!access.authorizeOperation(context, AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
-      return cache.encodeError(name, Uuid.ZERO_UUID, Errors.TOPIC_AUTHORIZATION_FAILED);
+      return new TopicEntry(
+          cache.encodeError(name, Uuid.ZERO_UUID, Errors.TOPIC_AUTHORIZATION_FAILED), null);
     }
     Topic topic = view.topicsByName().get(name);
-    return addOperations(
-        context,
-        body,
-        name,
+    return new TopicEntry(
         topic != null
             ? cache.getTopic(topic)
-            : cache.encodeError(name, Uuid.ZERO_UUID, getAbsenceError(name, creations.get(name))));
+            : cache.encodeError(name, Uuid.ZERO_UUID, getAbsenceError(name, creations.get(name))),
+        name);
   }
 
   /**
    * Sets the authorized operations, which are the last field of a topic, if the request asks for
    * them.
    */
-  private byte[] addOperations(
-      RequestContext context, MetadataRequest body, String name, byte[] topic) {
-    if (!body.data().includeTopicAuthorizedOperations()) {
+  private byte[] addOperations(RequestContext context, MetadataRequest body, TopicEntry entry) {
+    byte[] topic = entry.bytes();
+    String name = entry.authorizedName();
+    if (name == null || !body.data().includeTopicAuthorizedOperations()) {
       return topic;
     }
     int taggedFieldBytes = body.version() >= FIRST_FLEXIBLE_VERSION ? 1 : 0;
