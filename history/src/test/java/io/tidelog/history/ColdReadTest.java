@@ -1,5 +1,6 @@
 package io.tidelog.history;
 
+import io.netty.buffer.ByteBuf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -206,6 +207,21 @@ class ColdReadTest {
     assertEquals(
         readCount + 1,
         HistoryFixture.getCounter(tiny.members.getFirst(), "object_requests", "read"));
+  }
+
+  @Test
+  void retainsNoWholeExtentForASmallResult() {
+    fixture.appendBatches(model, 10, 100);
+    fixture.uploadFlush();
+
+    ReadResult result = fixture.scheduler.awaitResult(fixture.startRead(reader, model, 3, 1));
+
+    ByteBuf retained = result.batches();
+    while (retained.unwrap() != null) {
+      retained = retained.unwrap();
+    }
+    assertEquals(result.batches().readableBytes(), retained.capacity());
+    assertEquals(4, HistoryFixture.verifyRead(model, 3, 10, result));
   }
 
   @Test

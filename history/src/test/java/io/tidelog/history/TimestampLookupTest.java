@@ -75,6 +75,30 @@ class TimestampLookupTest {
     assertTrue(HistoryFixture.getCounter(member, "object_requests", "read") <= finishedCount + 256);
   }
 
+  @Test
+  void discardsAPrefetchedMatchThatKeyCompactionHasRemoved() {
+    var small = new HistoryFixture(1, 1, Map.of());
+    List<PartitionModel> table = small.createTopic(2, Map.of("retention.ms", "-1"));
+    for (long timestamp = 1000; timestamp <= 3000; timestamp += 1000) {
+      var record = new SimpleRecord(timestamp, new byte[1], new byte[1]);
+      table.forEach(model -> model.appendRecords(Compression.NONE, record));
+    }
+    small.uploadFlush();
+    ObjectHistory history = small.members.getFirst().history();
+    for (int second = 0; second < 40; second++) {
+      small.scheduler.awaitResult(history.findOffset(table.getFirst().partitionId, 1, 0, 3));
+      small.scheduler.runFor(1000);
+      if (second == 3) {
+        small.controller.putTopic(
+            1, "topic-1", Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1"));
+      }
+    }
+
+    assertEquals(
+        Optional.of(new TimestampedOffset(2, 3000, 0)),
+        small.scheduler.awaitResult(history.findOffset(table.getLast().partitionId, 1, 0, 3)));
+  }
+
   /** The searches may retain 8 KiB of pages at a time, and read far more than that in total. */
   @Test
   void keepsAnsweringAfterManyReadsOfIndexPages() {

@@ -87,7 +87,7 @@ final class BatchReader {
         sizeBytes += RecordBatches.getSizeBytes(remaining, sizeBytes);
       }
     }
-    parts.add(remaining.slice(0, sizeBytes));
+    parts.add(detachSlice(remaining.slice(0, sizeBytes), firstPayload));
     if (nextOffset == first.endOffset()) {
       extents.markConsumed(first.location());
       for (IndexEntry entry : entries.subList(1, entries.size())) {
@@ -115,6 +115,21 @@ final class BatchReader {
         range,
         Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new)),
         nextOffset);
+  }
+
+  /**
+   * Copies a slice that is much smaller than {@code payload}, which it would keep in memory after
+   * its eviction. The receiver accounts only for the size of the result.
+   */
+  private static ByteBuf detachSlice(ByteBuf slice, ByteBuf payload) {
+    if (slice.readableBytes() >= payload.readableBytes() / 8 * 7) {
+      return slice;
+    }
+    try {
+      return slice.copy();
+    } finally {
+      payload.release();
+    }
   }
 
   private CompletableFuture<ReadResult> addAbortedTransactions(

@@ -1,5 +1,7 @@
 package io.tidelog.history.read;
 
+import org.jspecify.annotations.Nullable;
+import io.tidelog.history.read.SearchPrefetcher.SearchResult;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
@@ -106,14 +108,7 @@ public final class ColdReader {
                 index ->
                     batchReader.readBatches(
                         index, range, maxBytes, new Requester(false, result::isDone))),
-            batches ->
-                deliveries.submitDelivery(
-                    batches.batches().readableBytes(),
-                    () -> {
-                      if (!result.complete(batches)) {
-                        batches.batches().release();
-                      }
-                    }),
+            batches -> deliveries.submitDelivery(batches, result),
             result::completeExceptionally);
     return result;
   }
@@ -132,12 +127,15 @@ public final class ColdReader {
     return result;
   }
 
-  private CompletableFuture<Optional<TimestampedOffset>> searchRange(
-      OffsetRange range, long timestamp, BooleanSupplier cancelled) {
+  private CompletableFuture<SearchResult> searchRange(
+      OffsetRange range, long timestamp, @Nullable SearchResult prefetched, BooleanSupplier cancelled) {
     return runWithIndex(
         range,
         0,
         index -> {
+          if (prefetched != null && prefetched.isValidFor(index)) {
+            return CompletableFuture.completedFuture(prefetched);
+          }
           var liveRange =
               new OffsetRange(
                   range.partitionId(),
@@ -151,7 +149,7 @@ public final class ColdReader {
                   liveRange,
                   timestamp,
                   new Requester(true, cancelled))
-              .findOffset(index);
+              .findOffset(index).thenApply(match -> new SearchResult(match, index.logStartOffset(), index.history().root()));
         });
   }
 

@@ -1,8 +1,9 @@
 package io.tidelog.history.read;
 
+import io.tidelog.history.api.ReadResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
 import io.tidelog.common.Scheduler;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /**
  * Holds the results of cold reads to the {@link ReadRateLimit}. The cache can have many seconds of
@@ -12,38 +13,60 @@ final class DeliveryQueue {
   /** A smaller result does not wait behind those of a replay. */
   private static final int MIN_BULK_BYTES = 64 << 10;
 
-  private record Delivery(int sizeBytes, Runnable action) {}
-
   private final Scheduler scheduler;
   private final ReadRateLimit.Pacer pacer;
-  private final Deque<Delivery> deliveries = new ArrayDeque<>();
+  private final LinkedHashMap<CompletableFuture<ReadResult>, ReadResult> deliveries = new LinkedHashMap<>();
+  private boolean running;
 
   DeliveryQueue(Scheduler scheduler, ReadRateLimit rateLimit) {
     this.scheduler = scheduler;
     pacer = rateLimit.createPacer();
   }
 
-  void submitDelivery(int sizeBytes, Runnable action) {
-    if (sizeBytes < MIN_BULK_BYTES) {
-      action.run();
+  /** Completes {@code read}. If it is cancelled first, {@code result} is released at once. */
+  void submitDelivery(ReadResult result, CompletableFuture<ReadResult> read) {
+    if (result.batches().readableBytes() < MIN_BULK_BYTES) {
+      completeRead(read, result);
       return;
     }
-    deliveries.add(new Delivery(sizeBytes, action));
-    if (deliveries.size() == 1) {
+    deliveries.put(read, result);
+    var _ =
+        read.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                scheduler.execute(() -> cancelDelivery(read));
+              }
+            });
+    if (!running) {
       runDeliveries();
     }
   }
 
+  private void cancelDelivery(CompletableFuture<ReadResult> read) {
+    ReadResult result = deliveries.remove(read);
+    if (result != null) {
+      result.batches().release();
+    }
+  }
+
   private void runDeliveries() {
+    running = true;
     while (!deliveries.isEmpty()) {
       long delayNs = pacer.computeDelayNs();
       if (delayNs > 0) {
         scheduler.scheduleNs(delayNs, this::runDeliveries);
         return;
       }
-      pacer.chargeBytes(deliveries.getFirst().sizeBytes());
-      deliveries.getFirst().action().run();
-      deliveries.removeFirst();
+      var delivery = deliveries.pollFirstEntry();
+      pacer.chargeBytes(delivery.getValue().batches().readableBytes());
+      completeRead(delivery.getKey(), delivery.getValue());
+    }
+    running = false;
+  }
+
+  private static void completeRead(CompletableFuture<ReadResult> read, ReadResult result) {
+    if (!read.complete(result)) {
+      result.batches().release();
     }
   }
 }

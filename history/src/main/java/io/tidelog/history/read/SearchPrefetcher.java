@@ -1,5 +1,9 @@
 package io.tidelog.history.read;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.metadata.model.ClusterView;
@@ -22,10 +26,22 @@ import java.util.function.Supplier;
  * another. Confined to the scheduler.
  */
 final class SearchPrefetcher {
-  /** Finds the first record of {@code range} at or after {@code timestamp}. */
+  /** A match, and the parts of the index that change whenever a record is removed. */
+  record SearchResult(
+      Optional<TimestampedOffset> match, long logStartOffset, @Nullable IndexRoot root) {
+    boolean isValidFor(PartitionIndex index) {
+      return logStartOffset == index.logStartOffset()
+          && Objects.equals(root, index.history().root());
+    }
+  }
+
+  /**
+   * Finds the first record of {@code range} at or after {@code timestamp}. Returns {@code
+   * prefetched} if that is valid for the current index.
+   */
   interface Search {
-    CompletableFuture<Optional<TimestampedOffset>> findOffset(
-        OffsetRange range, long timestamp, BooleanSupplier cancelled);
+    CompletableFuture<SearchResult> findOffset(
+        OffsetRange range, long timestamp, @Nullable SearchResult prefetched, BooleanSupplier cancelled);
   }
 
   private static final long TIME_TO_LIVE_NS = TimeUnit.SECONDS.toNanos(10);
@@ -35,7 +51,7 @@ final class SearchPrefetcher {
   private static final int MAX_WINDOW_PARTITION_COUNT = 2048;
 
   private record Prefetch(
-      OffsetRange range, CompletableFuture<Optional<TimestampedOffset>> result) {}
+      OffsetRange range, CompletableFuture<SearchResult> result) {}
 
   private static final class Sequence {
     final Set<Long> searchedIds = new HashSet<>();
@@ -70,12 +86,12 @@ final class SearchPrefetcher {
       sequences.pollFirstEntry();
     }
     Prefetch prefetch = sequence.prefetches.remove(range.partitionId());
-    CompletableFuture<Optional<TimestampedOffset>> result =
+    CompletableFuture<SearchResult> result =
         prefetch != null
                 && prefetch.range().equals(range)
                 && !prefetch.result().isCompletedExceptionally()
-            ? prefetch.result()
-            : search.findOffset(range, timestamp, cancelled);
+            ? prefetch.result().thenCompose(found -> search.findOffset(range, timestamp, found, cancelled))
+            : search.findOffset(range, timestamp, null, cancelled);
     sequence.searchedIds.add(range.partitionId());
     // The lookups of one request overlap, and need no prefetch.
     if (sequence.latestLookup.isDone()) {
@@ -89,7 +105,7 @@ final class SearchPrefetcher {
       }
     }
     sequence.latestLookup = result;
-    return result;
+    return result.thenApply(SearchResult::match);
   }
 
   /** Searches the client's current topic first, and others only once it has looked up two. */
@@ -123,6 +139,7 @@ final class SearchPrefetcher {
               search.findOffset(
                   range,
                   timestamp,
+                  null,
                   () ->
                       sequence.latestLookup.isDone()
                           && scheduler.getTimeNs() - sequence.lookupTimeNs > TIME_TO_LIVE_NS)));
