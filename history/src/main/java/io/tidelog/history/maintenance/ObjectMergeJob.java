@@ -101,8 +101,7 @@ final class ObjectMergeJob {
       while (endIndex < extents.size()
           && extents.get(endIndex).startOffset() == extents.get(endIndex - 1).endOffset()
           && sizeBytes + extents.get(endIndex).dataSizeBytes() <= maxSizeBytes
-          && extents.get(endIndex).maxTimestamp() - extents.get(startIndex).maxTimestamp()
-              <= policy.retentionMs() / RETENTION_SPAN_DIVISOR) {
+          && !postponesRemoval(policy, extents.get(startIndex), extents.get(endIndex))) {
         sizeBytes += extents.get(endIndex++).dataSizeBytes();
       }
       merges.add(
@@ -112,6 +111,23 @@ final class ObjectMergeJob {
               ObjectPacker.estimateLifetimeMs(policy)));
     }
     return merges;
+  }
+
+  /** Returns whether the maxTimestamp of {@code next} would keep {@code first} for too long. */
+  private boolean postponesRemoval(RetentionPolicy policy, Extent first, Extent next) {
+    return isInLaterInterval(first, next, policy.retentionMs())
+        || (policy.compacted()
+            && policy.isWithinMinCompactionLag(next.maxTimestamp(), context.timeMs())
+            && isInLaterInterval(first, next, policy.minCompactionLagMs()));
+  }
+
+  /**
+   * The intervals are fixed, because a merged extent keeps only its highest timestamp, and may be
+   * merged again.
+   */
+  private static boolean isInLaterInterval(Extent first, Extent next, long lifetimeMs) {
+    long intervalMs = Math.max(1, lifetimeMs / RETENTION_SPAN_DIVISOR);
+    return next.maxTimestamp() / intervalMs > first.maxTimestamp() / intervalMs;
   }
 
   /**
