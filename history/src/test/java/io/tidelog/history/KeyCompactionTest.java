@@ -1,5 +1,6 @@
 package io.tidelog.history;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -368,19 +369,7 @@ class KeyCompactionTest {
     fixture = new HistoryFixture(1, 2, Map.of("history.index.interval.ms", "300000"));
     PartitionModel fatal = fixture.createPartition(EAGER);
     PartitionModel harmless = fixture.createPartition(EAGER);
-    List<Long> crashedEpochs = new ArrayList<>();
-    fixture.controller.setCommandListener(
-        command -> {
-          if (command instanceof HistoryCommand.StartJob start
-              && start
-                  .inputs()
-                  .key()
-                  .equals(new JobKey(JobKey.Kind.KEY_COMPACTION, fatal.partitionId))) {
-            crashedEpochs.add(start.attemptId().writerEpoch());
-            fixture.scheduler.scheduleMs(
-                10, () -> fixture.restartMember(start.attemptId().writerEpoch()));
-          }
-        });
+    List<Long> crashedEpochs = crashWorkers(fatal);
     List.of(fatal, harmless)
         .forEach(
             model ->
@@ -389,9 +378,9 @@ class KeyCompactionTest {
     flushAndRun(290_000);
 
     assertEquals(2, crashedEpochs.size());
-    // The next attempts follow skips of 5, 10 and 20 minutes.
+    // The next attempts follow skips of 5 and 90 minutes.
     fixture.scheduler.runFor(3_600_000);
-    assertEquals(5, crashedEpochs.size());
+    assertEquals(3, crashedEpochs.size());
     assertEquals(2, readCommitted(fatal).size());
     assertEquals(1, readCommitted(harmless).size());
     assertTrue(
@@ -406,6 +395,36 @@ class KeyCompactionTest {
     fixture.scheduler.runFor(30_000);
     assertEquals(1, readCommitted(fatal).size());
     assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J17")
+  void endsNoFurtherBrokerAfterThreeCrashes() {
+    PartitionModel fatal = fixture.createPartition(EAGER);
+    List<Long> crashedEpochs = crashWorkers(fatal);
+    fatal.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+
+    flushAndRun(600_000);
+
+    assertEquals(3, crashedEpochs.size());
+  }
+
+  /** Restarts each broker that compacts {@code fatal}, and adds its epoch to the returned list. */
+  private List<Long> crashWorkers(PartitionModel fatal) {
+    List<Long> crashedEpochs = new ArrayList<>();
+    fixture.controller.setCommandListener(
+        command -> {
+          if (command instanceof HistoryCommand.StartJob start
+              && start
+                  .inputs()
+                  .key()
+                  .equals(new JobKey(JobKey.Kind.KEY_COMPACTION, fatal.partitionId))) {
+            crashedEpochs.add(start.attemptId().writerEpoch());
+            fixture.scheduler.scheduleMs(
+                10, () -> fixture.restartMember(start.attemptId().writerEpoch()));
+          }
+        });
+    return crashedEpochs;
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.tidelog.metadata.history.state;
 
+import java.util.SplittableRandom;
+import java.util.HashSet;
+import java.util.Collection;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
@@ -46,6 +49,13 @@ import org.jspecify.annotations.Nullable;
 final class JobPlanner {
 
   private static final int MAX_MERGE_EXTENT_COUNT = 200_000;
+
+  /** Below the 4 MiB of a command that the leader accepts. */
+  private static final int MAX_RESULT_BYTES = 3840 << 10;
+
+  // Upper estimates for an extent or aborted transaction, and a partition, in a merge's result.
+  private static final int RESULT_ENTRY_BYTES = 20;
+  private static final int RESULT_PARTITION_BYTES = 32;
 
   private final HistoryHost host;
   private final IndexTable indexes;
@@ -97,14 +107,21 @@ final class JobPlanner {
               });
     }
     int shardCount = indexes.getShardCount();
-    for (int shard = 0; job == null && shard < shardCount; shard++) {
-      job = planShardJob(request, shard, key -> isAssigned.test(key, key.subject()));
+    // In a fixed order, the shards that are always due would starve the later ones.
+    List<Integer> shards = new ArrayList<>(IntStream.range(0, shardCount).boxed().toList());
+    Collections.shuffle(shards, new SplittableRandom(request.timeMs()));
+    for (int index = 0; job == null && index < shardCount; index++) {
+      job = planShardJob(request, shards.get(index), key -> isAssigned.test(key, key.subject()));
     }
-    // With more brokers than shards, several compact the partitions of one shard.
-    for (int shard = brokerIndex % shardCount;
-        job == null && shard < shardCount;
-        shard += brokerIds.size()) {
-      job = keyCompactionPlanner.planJob(shard, request);
+    if (job == null) {
+      // With more brokers than shards, several compact the partitions of one shard.
+      job =
+          keyCompactionPlanner.planJob(
+              IntStream.iterate(
+                  brokerIndex % shardCount,
+                  shard -> shard < shardCount,
+                  shard -> shard + brokerIds.size()).boxed().toList(),
+              request);
     }
     return job == null ? planErasure(request, brokerIds.size()) : job;
   }
@@ -176,14 +193,25 @@ final class JobPlanner {
     if (inputs.isEmpty()) {
       return null;
     }
-    Set<ObjectId> inputIds =
-        inputs.stream()
-            .map(SmallExtentObject::getObjectId)
-            .collect(Collectors.toCollection(TreeSet::new));
+    Map<Long, List<Extent>> extentsByPartitionId = listLiveExtents(inputs);
+    Set<ObjectId> inputIds = collectIds(limitResultSize(inputs, extentsByPartitionId.values()));
     List<PartitionExtents> partitions = new ArrayList<>();
+    extentsByPartitionId.forEach(
+        (partitionId, extents) -> {
+          extents.removeIf(extent -> !inputIds.contains(extent.location().objectId()));
+          if (!extents.isEmpty()) {
+            partitions.add(new PartitionExtents(partitionId, IndexCodec.encodeEntries(extents)));
+          }
+        });
+    return new ObjectMerge(
+        new JobInputs(createMergeKey(inputs.getFirst()), 0, List.copyOf(inputIds), 0), partitions);
+  }
+
+  private Map<Long, List<Extent>> listLiveExtents(List<SmallExtentObject> inputs) {
+    Set<ObjectId> inputIds = collectIds(inputs);
+    Map<Long, List<Extent>> extentsByPartitionId = new TreeMap<>();
     inputs.stream()
         .flatMapToLong(input -> Arrays.stream(input.partitionIds()))
-        .sorted()
         .distinct()
         .forEach(
             partitionId -> {
@@ -193,13 +221,39 @@ final class JobPlanner {
                   extent ->
                       extent.endOffset() <= index.logStartOffset()
                           || !inputIds.contains(extent.location().objectId()));
-              if (!extents.isEmpty()) {
-                partitions.add(
-                    new PartitionExtents(partitionId, IndexCodec.encodeEntries(extents)));
-              }
+              extentsByPartitionId.put(partitionId, extents);
             });
-    return new ObjectMerge(
-        new JobInputs(createMergeKey(inputs.getFirst()), 0, List.copyOf(inputIds), 0), partitions);
+    return extentsByPartitionId;
+  }
+
+  private static Set<ObjectId> collectIds(List<SmallExtentObject> inputs) {
+    return inputs.stream()
+        .map(SmallExtentObject::getObjectId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the longest prefix of {@code inputs} whose result fits a command, or the first one. */
+  private static List<SmallExtentObject> limitResultSize(
+      List<SmallExtentObject> inputs, Collection<List<Extent>> extents) {
+    Map<ObjectId, Long> entryCounts =
+        extents.stream()
+            .flatMap(List::stream)
+            .collect(
+                Collectors.groupingBy(
+                    extent -> extent.location().objectId(),
+                    Collectors.summingLong(extent -> 1L + extent.abortedTransactions().size())));
+    Set<Long> partitionIds = new HashSet<>();
+    long sizeBytes = 0;
+    for (int index = 0; index < inputs.size(); index++) {
+      sizeBytes += RESULT_ENTRY_BYTES * entryCounts.getOrDefault(inputs.get(index).getObjectId(), 0L);
+      for (long partitionId : inputs.get(index).partitionIds()) {
+        sizeBytes += partitionIds.add(partitionId) ? RESULT_PARTITION_BYTES : 0;
+      }
+      if (sizeBytes > MAX_RESULT_BYTES) {
+        return inputs.subList(0, Math.max(1, index));
+      }
+    }
+    return inputs;
   }
 
   private static JobKey createMergeKey(SmallExtentObject staged) {

@@ -37,7 +37,7 @@ final class JobTable {
   private static final int MAX_FAILURE_LENGTH = 500;
   private static final int MAX_RETRY_POLL_COUNT = 4;
 
-  private static final int MAX_SKIP_DOUBLING_COUNT = 5;
+  private static final int MAX_SKIP_INTERVAL_COUNT = 32;
 
   /** Exceeds the longest skip, so that only a job that is no longer due is forgotten. */
   private static final long RECORD_RETENTION_MS = TimeUnit.HOURS.toMillis(48);
@@ -78,18 +78,23 @@ final class JobTable {
 
   /**
    * The crashes may be unrelated to the job, so the first skip is only one ordinary interval
-   * between jobs. No skip is long enough to endanger the erase deadline.
+   * between jobs. A further crash causes the longest skip. No skip is long enough to endanger the erase deadline.
    */
   private static long computeSkipMs(MaintenancePolicy policy, int crashCount) {
     return Math.min(
         policy.getEraseStepMs(),
-        policy.indexIntervalMs()
-            << Math.min(MAX_SKIP_DOUBLING_COUNT, crashCount - MAX_CRASH_COUNT));
+        policy.indexIntervalMs() * (crashCount == MAX_CRASH_COUNT ? 1 : MAX_SKIP_INTERVAL_COUNT));
   }
 
   int getFailureCount(JobKey key) {
     JobRecord job = jobsByKey.get(key);
     return job == null ? 0 : job.failureCount();
+  }
+
+  /** Returns when the latest attempt started or failed, or 0 if it succeeded. */
+  long getAttemptTimeMs(JobKey key) {
+    JobRecord job = jobsByKey.get(key);
+    return job == null ? 0 : job.timeMs();
   }
 
   boolean isIndexUpdateRunning(int shard) {

@@ -36,30 +36,39 @@ final class KeyCompactionPlanner {
     this.jobs = jobs;
   }
 
-  /** Returns the job of the due partition whose latest pass is the oldest, or null. */
-  @Nullable MaintenanceJob planJob(int shard, HistoryQuery.FindJob request) {
-    if (!request.kinds().contains(JobKey.Kind.KEY_COMPACTION) || jobs.isIndexUpdateRunning(shard)) {
+  /** Returns the job of the due partition whose latest pass or failure is the oldest, or null. */
+  @Nullable MaintenanceJob planJob(List<Integer> shards, HistoryQuery.FindJob request) {
+    if (!request.kinds().contains(JobKey.Kind.KEY_COMPACTION)) {
       return null;
     }
     var policies = new PolicyCache(host);
     MaintenanceJob job = null;
     long oldestPassTimeMs = Long.MAX_VALUE;
-    for (PartitionHistory history : indexes.getHistories(shard)) {
+    for (PartitionHistory history :
+        shards.stream()
+            .filter(shard -> !jobs.isIndexUpdateRunning(shard))
+            .flatMap(shard -> indexes.getHistories(shard).stream())
+            .toList()) {
       RetentionPolicy policy = policies.getPolicy(history);
       var key = new JobKey(JobKey.Kind.KEY_COMPACTION, history.partitionId());
       if (!policy.compacted() || !jobs.isEligible(key, request)) {
         continue;
       }
+      long passTimeMs =
+          Math.max(
+              CleanerState.of(history.root(), List.of()).passTimeMs(), jobs.getAttemptTimeMs(key));
+      if (passTimeMs >= oldestPassTimeMs) {
+        continue;
+      }
       PartitionIndex index = indexes.describePartition(history.partitionId());
       List<Extent> foldable = index.decodeFoldableExtents();
-      CleanerState state = CleanerState.of(history.root(), foldable);
-      if (state.passTimeMs() < oldestPassTimeMs && isDue(history, state, policy, request)) {
-        oldestPassTimeMs = state.passTimeMs();
+      if (isDue(history, CleanerState.of(history.root(), foldable), policy, request)) {
+        oldestPassTimeMs = passTimeMs;
         job =
             new MaintenanceJob.KeyCompaction(
                 new JobInputs(
                     key,
-                    indexes.getHeader(shard).revision(),
+                    indexes.getHeader(indexes.getShard(history.partitionId())).revision(),
                     objects.listStagedIds(foldable),
                     index.getUploadedOffset()),
                 new MaintenanceJob.IndexedPartition(index, policy, foldable.size()),
