@@ -1,6 +1,5 @@
 package io.tidelog.history;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.metadata.history.JobKey;

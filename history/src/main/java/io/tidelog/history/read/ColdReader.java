@@ -1,7 +1,5 @@
 package io.tidelog.history.read;
 
-import org.jspecify.annotations.Nullable;
-import io.tidelog.history.read.SearchPrefetcher.SearchResult;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
@@ -9,6 +7,7 @@ import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.BlockReader;
+import io.tidelog.history.read.SearchPrefetcher.SearchResult;
 import io.tidelog.metadata.history.PartitionIndex;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves reads and timestamp lookups from objects. Those methods may be called from any thread; all
@@ -128,7 +128,10 @@ public final class ColdReader {
   }
 
   private CompletableFuture<SearchResult> searchRange(
-      OffsetRange range, long timestamp, @Nullable SearchResult prefetched, BooleanSupplier cancelled) {
+      OffsetRange range,
+      long timestamp,
+      @Nullable SearchResult prefetched,
+      BooleanSupplier cancelled) {
     return runWithIndex(
         range,
         0,
@@ -149,7 +152,9 @@ public final class ColdReader {
                   liveRange,
                   timestamp,
                   new Requester(true, cancelled))
-              .findOffset(index).thenApply(match -> new SearchResult(match, index.logStartOffset(), index.history().root()));
+              .findOffset(index)
+              .thenApply(
+                  match -> new SearchResult(match, index.logStartOffset(), index.history().root()));
         });
   }
 

@@ -1,9 +1,9 @@
 package io.tidelog.history.read;
 
-import io.tidelog.history.api.ReadResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashMap;
 import io.tidelog.common.Scheduler;
+import io.tidelog.history.api.ReadResult;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Holds the results of cold reads to the {@link ReadRateLimit}. The cache can have many seconds of
@@ -15,7 +15,8 @@ final class DeliveryQueue {
 
   private final Scheduler scheduler;
   private final ReadRateLimit.Pacer pacer;
-  private final LinkedHashMap<CompletableFuture<ReadResult>, ReadResult> deliveries = new LinkedHashMap<>();
+  private final LinkedHashMap<CompletableFuture<ReadResult>, ReadResult> deliveries =
+      new LinkedHashMap<>();
   private boolean running;
 
   DeliveryQueue(Scheduler scheduler, ReadRateLimit rateLimit) {

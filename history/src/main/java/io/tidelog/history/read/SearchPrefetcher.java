@@ -1,11 +1,9 @@
 package io.tidelog.history.read;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidelog.metadata.history.PartitionIndex;
-import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.metadata.history.IndexRoot;
+import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.Comparator;
@@ -14,12 +12,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches ahead for a client that looks up one timestamp in many partitions, one request after
@@ -41,7 +41,10 @@ final class SearchPrefetcher {
    */
   interface Search {
     CompletableFuture<SearchResult> findOffset(
-        OffsetRange range, long timestamp, @Nullable SearchResult prefetched, BooleanSupplier cancelled);
+        OffsetRange range,
+        long timestamp,
+        @Nullable SearchResult prefetched,
+        BooleanSupplier cancelled);
   }
 
   private static final long TIME_TO_LIVE_NS = TimeUnit.SECONDS.toNanos(10);
@@ -50,8 +53,7 @@ final class SearchPrefetcher {
   private static final int MIN_WINDOW_PARTITION_COUNT = 32;
   private static final int MAX_WINDOW_PARTITION_COUNT = 2048;
 
-  private record Prefetch(
-      OffsetRange range, CompletableFuture<SearchResult> result) {}
+  private record Prefetch(OffsetRange range, CompletableFuture<SearchResult> result) {}
 
   private static final class Sequence {
     final Set<Long> searchedIds = new HashSet<>();
@@ -90,7 +92,9 @@ final class SearchPrefetcher {
         prefetch != null
                 && prefetch.range().equals(range)
                 && !prefetch.result().isCompletedExceptionally()
-            ? prefetch.result().thenCompose(found -> search.findOffset(range, timestamp, found, cancelled))
+            ? prefetch
+                .result()
+                .thenCompose(found -> search.findOffset(range, timestamp, found, cancelled))
             : search.findOffset(range, timestamp, null, cancelled);
     sequence.searchedIds.add(range.partitionId());
     // The lookups of one request overlap, and need no prefetch.

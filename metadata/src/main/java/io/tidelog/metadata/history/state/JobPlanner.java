@@ -1,8 +1,5 @@
 package io.tidelog.metadata.history.state;
 
-import java.util.SplittableRandom;
-import java.util.HashSet;
-import java.util.Collection;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.Extent;
@@ -27,12 +24,15 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -118,9 +118,11 @@ final class JobPlanner {
       job =
           keyCompactionPlanner.planJob(
               IntStream.iterate(
-                  brokerIndex % shardCount,
-                  shard -> shard < shardCount,
-                  shard -> shard + brokerIds.size()).boxed().toList(),
+                      brokerIndex % shardCount,
+                      shard -> shard < shardCount,
+                      shard -> shard + brokerIds.size())
+                  .boxed()
+                  .toList(),
               request);
     }
     return job == null ? planErasure(request, brokerIds.size()) : job;
@@ -245,7 +247,8 @@ final class JobPlanner {
     Set<Long> partitionIds = new HashSet<>();
     long sizeBytes = 0;
     for (int index = 0; index < inputs.size(); index++) {
-      sizeBytes += RESULT_ENTRY_BYTES * entryCounts.getOrDefault(inputs.get(index).getObjectId(), 0L);
+      sizeBytes +=
+          RESULT_ENTRY_BYTES * entryCounts.getOrDefault(inputs.get(index).getObjectId(), 0L);
       for (long partitionId : inputs.get(index).partitionIds()) {
         sizeBytes += partitionIds.add(partitionId) ? RESULT_PARTITION_BYTES : 0;
       }

@@ -78,7 +78,8 @@ final class JobTable {
 
   /**
    * The crashes may be unrelated to the job, so the first skip is only one ordinary interval
-   * between jobs. A further crash causes the longest skip. No skip is long enough to endanger the erase deadline.
+   * between jobs. A further crash causes the longest skip. No skip is long enough to endanger the
+   * erase deadline.
    */
   private static long computeSkipMs(MaintenancePolicy policy, int crashCount) {
     return Math.min(
