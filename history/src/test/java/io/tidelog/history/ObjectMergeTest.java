@@ -81,7 +81,7 @@ class ObjectMergeTest {
 
     int sizeBytes = fixture.controller.getMaxCommandSizeBytes();
     assertTrue(sizeBytes <= 4 << 20, "sizeBytes=" + sizeBytes);
-    assertTrue(fixture.verifyBucket().extentCount() <= 3 * models.size());
+    assertTrue(fixture.verifyBucket().extentCount() <= 3L * models.size());
   }
 
   /** Also writes to a topic that expires at once, so that each merge's output is merged again. */

@@ -2,7 +2,7 @@ package io.tidelog.history.read;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.ReadResult;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,10 +13,26 @@ final class DeliveryQueue {
   /** A smaller result does not wait behind those of a replay. */
   private static final int MIN_BULK_BYTES = 64 << 10;
 
+  /** Equal only to itself, because the hash code of a result would read all of its bytes. */
+  private static final class Delivery {
+    final ReadResult result;
+    final CompletableFuture<ReadResult> read;
+
+    Delivery(ReadResult result, CompletableFuture<ReadResult> read) {
+      this.result = result;
+      this.read = read;
+    }
+
+    void completeRead() {
+      if (!read.complete(result)) {
+        result.batches().release();
+      }
+    }
+  }
+
   private final Scheduler scheduler;
   private final ReadRateLimit.Pacer pacer;
-  private final LinkedHashMap<CompletableFuture<ReadResult>, ReadResult> deliveries =
-      new LinkedHashMap<>();
+  private final LinkedHashSet<Delivery> deliveries = new LinkedHashSet<>();
   private boolean running;
 
   DeliveryQueue(Scheduler scheduler, ReadRateLimit rateLimit) {
@@ -26,16 +42,17 @@ final class DeliveryQueue {
 
   /** Completes {@code read}. If it is cancelled first, {@code result} is released at once. */
   void submitDelivery(ReadResult result, CompletableFuture<ReadResult> read) {
+    var delivery = new Delivery(result, read);
     if (result.batches().readableBytes() < MIN_BULK_BYTES) {
-      completeRead(read, result);
+      delivery.completeRead();
       return;
     }
-    deliveries.put(read, result);
+    deliveries.add(delivery);
     var _ =
         read.whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                scheduler.execute(() -> cancelDelivery(read));
+                scheduler.execute(() -> cancelDelivery(delivery));
               }
             });
     if (!running) {
@@ -43,10 +60,9 @@ final class DeliveryQueue {
     }
   }
 
-  private void cancelDelivery(CompletableFuture<ReadResult> read) {
-    ReadResult result = deliveries.remove(read);
-    if (result != null) {
-      result.batches().release();
+  private void cancelDelivery(Delivery delivery) {
+    if (deliveries.remove(delivery)) {
+      delivery.result.batches().release();
     }
   }
 
@@ -58,16 +74,10 @@ final class DeliveryQueue {
         scheduler.scheduleNs(delayNs, this::runDeliveries);
         return;
       }
-      var delivery = deliveries.pollFirstEntry();
-      pacer.chargeBytes(delivery.getValue().batches().readableBytes());
-      completeRead(delivery.getKey(), delivery.getValue());
+      Delivery delivery = deliveries.removeFirst();
+      pacer.chargeBytes(delivery.result.batches().readableBytes());
+      delivery.completeRead();
     }
     running = false;
-  }
-
-  private static void completeRead(CompletableFuture<ReadResult> read, ReadResult result) {
-    if (!read.complete(result)) {
-      result.batches().release();
-    }
   }
 }
