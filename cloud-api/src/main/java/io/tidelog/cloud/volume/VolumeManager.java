@@ -3,6 +3,7 @@ package io.tidelog.cloud.volume;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.common.Completions;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,8 +25,9 @@ public interface VolumeManager extends AutoCloseable {
   CompletableFuture<String> createVolume(String clientToken, long capacityBytes);
 
   /**
-   * Creates a volume for the writer of {@code placement}. A call with another placement, or on
-   * another manager, may create a second volume with the same {@code clientToken}.
+   * Creates a volume for the writer of {@code placement}. A call with another placement, on another
+   * manager or after the failure of a service may create a second volume with the same {@code
+   * clientToken}.
    */
   default CompletableFuture<String> createVolume(
       String clientToken, long capacityBytes, VolumePlacement placement) {
@@ -44,6 +46,7 @@ public interface VolumeManager extends AutoCloseable {
   /** Deletes a volume that has no attachment. */
   CompletableFuture<Void> deleteVolume(String volumeId);
 
+  /** Omits the volumes of a service that does not answer, and fails if none does. */
   CompletableFuture<List<VolumeDescription>> listVolumes();
 
   /** Asks the storage about one volume, since a listing may omit a new one. */
@@ -63,6 +66,15 @@ public interface VolumeManager extends AutoCloseable {
    */
   default String getServiceId(String volumeId) {
     return "";
+  }
+
+  /**
+   * Returns, without I/O, whether each service answered its last {@link #listVolumes}, by {@link
+   * #getServiceId}. Empty before the first listing, and for a back end without a choice of
+   * services.
+   */
+  default Map<String, Boolean> getAvailabilityByServiceId() {
+    return Map.of();
   }
 
   /** Returns whether a volume attaches only to the hosts of one zone. */

@@ -87,13 +87,20 @@ final class RbdManager implements VolumeManager {
         });
   }
 
+  /** Lists an incomplete image with capacityBytes=0, so that an audit can delete it. */
   @Override
   public CompletableFuture<List<VolumeDescription>> listVolumes() {
     return executor.submitCall(
         () ->
             pool.listImages().stream()
                 .filter(name -> name.startsWith(IMAGE_PREFIX))
-                .flatMap(name -> findVolume(name).stream())
+                .map(
+                    name ->
+                        findVolume(name)
+                            .orElseGet(
+                                () ->
+                                    new VolumeDescription(
+                                        name, 0, List.of(), name.substring(IMAGE_PREFIX.length()))))
                 .toList());
   }
 

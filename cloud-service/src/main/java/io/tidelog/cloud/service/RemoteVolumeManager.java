@@ -8,8 +8,9 @@ import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** The management API of the volume service. */
 public class RemoteVolumeManager implements VolumeManager {
@@ -92,18 +93,39 @@ public class RemoteVolumeManager implements VolumeManager {
     return router.getChannel(volumeId).callService(new VolumeRequest.DeleteVolume(volumeId));
   }
 
-  /** Fails if any node does, since a partial list would make existing volumes look deleted. */
+  @Override
+  public Map<String, Boolean> getAvailabilityByServiceId() {
+    return selector.getAvailabilityByServiceId();
+  }
+
   @Override
   public CompletableFuture<List<VolumeDescription>> listVolumes() {
-    CompletableFuture<List<VolumeDescription>> result =
-        CompletableFuture.completedFuture(List.of());
-    for (VolumeChannel channel : router.getChannels()) {
-      result =
-          result.thenCombine(
-              listNodeVolumes(channel),
-              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
-    }
-    return result;
+    List<CompletableFuture<List<VolumeDescription>>> listings =
+        IntStream.range(0, router.getChannels().size()).mapToObj(this::probeNode).toList();
+    CompletableFuture<Void> completion = Completions.awaitAll(listings);
+    return completion
+        .exceptionallyCompose(
+            _ ->
+                listings.stream().allMatch(CompletableFuture::isCompletedExceptionally)
+                    ? completion
+                    : CompletableFuture.completedFuture(null))
+        .thenApply(
+            _ ->
+                listings.stream()
+                    .filter(listing -> !listing.isCompletedExceptionally())
+                    .flatMap(listing -> listing.join().stream())
+                    .toList());
+  }
+
+  /** Lists a node's volumes, and records whether it has answered. THROTTLED is an answer. */
+  private CompletableFuture<List<VolumeDescription>> probeNode(int nodeIndex) {
+    return listNodeVolumes(router.getChannels().get(nodeIndex))
+        .whenComplete(
+            (_, error) ->
+                selector.setAvailable(
+                    nodeIndex,
+                    error == null
+                        || VolumeException.hasKind(error, VolumeException.Kind.THROTTLED)));
   }
 
   private static CompletableFuture<List<VolumeDescription>> listNodeVolumes(VolumeChannel channel) {

@@ -33,7 +33,7 @@ final class NodeSelectorTest {
     assertArrayEquals(
         new int[] {0, 24, 0, 0}, countVolumes(number -> selectNode(number, "a", "0")));
     assertArrayEquals(
-        new int[] {6, 6, 6, 6}, countVolumes(number -> selectNode(100 + number, "a", "0", "1")));
+        new int[] {0, 0, 12, 12}, countVolumes(number -> selectNode(100 + number, "a", "0", "1")));
     assertArrayEquals(
         new int[] {6, 6, 6, 6}, countVolumes(number -> selectNode(200 + number, "c")));
   }
@@ -44,6 +44,16 @@ final class NodeSelectorTest {
 
     assertEquals(nodeIndex, selectNode(1, "a"));
     assertEquals(nodeIndex, selectNode(1, "b"));
+  }
+
+  @Test
+  void movesARetryFromAnUnavailableNodeEvenToAnAvoidedOne() {
+    int nodeIndex = selectNode(1, "a");
+    selector.setAvailable(nodeIndex, false);
+
+    assertEquals(1 - nodeIndex, selectNode(1, "a", String.valueOf(1 - nodeIndex), "2", "3"));
+    selector.setAvailable(nodeIndex, true);
+    assertEquals(1 - nodeIndex, selectNode(1, "a"));
   }
 
   @Test

@@ -2,14 +2,10 @@ package io.tidelog.controller.mirror;
 
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
-import io.tidelog.cloud.volume.VolumePlacement;
-import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupStore;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 
 /**
  * The clock and the storage of a process that uses the mirror.
@@ -24,29 +20,15 @@ public record MirrorContext(
     BackupStore backups,
     long capacityBytes) {
 
-  /** Creates the volumes of a pair, with retries. The same arguments yield the same volumes. */
+  /** Creates the volumes of a pair whose number is at least {@code pairNumber}, with retries. */
   CompletableFuture<MirrorPair> createPair(
       TaskScope scope, String clusterId, long generationNumber, long pairNumber) {
-    // Tokens that end in consecutive numbers select different nodes of the volume service.
-    List<CompletableFuture<String>> volumeIds =
-        LongStream.range(
-                pairNumber * MirrorPair.VOLUME_COUNT, (pairNumber + 1) * MirrorPair.VOLUME_COUNT)
-            .mapToObj(number -> "mirror-" + clusterId + "-" + generationNumber + "-" + number)
-            .map(
-                token ->
-                    scope.retryCall(
-                        "create a mirror volume",
-                        TaskScope.CLOUD_TIMEOUT_MS,
-                        () ->
-                            volumeManager.createVolume(
-                                token, capacityBytes, new VolumePlacement(volumeHost.getHostId()))))
-            .toList();
-    return Completions.awaitAll(volumeIds)
-        .thenApply(
-            _ ->
-                new MirrorPair(
-                    pairNumber,
-                    volumeIds.stream().map(CompletableFuture::join).toList(),
-                    capacityBytes));
+    return new PairCreation(this, scope, getClientTokenPrefix(clusterId, generationNumber), false)
+        .createPair(pairNumber);
+  }
+
+  /** A volume's client token is this prefix and a number, which is unique in the generation. */
+  static String getClientTokenPrefix(String clusterId, long generationNumber) {
+    return "mirror-" + clusterId + "-" + generationNumber + "-";
   }
 }

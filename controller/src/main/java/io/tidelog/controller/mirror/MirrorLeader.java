@@ -287,6 +287,7 @@ public final class MirrorLeader implements AutoCloseable {
       var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
     }
     bucketMonitor.monitorBucket(state.getClusterId());
+    new MirrorAuditor(context.volumeManager(), scope, state).scheduleAudit();
     rotation = new MirrorRotation(context, scope, state, pair, proposer);
     notifyServingStarted(rotation);
   }

@@ -6,6 +6,7 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
 import io.tidelog.controller.backup.BackupSource;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -90,6 +91,7 @@ final class MirrorRotation implements BackupSource {
   private boolean isSwitchDue() {
     MirrorCursor cursor = state.getAppliedCursor();
     return cursor.position() >= cursor.pair().capacityBytes() / 2
+        || needsSecondService(cursor.pair())
         || pair.getVolumes().stream()
             .anyMatch(
                 volume ->
@@ -103,23 +105,19 @@ final class MirrorRotation implements BackupSource {
         "Replacing the mirror's volumeIds={} at position={}",
         cursor.pair().volumeIds(),
         cursor.position());
-    return context
-        .createPair(
-            scope,
-            state.getClusterId(),
-            requireNonNull(state.getGeneration()).number(),
-            cursor.pair().number() + 1)
-        .thenCompose(
-            next ->
-                Completions.awaitAll(next.volumeIds().stream().map(this::attachVolume).toList())
-                    .thenCompose(_ -> proposer.submitAction(new LogEntry.SwitchMirror(next))));
+    String tokenPrefix =
+        MirrorContext.getClientTokenPrefix(
+            state.getClusterId(), requireNonNull(state.getGeneration()).number());
+    return new PairCreation(context, scope, tokenPrefix, true)
+        .createPair(cursor.pair().number() + 1)
+        .thenCompose(next -> proposer.submitAction(new LogEntry.SwitchMirror(next)));
   }
 
-  private CompletableFuture<Void> attachVolume(String volumeId) {
-    return scope.retryCall(
-        "attach the mirror's volumeId=" + volumeId,
-        TaskScope.CLOUD_TIMEOUT_MS,
-        () -> context.volumeManager().attachVolume(volumeId, context.volumeHost().getHostId()));
+  /** Two volumes on one service are one copy, which is acceptable only while no other answers. */
+  private boolean needsSecondService(MirrorPair current) {
+    VolumeManager manager = context.volumeManager();
+    return Collections.frequency(manager.getAvailabilityByServiceId().values(), true) > 1
+        && current.volumeIds().stream().map(manager::getServiceId).distinct().count() == 1;
   }
 
   /** Until an entry states that the switch is confirmed, the next leader needs the old pair. */

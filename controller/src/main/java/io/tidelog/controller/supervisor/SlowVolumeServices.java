@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps new WALs off the volume services on which a WAL was recently slow. The back end chooses a
- * volume's service, so a spare on such a service is released and requested again. Confined to the
- * supervisor's scheduler.
+ * Keeps new WALs off the volume services that are unavailable, or on which a WAL was recently slow
+ * or failed. The back end chooses a volume's service, so a spare on such a service is released and
+ * requested again. Confined to the supervisor's scheduler.
  */
 final class SlowVolumeServices {
   private static final long AVOIDANCE_MS = 300_000;
@@ -36,19 +36,33 @@ final class SlowVolumeServices {
     return manager.getServiceId(first.volumeId()).equals(manager.getServiceId(second.volumeId()));
   }
 
-  /** Returns the numbers of the released volumes: none unless an OPEN WAL is on another service. */
+  /** Returns whether the volume's service does not answer, while another one does. */
+  boolean isUnavailable(String volumeId) {
+    Map<String, Boolean> availability = manager.getAvailabilityByServiceId();
+    return availability.containsValue(true)
+        && !availability.getOrDefault(manager.getServiceId(volumeId), true);
+  }
+
+  /**
+   * Returns the numbers of the released volumes. A spare on a service that is only slow is kept
+   * unless an OPEN WAL is on a better one.
+   */
   Set<Long> releaseSlowSpares() {
     expiryMsByServiceId.values().removeIf(expiryMs -> expiryMs <= context.getTimeMs());
     FleetTable fleet = context.getFleet();
     if (expiryMsByServiceId.isEmpty()
-        || fleet.getTargetWals().stream().allMatch(wal -> isAvoided(wal.volumeId()))) {
+        && !manager.getAvailabilityByServiceId().containsValue(false)) {
       return Set.of();
     }
+    boolean hasBetterService =
+        fleet.getTargetWals().stream()
+            .anyMatch(wal -> !isAvoided(wal.volumeId()) && !isUnavailable(wal.volumeId()));
     Set<Long> volumeNumbers = new HashSet<>();
     for (Volume volume : fleet.getVolumes()) {
       if (volume.phase() == Volume.Phase.SPARE
           && volume.volumeId() != null
-          && isAvoided(volume.volumeId())) {
+          && (isUnavailable(volume.volumeId())
+              || (hasBetterService && isAvoided(volume.volumeId())))) {
         volumeNumbers.add(volume.volumeNumber());
         context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
       }

@@ -26,6 +26,11 @@ final class StallReports {
         walEpoch, new Stall(nowMs, nowMs), (stall, _) -> new Stall(stall.firstReportMs(), nowMs));
   }
 
+  boolean hasRecentReport(long walEpoch) {
+    Stall stall = stallsByWalEpoch.get(walEpoch);
+    return stall != null && context.getTimeMs() - stall.lastReportMs() <= WINDOW_MS;
+  }
+
   List<Integer> listStalledBrokerIds() {
     removeEndedStalls();
     return context.getFleet().getWals().stream()

@@ -86,7 +86,7 @@ public final class Supervisor implements AutoCloseable {
     stalls = new StallReports(context);
     degradations =
         new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
-    wals = new WalManager(context, detector, loads, takeovers, slowServices);
+    wals = new WalManager(context, detector, loads, takeovers, slowServices, stalls);
     followers = new FollowerPlanner(context);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices);
     volumePlanner =
@@ -168,8 +168,12 @@ public final class Supervisor implements AutoCloseable {
         degradations.onSlowWalRetired(walEpoch);
         fleetChanged = true;
       }
-      case BrokerCommand.RetireWal(long walEpoch, boolean failed) when !failed -> {
-        degradations.onSlowWalRetired(walEpoch);
+      case BrokerCommand.RetireWal(long walEpoch, boolean failed) -> {
+        if (failed) {
+          wals.onWalFailed(walEpoch);
+        } else {
+          degradations.onSlowWalRetired(walEpoch);
+        }
         fleetChanged = true;
       }
       case TopicCommand.BeginTopicDeletions _, TopicCommand.DeleteTopics _ ->

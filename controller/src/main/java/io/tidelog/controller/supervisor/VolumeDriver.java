@@ -73,6 +73,9 @@ final class VolumeDriver {
     long startTimeMs;
     long nextCallTimeMs = Long.MIN_VALUE;
     int callCount;
+
+    /** Whether a call has failed with an error that may be specific to its volume. */
+    boolean failed;
   }
 
   private final LeaderContext context;
@@ -123,6 +126,17 @@ final class VolumeDriver {
     Operation operation = operations.get(new CallKey(Action.ATTACH, volume.volumeNumber(), hostId));
     return operation != null
         && operation.callCount > 0
+        && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
+  }
+
+  /**
+   * Returns whether the creation has failed and is overdue. One that is only slow has not failed.
+   */
+  boolean isCreationFailing(Volume volume) {
+    Operation operation =
+        operations.get(new CallKey(Action.CREATE, volume.volumeNumber(), volume.writerHostId()));
+    return operation != null
+        && operation.failed
         && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
   }
 
@@ -281,6 +295,11 @@ final class VolumeDriver {
         error.toString());
     context.metrics.volumeCallFailures.inc();
     operation.nextCallTimeMs = Math.min(operation.nextCallTimeMs, nowMs + RETRY_DELAY_MS);
+    operation.failed |= !VolumeException.hasKind(error, Kind.REJECTED);
+    if (key.action() == Action.CREATE && call.volume().phase() == Volume.Phase.RELEASED) {
+      // VolumeAuditor finds anything that the calls have created by its client token.
+      context.submitCommand(key, new SupervisorCommand.RemoveVolume(key.volumeNumber()));
+    }
     if (key.action() == Action.ATTACH && VolumeException.hasKind(error, Kind.REJECTED)) {
       rejectionTimeMsByHostId.put(key.hostId(), nowMs);
       if (!key.hostId().equals(call.volume().writerHostId())) {

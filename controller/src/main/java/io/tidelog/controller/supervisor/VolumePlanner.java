@@ -93,15 +93,21 @@ final class VolumePlanner {
       if (volume.phase() == Volume.Phase.SPARE
           && (spare == null
               || volume.capacityBytes() != capacityBytes
-              || (!volume.equals(spare) && spare.isAttached(spare.writerHostId())))) {
+              || (!volume.equals(spare)
+                  && (spare.isAttached(spare.writerHostId())
+                      || driver.isCreationFailing(volume))))) {
         context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
       }
     }
   }
 
-  /** A second volume races an overdue attachment to the writer, and the slower one is released. */
+  /**
+   * A second volume races a failing creation or an overdue attachment to the writer, and the slower
+   * one is released. A second volume whose own creation fails is replaced.
+   */
   private boolean needsSecondSpare(Volume spare) {
-    return driver.isAttachmentOverdue(spare, spare.writerHostId())
+    return (driver.isCreationFailing(spare)
+            || driver.isAttachmentOverdue(spare, spare.writerHostId()))
         && context.getFleet().getSpareVolumes(spare.writerHostId()).size() == 1;
   }
 

@@ -26,6 +26,7 @@ final class WalManager {
   private final LoadTracker loads;
   private final TakeoverPlanner takeovers;
   private final SlowVolumeServices slowServices;
+  private final StallReports stalls;
   private final long capacityBytes;
   private final Map<Long, Long> attachTimeMsByVolumeNumber = new HashMap<>();
   private final Map<Long, Long> assignmentTimeMsByWalEpoch = new HashMap<>();
@@ -35,13 +36,23 @@ final class WalManager {
       FailureDetector detector,
       LoadTracker loads,
       TakeoverPlanner takeovers,
-      SlowVolumeServices slowServices) {
+      SlowVolumeServices slowServices,
+      StallReports stalls) {
+    this.stalls = stalls;
     this.loads = loads;
     this.takeovers = takeovers;
     this.slowServices = slowServices;
     this.context = context;
     this.detector = detector;
     capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+  }
+
+  /** Must be called for RetireWal with failed=true, which also ends the WAL of a drained broker. */
+  void onWalFailed(long walEpoch) {
+    Wal wal = context.getFleet().findWal(walEpoch);
+    if (wal != null && context.getFleet().isHolderInPhase(wal, Broker.Phase.ACTIVE)) {
+      slowServices.recordSlowWal(wal);
+    }
   }
 
   void reconcileWals() {
@@ -121,7 +132,11 @@ final class WalManager {
         context.getFleet().isHolderInPhase(wal, Broker.Phase.DRAINING)
             && partitions.getOwnedIds(walEpoch).isEmpty()
             && !takeovers.isAwaitedAsTarget(walEpoch);
-    if (timedOut || drained) {
+    // The leader alone may have lost the service, so an OPEN WAL also needs its writer's report.
+    boolean unreachable =
+        (wal.phase() == Wal.Phase.ASSIGNED || stalls.hasRecentReport(walEpoch))
+            && slowServices.isUnavailable(wal.volumeId());
+    if (timedOut || drained || unreachable) {
       context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
     }
   }

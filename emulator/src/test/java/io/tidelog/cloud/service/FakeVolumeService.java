@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The real {@link VolumeService} and the real clients, over memory and a simulated network that
@@ -24,7 +26,11 @@ import java.util.random.RandomGenerator;
  * those of {@link VolumeModelSettings}.
  */
 public final class FakeVolumeService extends RemoteVolumeManager {
+  /** The number of nodes that clients see. They share one service, and each lists its own ids. */
+  public static final String NODE_COUNT_KEY = "simulation.volume.node.count";
+
   private static final long MAX_NETWORK_DELAY_NS = 100_000;
+  private static final long FROZEN_REQUEST_TIMEOUT_MS = 120_000;
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -41,16 +47,9 @@ public final class FakeVolumeService extends RemoteVolumeManager {
     var node = new Node(scheduler, random, modelSettings);
     super(
         new VolumeRouter(
-            List.of(
-                request -> {
-                  var result = node.service.handleRequest(request);
-                  scheduler.scheduleMs(
-                      getTimeoutMs(request),
-                      () ->
-                          result.completeExceptionally(
-                              new TimeoutException("No response to " + request)));
-                  return result;
-                })),
+            IntStream.range(0, Integer.parseInt(modelSettings.getOrDefault(NODE_COUNT_KEY, "1")))
+                .mapToObj(node::createChannel)
+                .toList()),
         List.of());
     this.scheduler = scheduler;
     this.random = random;
@@ -66,6 +65,20 @@ public final class FakeVolumeService extends RemoteVolumeManager {
   /** Returns the view of a new process on {@code hostId}. */
   public FakeHost createHost(String hostId) {
     return new FakeHost(hostId);
+  }
+
+  /** The requests to an unavailable node fail at once, or time out if it is {@code frozen}. */
+  public void stopNode(int nodeIndex, boolean frozen) {
+    node.frozenByStoppedIndex.put(nodeIndex, frozen);
+  }
+
+  public void startNode(int nodeIndex) {
+    node.frozenByStoppedIndex.remove(nodeIndex);
+  }
+
+  /** Fails each creation whose clientToken matches, as for an incomplete RBD image. */
+  public void failCreations(Predicate<String> isFailingToken) {
+    node.isFailingToken = isFailingToken;
   }
 
   public FaultInjector getFaults() {
@@ -91,6 +104,8 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   private static final class Node {
     final MemoryVolumeStorage storage;
+    final Map<Integer, Boolean> frozenByStoppedIndex = new HashMap<>();
+    Predicate<String> isFailingToken = _ -> false;
     VolumeService service;
     private final Scheduler scheduler;
     private final RandomGenerator random;
@@ -102,6 +117,40 @@ public final class FakeVolumeService extends RemoteVolumeManager {
       settings = new Settings(modelSettings);
       storage = new MemoryVolumeStorage(scheduler, random);
       service = createService(List.of());
+    }
+
+    VolumeChannel createChannel(int nodeIndex) {
+      return request -> {
+        var result = handleRequest(nodeIndex, request);
+        scheduler.scheduleMs(
+            getTimeoutMs(request),
+            () -> result.completeExceptionally(new TimeoutException("No response to " + request)));
+        String idPrefix = VolumeRouter.formatIdPrefix(nodeIndex);
+        return result.thenApply(
+            response ->
+                response instanceof VolumeResponse.Listed listed
+                    ? new VolumeResponse.Listed(
+                        listed.volumes().stream()
+                            .filter(volume -> volume.volumeId().startsWith(idPrefix))
+                            .toList())
+                    : response);
+      };
+    }
+
+    CompletableFuture<VolumeResponse> handleRequest(int nodeIndex, VolumeRequest request) {
+      if (!frozenByStoppedIndex.containsKey(nodeIndex)
+          && !(request instanceof VolumeRequest.CreateVolume creation
+              && isFailingToken.test(creation.clientToken()))) {
+        return service.handleRequest(request);
+      }
+      request.releaseData();
+      var result = new CompletableFuture<VolumeResponse>();
+      scheduler.scheduleMs(
+          frozenByStoppedIndex.getOrDefault(nodeIndex, false) ? FROZEN_REQUEST_TIMEOUT_MS : 1,
+          () ->
+              result.completeExceptionally(
+                  new IOException("Injected failure of nodeIndex=" + nodeIndex)));
+      return result;
     }
 
     VolumeService createService(List<VolumeState> volumes) {
@@ -132,7 +181,9 @@ public final class FakeVolumeService extends RemoteVolumeManager {
         return VolumeHandle.reportLockedVolume(volumeId, hostId);
       }
       return VolumeHandle.openVolume(
-          this::sendRequest, target, () -> lockOwners.remove(target, this));
+          request -> sendRequest(Integer.parseInt(getServiceId(volumeId)), request),
+          target,
+          () -> lockOwners.remove(target, this));
     }
 
     /** Holds requests and responses in the network until the partition ends. */
@@ -149,7 +200,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
       lockOwners.values().removeIf(this::equals);
     }
 
-    private CompletableFuture<VolumeResponse> sendRequest(VolumeRequest request) {
+    private CompletableFuture<VolumeResponse> sendRequest(int nodeIndex, VolumeRequest request) {
       var result = new CompletableFuture<VolumeResponse>();
       if (killed) {
         request.releaseData();
@@ -158,7 +209,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
       transmitMessage(
           () ->
               scheduler.onCompletion(
-                  node.service.handleRequest(request),
+                  node.handleRequest(nodeIndex, request),
                   response ->
                       transmitMessage(
                           () -> {
