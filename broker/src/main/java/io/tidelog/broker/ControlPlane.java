@@ -95,7 +95,8 @@ public final class ControlPlane implements AutoCloseable {
         new CoordinatorStateSampler(
             settings.getValue(NodeSettings.NODE_ID),
             log,
-            Math.max(groupSettings.getMaxStateBytes(), GroupSettings.getDefaultStateBytes()));
+            groupSettings.getHeapCapacityBytes(),
+            groups::findHeapBytes);
     log.addListener(logAccess);
     log.addListener(groups);
     AdminApis.registerHandlers(

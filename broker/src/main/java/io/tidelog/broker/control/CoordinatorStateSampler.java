@@ -5,6 +5,11 @@ import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.CoordinatorState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import org.apache.kafka.coordinator.group.StateSize;
 
 /** Measures this broker's {@link CoordinatorState} on the log's thread. Thread-safe. */
 public final class CoordinatorStateSampler {
@@ -12,14 +17,17 @@ public final class CoordinatorStateSampler {
 
   private final int brokerId;
   private final Log log;
-  private final long heapLimitBytes;
+  private final long heapCapacityBytes;
+  private final IntFunction<OptionalLong> findGroupHeapBytes;
   private volatile CoordinatorState state = CoordinatorState.EMPTY;
 
-  /** {@code heapLimitBytes} is the stored size up to which the heap lets the state grow. */
-  public CoordinatorStateSampler(int brokerId, Log log, long heapLimitBytes) {
+  /** {@code findGroupHeapBytes} has no result for an offsets partition that is still loading. */
+  public CoordinatorStateSampler(
+      int brokerId, Log log, long heapCapacityBytes, IntFunction<OptionalLong> findGroupHeapBytes) {
     this.brokerId = brokerId;
     this.log = log;
-    this.heapLimitBytes = heapLimitBytes;
+    this.heapCapacityBytes = heapCapacityBytes;
+    this.findGroupHeapBytes = findGroupHeapBytes;
     log.getScheduler().scheduleMs(INTERVAL_MS, this::takeSample);
   }
 
@@ -27,22 +35,63 @@ public final class CoordinatorStateSampler {
     return state;
   }
 
+  /**
+   * Gives each partition the larger of its two shares of {@code capacity}, in stored bytes. If the
+   * heap estimates would exceed the capacity, the results fill it exactly: this broker holds that
+   * state, so an equal one can take it over, but neither can take more.
+   */
+  static Map<Long, Long> convertSizes(Map<Long, StateSize> sizes, StateSize capacity) {
+    double scale = (double) capacity.storedBytes() / (double) capacity.heapBytes();
+    ToDoubleFunction<StateSize> getExcessBytes =
+        size -> Math.max(0, scale * (double) size.heapBytes() - (double) size.storedBytes());
+    long freeBytes =
+        capacity.storedBytes() - sizes.values().stream().mapToLong(StateSize::storedBytes).sum();
+    double factor =
+        Math.clamp(
+            (double) freeBytes
+                / Math.max(1, sizes.values().stream().mapToDouble(getExcessBytes).sum()),
+            0,
+            1);
+    Map<Long, Long> converted = new HashMap<>();
+    long remainderBytes = 0;
+    for (Map.Entry<Long, StateSize> entry : sizes.entrySet()) {
+      long sizeBytes =
+          remainderBytes
+              + entry.getValue().storedBytes()
+              + (long) Math.ceil(factor * getExcessBytes.applyAsDouble(entry.getValue()));
+      remainderBytes =
+          factor > 0 && factor < 1 ? sizeBytes - CoordinatorState.roundSize(sizeBytes) : 0;
+      converted.put(entry.getKey(), sizeBytes - remainderBytes);
+    }
+    return converted;
+  }
+
   private void takeSample() {
-    Map<Long, Long> sizes = new HashMap<>();
+    // A broker at its limit can still take over from another one at its limit.
+    long capacityBytes = Math.min(heapCapacityBytes / 2, 2 * log.getMaxKeyedSizeBytes());
+    Map<Long, StateSize> sizes = new TreeMap<>();
     for (CoordinatorTopic topic : CoordinatorTopic.values()) {
       for (int index = 0; index < CoordinatorTopic.PARTITION_COUNT; index++) {
         long partitionId = TopicLookup.findPartitionId(log.getView(), topic.getTopicName(), index);
         LeaderPartition partition = log.findPartition(partitionId);
         if (partition != null && partition.getStatus() == LeaderPartition.Status.ACTIVE) {
-          sizes.put(partitionId, partition.getKeyedSizeBytes());
+
+          OptionalLong heapBytes =
+              topic == CoordinatorTopic.GROUPS
+                  ? findGroupHeapBytes.apply(index)
+                  : OptionalLong.of(0);
+          if (heapBytes.isPresent()) {
+            sizes.put(
+                partitionId, new StateSize(partition.getKeyedSizeBytes(), heapBytes.getAsLong()));
+          }
         }
       }
     }
-    // A broker at its limit can still take over from another one at its limit.
-    long capacityBytes = 2 * Math.min(heapLimitBytes, log.getMaxKeyedSizeBytes());
+
     state =
         new CoordinatorState(
-            sizes, capacityBytes == 0 ? Map.of() : Map.of(brokerId, capacityBytes));
+            convertSizes(sizes, new StateSize(capacityBytes, heapCapacityBytes)),
+            capacityBytes == 0 ? Map.of() : Map.of(brokerId, capacityBytes));
     log.getScheduler().scheduleMs(INTERVAL_MS, this::takeSample);
   }
 }

@@ -6,6 +6,7 @@ import io.tidelog.broker.network.KafkaRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -47,13 +49,12 @@ final class ClassicMembership {
     var allocation =
         requireAllocation(
             request, limit.beginJoin(request.getTenant(), request.context().clientId(), data));
-    return service
-        .addMembership(
-            request,
-            data.groupId(),
-            data.groupId().length(),
-            coordinator ->
-                coordinator.joinGroup(request.context(), data, BufferSupplier.NO_CACHING))
+    Function<GroupCoordinator, CompletableFuture<JoinGroupResponseData>> join =
+        coordinator -> coordinator.joinGroup(request.context(), data, BufferSupplier.NO_CACHING);
+    // A known member creates no group, and the leader's SyncGroup is charged for its metadata.
+    return (data.memberId().isEmpty()
+            ? service.addMembership(request, data.groupId(), data.groupId().length(), 0, join)
+            : service.callCoordinator(request, data.groupId(), join))
         .whenComplete(
             (response, _) ->
                 limit.endJoin(

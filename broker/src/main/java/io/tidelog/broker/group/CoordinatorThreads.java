@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.group.GroupBudget;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /** Where Kafka's group coordinator runs. The simulation replaces the threads with its scheduler. */
@@ -12,7 +13,8 @@ interface CoordinatorThreads extends AutoCloseable {
   Executor getMetadataExecutor();
 
   /** Builds and starts the coordinator, in a task of {@link #getMetadataExecutor}. */
-  GroupCoordinator startCoordinator(GroupSettings settings, OffsetsLog offsetsLog, Time time);
+  GroupCoordinator startCoordinator(
+      GroupSettings settings, OffsetsLog offsetsLog, Time time, GroupBudget budget);
 
   /** Runs {@code operation} on the log's thread for a coordinator event, and returns its result. */
   <T> T awaitLogOperation(Supplier<CompletableFuture<T>> operation);

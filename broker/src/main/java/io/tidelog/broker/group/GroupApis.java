@@ -33,6 +33,7 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.SizeEstimates;
 
 /** Answers the requests for group membership and group administration. */
 public final class GroupApis {
@@ -104,6 +105,7 @@ public final class GroupApis {
             request,
             data.groupId(),
             data.size(new ObjectSerializationCache(), request.getVersion()),
+            SizeEstimates.estimateElementBytes(data.subscribedTopicNames()),
             heartbeat)
         : service.callCoordinator(request, data.groupId(), heartbeat);
   }

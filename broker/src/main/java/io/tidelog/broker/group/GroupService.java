@@ -5,7 +5,6 @@ import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.ShardTable;
-import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.log.api.LeaderPartition;
@@ -16,6 +15,7 @@ import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -30,6 +30,8 @@ import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.SizeEstimates;
+import org.apache.kafka.coordinator.group.StateSize;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +54,6 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   private static final long CLOCK_POLL_INTERVAL_MS = 10;
   private static final Logger LOG = LoggerFactory.getLogger(GroupService.class);
-  private static final RateLimitedLogger CLIENT_LOGGER = new RateLimitedLogger(LOG);
 
   private final LogAccess logAccess;
   private final CoordinatorThreads threads;
@@ -82,7 +83,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
         logAccess,
         verifier,
         clock,
-        new KafkaCoordinatorThreads(brokerId, logAccess, authorizer));
+        new KafkaCoordinatorThreads(brokerId, logAccess, authorizer),
+        settings.getHeapCapacityBytes());
   }
 
   GroupService(
@@ -90,13 +92,15 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       LogAccess logAccess,
       OffsetCommitVerifier verifier,
       ClusterClock clock,
-      CoordinatorThreads threads) {
+      CoordinatorThreads threads,
+      long heapCapacityBytes) {
     this.logAccess = logAccess;
     this.threads = threads;
     Log log = logAccess.getLog();
     stateLimit =
         new GroupStateLimit(
-            () -> Math.min(settings.getMaxStateBytes(), log.getMaxKeyedSizeBytes()));
+            () -> Math.min(settings.getMaxStateBytes(), log.getMaxKeyedSizeBytes()),
+            heapCapacityBytes);
     shards =
         new ShardTable<>(
             log,
@@ -112,7 +116,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             CompletableFuture.supplyAsync(
                 () ->
                     threads.startCoordinator(
-                        settings.withRetentionMargin(time::getRetentionMarginMs), offsetsLog, time),
+                        settings.withRetentionMargin(time::getRetentionMarginMs),
+                        offsetsLog,
+                        time,
+                        stateLimit),
                 threads.getMetadataExecutor()),
             started -> completeStart(started, time),
             coordinator::completeExceptionally);
@@ -152,55 +159,69 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   /**
    * As {@link #callCoordinator} for an operation that may store {@code sizeBytes} about a member.
+   * Its collections take {@code elementBytes} of heap in addition.
    */
   <T> CompletableFuture<T> addMembership(
       KafkaRequest request,
       String groupId,
       long sizeBytes,
+      long elementBytes,
       Function<GroupCoordinator, CompletableFuture<T>> operation) {
     return growState(
         request,
         groupId,
         GroupStateLimit.Growth.MEMBERSHIP,
-        sizeBytes,
+        new StateSize(
+            sizeBytes,
+            SizeEstimates.GROUP_HEAP_BYTES
+                + SizeEstimates.MEMBER_HEAP_BYTES
+                + sizeBytes
+                + elementBytes),
         operation,
         _ -> CompletableFuture.failedFuture(Errors.COORDINATOR_NOT_AVAILABLE.exception()));
   }
 
   /**
-   * As {@link #callCoordinator} for an operation that writes about {@code sizeBytes}. Calls {@code
+   * As {@link #callCoordinator} for an operation that adds about {@code size}. Calls {@code
    * operationAtLimit} instead if the state may not grow by that much.
    */
   <T> CompletableFuture<T> growState(
       KafkaRequest request,
       String groupId,
       GroupStateLimit.Growth growth,
-      long sizeBytes,
+      StateSize size,
       Function<GroupCoordinator, CompletableFuture<T>> operation,
       Function<GroupCoordinator, CompletableFuture<T>> operationAtLimit) {
     return callShard(
         request,
         groupId,
         shard -> {
-          if (!stateLimit.hasCapacity(shard, growth, sizeBytes)) {
-            CLIENT_LOGGER.logEvent(
-                growth,
-                () ->
-                    ("Group %s may not add %d bytes of %s to its partition of %d bytes. Delete unused groups,"
-                            + " or give the brokers more memory; see offsets.state.max.bytes")
-                        .formatted(groupId, sizeBytes, growth, shard.getSizeBytes()));
+          if (!hasCapacity(groupId, growth, size)) {
             return operationAtLimit.apply(coordinator.join());
           }
           CompletableFuture<T> result = operation.apply(coordinator.join());
-          shard.reservedBytes.addAndGet(sizeBytes);
+          shard.reservedSize.accumulateAndGet(size, StateSize::addSize);
           // A JoinGroup that its member repeats never completes.
           var _ =
               result
                   .copy()
                   .orTimeout(1, TimeUnit.MINUTES)
-                  .whenComplete((_, _) -> shard.reservedBytes.addAndGet(-sizeBytes));
+                  .whenComplete(
+                      (_, _) -> shard.reservedSize.accumulateAndGet(size, StateSize::subtractSize));
           return result;
         });
+  }
+
+  boolean hasCapacity(String groupId, GroupStateLimit.Growth growth, StateSize size) {
+    return stateLimit.hasCapacity(groupId, growth, size);
+  }
+
+  /** Returns the estimated heap of an offsets partition, or nothing until its load has ended. */
+  public OptionalLong findHeapBytes(int partitionIndex) {
+    GroupShard shard = publishedShards.get(partitionIndex);
+    return shard != null && shard.isActive()
+        ? OptionalLong.of(stateLimit.getHeapBytes(partitionIndex))
+        : OptionalLong.empty();
   }
 
   int getMaxWriteBytes() {

@@ -96,6 +96,11 @@ public final class GroupSettings {
     return HeapShare.getBytes(8);
   }
 
+  /** Returns the heap for the groups that moves and takeovers bring: half of it by default. */
+  public long getHeapCapacityBytes() {
+    return 4 * Math.max(maxStateBytes, getDefaultStateBytes());
+  }
+
   public long getMaxStateBytes() {
     return maxStateBytes;
   }

@@ -5,8 +5,9 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.StateSize;
 
 /** The election of Kafka's coordinator for one leader epoch of an offsets partition. */
 final class GroupShard implements ShardTable.Shard {
@@ -15,7 +16,7 @@ final class GroupShard implements ShardTable.Shard {
   private final CompletableFuture<Void> loading = new CompletableFuture<>();
 
   /** The estimated growth by the requests in progress. */
-  final AtomicLong reservedBytes = new AtomicLong();
+  final AtomicReference<StateSize> reservedSize = new AtomicReference<>(StateSize.ZERO);
 
   private volatile long storedBytes;
 
@@ -37,9 +38,12 @@ final class GroupShard implements ShardTable.Shard {
     storedBytes = partition.getKeyedSizeBytes();
   }
 
-  /** Returns the size of the stored records and of the reservations. */
-  long getSizeBytes() {
-    return storedBytes + reservedBytes.get();
+  long getStoredBytes() {
+    return storedBytes;
+  }
+
+  int getPartitionIndex() {
+    return PartitionIds.getPartitionIndex(partition.getPartitionId());
   }
 
   /** Returns whether the shard is loaded and its partition takes appends. Thread-safe. */

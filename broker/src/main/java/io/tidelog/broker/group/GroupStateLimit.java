@@ -1,26 +1,40 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.limits.RateLimitedLogger;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.group.GroupBudget;
+import org.apache.kafka.coordinator.group.StateSize;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
- * Limits the growth of stored groups and offsets, which are on the heap and in the WAL's state
- * ring. Requests are admitted before they reach the coordinator, because its batches mix groups.
- * What a move or a takeover brings never counts against the reserves for small commits and for
- * membership, so neither can stop a group. Thread-safe.
+ * Limits the growth of groups and offsets, which are on the heap and in the WAL's state ring.
+ * Growth is admitted before its records exist, because the coordinator's batches mix groups. What a
+ * move or a takeover brings never counts against the reserves for small commits and for membership,
+ * and what large groups add never counts against those of small groups. Thread-safe.
  */
-final class GroupStateLimit {
+final class GroupStateLimit implements GroupBudget {
+  private static final RateLimitedLogger LOG =
+      new RateLimitedLogger(LoggerFactory.getLogger(GroupStateLimit.class));
+
   /** With the reserves, this moves within 5 s. See journal/group-state-limits.md. */
   private static final long MAX_PARTITION_BYTES = 48 << 20;
 
   private static final int SMALL_GROWTH_BYTES = 16 << 10;
+  private static final double MAX_RESERVE = 4 / 16.0;
 
   /**
    * What a request adds, and by which fraction a large and a small request may exceed the limits.
    */
   enum Growth {
     OFFSETS(0, 1 / 16.0),
-    MEMBERSHIP(3 / 16.0, 4 / 16.0);
+    OFFSET_METADATA(2 / 16.0, 2 / 16.0),
+    MEMBERSHIP(3 / 16.0, MAX_RESERVE);
 
     private final double largeReserve;
     private final double smallReserve;
@@ -31,35 +45,136 @@ final class GroupStateLimit {
     }
   }
 
-  private record OwnedShards(List<GroupShard> shards, long initialSizeBytes) {}
+  /** {@code initialUsage} is a fraction of the broker's limit. */
+  private record OwnedShards(
+      List<GroupShard> shards, double initialUsage, SmallGroupReserve smallGroups) {}
 
   private final LongSupplier maxBrokerBytes;
-  private volatile OwnedShards owned = new OwnedShards(List.of(), 0);
+  private final long heapCapacityBytes;
+  private final long maxHeapBytes;
+  private final Map<Integer, LoadedShard> loadedByIndex = new ConcurrentHashMap<>();
+  private volatile OwnedShards owned =
+      new OwnedShards(List.of(), 0, new SmallGroupReserve(MAX_RESERVE));
 
-  GroupStateLimit(LongSupplier maxBrokerBytes) {
+  private record LoadedShard(Usage usage, SmallGroupReserve smallGroups) {}
+
+  /** {@code heapCapacityBytes} holds the groups of two brokers that have used their reserves. */
+  GroupStateLimit(LongSupplier maxBrokerBytes, long heapCapacityBytes) {
     this.maxBrokerBytes = maxBrokerBytes;
+    this.heapCapacityBytes = heapCapacityBytes;
+    maxHeapBytes = (long) ((double) heapCapacityBytes / (2 * (1 + MAX_RESERVE)));
   }
 
-  /** Requires the log's thread. */
-  void setShards(List<GroupShard> shards) {
+  synchronized void setShards(List<GroupShard> shards) {
     if (!shards.equals(owned.shards())) {
-      owned = new OwnedShards(shards, sumSizes(shards));
+      resetReserves(shards);
     }
   }
 
-  boolean hasCapacity(GroupShard shard, Growth growth, long sizeBytes) {
-    double reserve = sizeBytes <= SMALL_GROWTH_BYTES ? growth.smallReserve : growth.largeReserve;
-    long brokerLimitBytes = maxBrokerBytes.getAsLong();
-    long partitionLimitBytes = Math.min(MAX_PARTITION_BYTES, brokerLimitBytes * 3 / 4);
-    OwnedShards current = owned;
-    long baseBytes =
-        reserve == 0 ? brokerLimitBytes : Math.max(brokerLimitBytes, current.initialSizeBytes());
-    return shard.getSizeBytes() + sizeBytes <= (long) (partitionLimitBytes * (1 + reserve))
-        && sumSizes(current.shards()) + sizeBytes
-            <= baseBytes + (long) (brokerLimitBytes * reserve);
+  @Override
+  public synchronized void setUsage(int partitionIndex, @Nullable Usage usage) {
+    if (usage == null) {
+      loadedByIndex.remove(partitionIndex);
+    } else {
+      loadedByIndex.put(partitionIndex, new LoadedShard(usage, new SmallGroupReserve(MAX_RESERVE)));
+    }
+    resetReserves(owned.shards());
   }
 
-  private static long sumSizes(List<GroupShard> shards) {
-    return shards.stream().mapToLong(GroupShard::getSizeBytes).sum();
+  @Override
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
+  }
+
+  /** Returns 0 unless the partition is loaded. */
+  long getHeapBytes(int partitionIndex) {
+    LoadedShard loaded = loadedByIndex.get(partitionIndex);
+    return loaded == null ? 0 : loaded.usage().getHeapBytes();
+  }
+
+  @Override
+  public void requireCapacity(String groupId, StateSize size) {
+    if (!hasCapacity(groupId, Growth.MEMBERSHIP, size)) {
+      throw Errors.COORDINATOR_NOT_AVAILABLE.exception(
+          describeRefusal(groupId, Growth.MEMBERSHIP, size));
+    }
+  }
+
+  /** Logs a refusal. */
+  boolean hasCapacity(String groupId, Growth growth, StateSize size) {
+    int index = CoordinatorTopic.getPartitionIndex(groupId);
+    LoadedShard target = loadedByIndex.get(index);
+    // Without a loaded shard, the operation fails in the coordinator.
+    if (target == null || (size.storedBytes() <= 0 && size.heapBytes() <= 0)) {
+      return true;
+    }
+    boolean smallGrowth = size.storedBytes() <= SMALL_GROWTH_BYTES;
+    double reserve = smallGrowth ? growth.smallReserve : growth.largeReserve;
+    double smallGroupReserve = smallGrowth && target.usage().isSmallGroup(groupId) ? reserve : 0;
+    OwnedShards current = owned;
+    boolean fits = true;
+    double usage = 0;
+    double smallUsage = 0;
+    long heapBytes = size.heapBytes();
+    for (GroupShard shard : current.shards()) {
+      LoadedShard loaded = loadedByIndex.get(shard.getPartitionIndex());
+      StateSize smallSize = loaded == null ? StateSize.ZERO : loaded.usage().getSmallGroupsSize();
+      StateSize reserved = shard.reservedSize.get();
+      StateSize total = getSize(shard).addSize(reserved);
+      heapBytes += total.heapBytes();
+      usage += computeBrokerUsage(total);
+      smallUsage += computeBrokerUsage(smallSize);
+      if (shard.getPartitionIndex() == index) {
+        fits =
+            target
+                    .smallGroups()
+                    .admitsGrowth(
+                        computePartitionUsage(total),
+                        computePartitionUsage(smallSize),
+                        computePartitionUsage(size),
+                        smallGroupReserve)
+                || computePartitionUsage(total.addSize(size)) <= 1 + reserve;
+      }
+    }
+    double added = computeBrokerUsage(size);
+    double base = reserve == 0 ? 1 : Math.max(1, current.initialUsage());
+    fits &=
+        current.smallGroups().admitsGrowth(usage, smallUsage, added, smallGroupReserve)
+            || usage + added <= base + reserve;
+    // Every restart renews the reserves, which must not add up to the whole heap.
+    fits &= (double) heapBytes <= (double) heapCapacityBytes * (1 + reserve);
+    if (!fits) {
+      LOG.logEvent(growth, () -> describeRefusal(groupId, growth, size));
+    }
+    return fits;
+  }
+
+  private String describeRefusal(String groupId, Growth growth, StateSize size) {
+    return ("Group %s may not add %s of %s, with maxStoredBytes=%d and maxHeapBytes=%d for the broker."
+            + " Delete unused groups, or give the brokers more memory; see offsets.state.max.bytes")
+        .formatted(groupId, size, growth, maxBrokerBytes.getAsLong(), maxHeapBytes);
+  }
+
+  private void resetReserves(List<GroupShard> shards) {
+    owned =
+        new OwnedShards(
+            shards,
+            shards.stream().map(this::getSize).mapToDouble(this::computeBrokerUsage).sum(),
+            new SmallGroupReserve(MAX_RESERVE));
+  }
+
+  private StateSize getSize(GroupShard shard) {
+    return new StateSize(shard.getStoredBytes(), getHeapBytes(shard.getPartitionIndex()));
+  }
+
+  private double computeBrokerUsage(StateSize size) {
+    return Math.max(
+        (double) size.storedBytes() / (double) Math.max(1, maxBrokerBytes.getAsLong()),
+        (double) size.heapBytes() / (double) maxHeapBytes);
+  }
+
+  private double computePartitionUsage(StateSize size) {
+    return (double) size.storedBytes()
+        / (double) Math.clamp(maxBrokerBytes.getAsLong() * 3 / 4, 1, MAX_PARTITION_BYTES);
   }
 }

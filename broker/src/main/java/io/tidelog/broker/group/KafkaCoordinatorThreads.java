@@ -26,6 +26,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
 import org.apache.kafka.coordinator.common.runtime.MultiThreadedEventProcessor;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.CoordinatorFactory;
+import org.apache.kafka.coordinator.group.GroupBudget;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -83,15 +84,16 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
 
   @Override
   public GroupCoordinator startCoordinator(
-      GroupSettings settings, OffsetsLog offsetsLog, Time time) {
-    return startCoordinator(settings, offsetsLog, offsetsLog, time);
+      GroupSettings settings, OffsetsLog offsetsLog, Time time, GroupBudget budget) {
+    return startCoordinator(settings, offsetsLog, offsetsLog, time, budget);
   }
 
   GroupCoordinator startCoordinator(
       GroupSettings settings,
       PartitionWriter writer,
       CoordinatorLoader<CoordinatorRecord> loader,
-      Time time) {
+      Time time,
+      GroupBudget budget) {
     var metrics = new Metrics();
     GroupCoordinatorConfig config = settings.getCoordinatorConfig();
     String logPrefix = "GroupCoordinator id=" + brokerId;
@@ -121,7 +123,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 authorizer,
                 new GroupCoordinatorMetrics(new MetricsRegistry(), metrics),
                 new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
-                time)
+                time,
+                budget)
             .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;

@@ -68,6 +68,7 @@ final class OffsetHandlers {
         .commitWithinLimit(
             service,
             response::addPartition,
+            new OffsetCommitResponseData(),
             coordinator ->
                 coordinator.commitOffsets(request.context(), data, BufferSupplier.NO_CACHING))
         .exceptionally(
@@ -106,6 +107,7 @@ final class OffsetHandlers {
         .commitWithinLimit(
             service,
             response::addPartition,
+            new TxnOffsetCommitResponseData(),
             coordinator ->
                 coordinator.commitTransactionalOffsets(
                     request.context(), data, BufferSupplier.NO_CACHING))

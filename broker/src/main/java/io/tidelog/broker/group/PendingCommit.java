@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -15,15 +16,17 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.SizeEstimates;
+import org.apache.kafka.coordinator.group.StateSize;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of an OffsetCommit or TxnOffsetCommit request. At the {@link GroupStateLimit}, only
- * those that replace an offset of at least their size are committed.
+ * those that replace an offset are committed, and longer metadata needs room in its reserve.
  */
 final class PendingCommit {
-  /** The fixed fields of an offset's key, value and record. */
-  private static final int RECORD_OVERHEAD_BYTES = 72;
+  /** An existing offset may always have this much metadata. */
+  private static final int MIN_METADATA_BYTES = 72;
 
   private record TopicOffsets<P>(
       String name,
@@ -38,15 +41,34 @@ final class PendingCommit {
     }
 
     /** {@code stored} has one result for each element of {@code partitions}, in the same order. */
-    void removeGrowth(OffsetFetchResponseTopics stored, RequestedTopic.ErrorSink errors) {
+    long sumMetadataGrowth(OffsetFetchResponseTopics stored) {
+      long addedBytes = 0;
+      for (int position = 0; position < partitions.size(); position++) {
+        OffsetFetchResponsePartitions previous = stored.partitions().get(position);
+        if (previous.committedOffset() != OffsetFetchResponse.INVALID_OFFSET) {
+          addedBytes +=
+              Math.max(
+                  0,
+                  getMetadataLength.applyAsInt(partitions.get(position))
+                      - getLength(previous.metadata()));
+        }
+      }
+      return addedBytes;
+    }
+
+    void removeGrowth(
+        OffsetFetchResponseTopics stored,
+        boolean metadataMayGrow,
+        RequestedTopic.ErrorSink errors) {
       List<P> requested = List.copyOf(partitions);
       partitions.clear();
       for (int position = 0; position < requested.size(); position++) {
         OffsetFetchResponsePartitions previous = stored.partitions().get(position);
         P partition = requested.get(position);
         if (previous.committedOffset() != OffsetFetchResponse.INVALID_OFFSET
-            && getMetadataLength.applyAsInt(partition)
-                <= Math.max(RECORD_OVERHEAD_BYTES, getLength(previous.metadata()))) {
+            && (metadataMayGrow
+                || getMetadataLength.applyAsInt(partition)
+                    <= Math.max(MIN_METADATA_BYTES, getLength(previous.metadata())))) {
           partitions.add(partition);
         } else {
           errors.addError(
@@ -60,7 +82,7 @@ final class PendingCommit {
   private final String groupId;
   private final int groupIdBytes;
   private final List<TopicOffsets<?>> topics = new ArrayList<>();
-  private long sizeBytes;
+  private StateSize size = new StateSize(0, SizeEstimates.GROUP_HEAP_BYTES);
 
   PendingCommit(KafkaRequest request, String groupId) {
     this.request = request;
@@ -77,31 +99,42 @@ final class PendingCommit {
       Function<P, @Nullable String> getMetadata) {
     ToIntFunction<P> getMetadataLength = partition -> getLength(getMetadata.apply(partition));
     topics.add(new TopicOffsets<>(name, topicId, partitions, getIndex, getMetadataLength));
-    sizeBytes +=
-        (long) partitions.size() * (RECORD_OVERHEAD_BYTES + groupIdBytes + name.length())
-            + partitions.stream().mapToInt(getMetadataLength).sum();
+    size =
+        size.addSize(SizeEstimates.estimateTopic(name))
+            .addSize(
+                SizeEstimates.estimateOffsets(
+                    partitions.size(),
+                    (long) groupIdBytes + name.length(),
+                    partitions.stream().mapToInt(getMetadataLength).sum()));
   }
 
   <T> CompletableFuture<T> commitWithinLimit(
       GroupService service,
       RequestedTopic.ErrorSink errors,
+      T emptyResponse,
       Function<GroupCoordinator, CompletableFuture<T>> commit) {
     // Each record repeats the group id, so a small request can describe a very large batch.
-    if (sizeBytes > service.getMaxWriteBytes()) {
+    if (size.storedBytes() > service.getMaxWriteBytes()) {
       return CompletableFuture.failedFuture(Errors.INVALID_COMMIT_OFFSET_SIZE.exception());
     }
     return service.growState(
         request,
         groupId,
         GroupStateLimit.Growth.OFFSETS,
-        sizeBytes,
+        size,
         commit,
         coordinator ->
-            removeGrowth(coordinator, errors).thenCompose(_ -> commit.apply(coordinator)));
+            removeGrowth(service, coordinator, errors)
+                // Even a commit without offsets would create its group.
+                .thenCompose(
+                    _ ->
+                        topics.stream().allMatch(topic -> topic.partitions().isEmpty())
+                            ? CompletableFuture.completedFuture(emptyResponse)
+                            : commit.apply(coordinator)));
   }
 
   private CompletableFuture<Void> removeGrowth(
-      GroupCoordinator coordinator, RequestedTopic.ErrorSink errors) {
+      GroupService service, GroupCoordinator coordinator, RequestedTopic.ErrorSink errors) {
     var fetch =
         new OffsetFetchRequestGroup()
             .setGroupId(groupId)
@@ -111,8 +144,21 @@ final class PendingCommit {
         .thenAcceptAsync(
             stored -> {
               Errors.forCode(stored.errorCode()).maybeThrow();
+              long addedBytes =
+                  IntStream.range(0, topics.size())
+                      .mapToLong(
+                          position ->
+                              topics.get(position).sumMetadataGrowth(stored.topics().get(position)))
+                      .sum();
+              boolean metadataMayGrow =
+                  service.hasCapacity(
+                      groupId,
+                      GroupStateLimit.Growth.OFFSET_METADATA,
+                      new StateSize(addedBytes, addedBytes));
               for (int position = 0; position < topics.size(); position++) {
-                topics.get(position).removeGrowth(stored.topics().get(position), errors);
+                topics
+                    .get(position)
+                    .removeGrowth(stored.topics().get(position), metadataMayGrow, errors);
               }
             },
             request.executor());

@@ -27,6 +27,7 @@ import org.apache.kafka.common.requests.StreamsGroupDescribeRequest;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatResponse.Status;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.SizeEstimates;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
 
 /**
@@ -75,6 +76,10 @@ public record StreamsGroupApis(
                 request,
                 data.groupId(),
                 data.size(new ObjectSerializationCache(), request.getVersion()),
+                data.topology() == null
+                    ? 0
+                    : (long) SizeEstimates.SUBTOPOLOGY_HEAP_BYTES
+                        * data.topology().subtopologies().size(),
                 heartbeat)
             : service.callCoordinator(request, data.groupId(), heartbeat))
         .thenComposeAsync(result -> createMissingTopics(request, result), request.executor());

@@ -19,6 +19,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
+import org.apache.kafka.coordinator.group.FakeGroupBudget;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
@@ -41,7 +42,8 @@ class CoordinatorRuntimeContractTest {
 
   @AutoClose("shutdown")
   private final GroupCoordinator coordinator =
-      threads.startCoordinator(new GroupSettings(new Settings(Map.of())), log, log, Time.SYSTEM);
+      threads.startCoordinator(
+          new GroupSettings(new Settings(Map.of())), log, log, Time.SYSTEM, new FakeGroupBudget());
 
   @Test
   void registersItsListenerOnlyAfterTheLoad() throws InterruptedException {

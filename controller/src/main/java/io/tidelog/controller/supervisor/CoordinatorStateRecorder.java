@@ -11,8 +11,6 @@ import java.util.TreeMap;
  * leader must know the sizes of a failed broker. Confined to the supervisor's scheduler.
  */
 final class CoordinatorStateRecorder {
-  /** Sizes are rounded down to a multiple of this, so that few reports cause a command. */
-  private static final long RESOLUTION_BYTES = 256 << 10;
 
   private final LeaderContext context;
   private final Map<Long, Long> reportedSizes = new HashMap<>();
@@ -27,7 +25,7 @@ final class CoordinatorStateRecorder {
         .sizeBytesByPartitionId()
         .forEach(
             (partitionId, sizeBytes) ->
-                reportedSizes.put(partitionId, sizeBytes / RESOLUTION_BYTES * RESOLUTION_BYTES));
+                reportedSizes.put(partitionId, CoordinatorState.roundSize(sizeBytes)));
     reportedCapacities.putAll(report.capacityBytesByBrokerId());
   }
 

@@ -11,4 +11,11 @@ import java.util.Map;
 public record CoordinatorState(
     Map<Long, Long> sizeBytesByPartitionId, Map<Integer, Long> capacityBytesByBrokerId) {
   public static final CoordinatorState EMPTY = new CoordinatorState(Map.of(), Map.of());
+
+  private static final long RESOLUTION_BYTES = 256 << 10;
+
+  /** Rounds down as the controller does, so that few reports cause a command. */
+  public static long roundSize(long sizeBytes) {
+    return sizeBytes / RESOLUTION_BYTES * RESOLUTION_BYTES;
+  }
 }

@@ -28,12 +28,15 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.group.GroupBudget;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.ScheduledGroupCoordinator;
 
 /** Gives the simulation a broker's {@link GroupService} and the handlers of its requests. */
 public final class EmbeddedGroups {
+  public static final long HEAP_CAPACITY_BYTES = 16 << 20;
+
   private final ApiRegistry registry = new ApiRegistry();
 
   private final AtomicBoolean appendFails = new AtomicBoolean();
@@ -51,10 +54,13 @@ public final class EmbeddedGroups {
             logAccess,
             verifier,
             clock,
-            new SingleThread(scheduler, appendFails));
+            new SingleThread(scheduler, appendFails),
+            HEAP_CAPACITY_BYTES);
     log.addListener(logAccess);
     log.addListener(service);
     GroupApis.registerHandlers(registry, service, logAccess);
+    new StreamsGroupApis(service, /* topicCreator= */ null, (_, _) -> false)
+        .registerHandlers(registry);
   }
 
   /** Refuses the coordinator's next write, as a full WAL or a paused partition does. */
@@ -108,7 +114,7 @@ public final class EmbeddedGroups {
 
     @Override
     public GroupCoordinator startCoordinator(
-        GroupSettings settings, OffsetsLog offsetsLog, Time time) {
+        GroupSettings settings, OffsetsLog offsetsLog, Time time, GroupBudget budget) {
       GroupCoordinator coordinator =
           ScheduledGroupCoordinator.createCoordinator(
               settings.getCoordinatorConfig(),
@@ -116,7 +122,8 @@ public final class EmbeddedGroups {
                   settings.getCoordinatorConfig(), settings.getShareGroupConfig()),
               offsetsLog,
               scheduler,
-              time);
+              time,
+              budget);
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

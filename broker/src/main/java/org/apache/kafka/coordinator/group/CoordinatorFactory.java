@@ -21,7 +21,8 @@ public record CoordinatorFactory(
     Optional<Plugin<Authorizer>> authorizer,
     GroupCoordinatorMetrics metrics,
     Timer timer,
-    Time time) {
+    Time time,
+    GroupBudget budget) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
@@ -43,7 +44,7 @@ public record CoordinatorFactory(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
     return builder
         .withCoordinatorShardBuilderSupplier(
-            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer))
+            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)

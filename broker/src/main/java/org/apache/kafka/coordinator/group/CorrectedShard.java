@@ -2,42 +2,160 @@ package org.apache.kafka.coordinator.group;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetrics;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetricsShard;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's state machine of one offsets partition, without the cases in which it loses committed
- * offsets. A correction must run in the same event as the operation, and Kafka's constructors are
- * package-private, so this class is in Kafka's package. Confined to the partition's events.
+ * offsets, and within a {@link GroupBudget}. A correction must run in the same event as the
+ * operation, and Kafka's constructors are package-private, so this class is in Kafka's package.
+ * Confined to the partition's events.
  */
 final class CorrectedShard extends GroupCoordinatorShard {
   private final GroupMetadataManager groups;
   private final RetainingOffsetManager offsets;
   private final SessionTimerRepair sessionTimers;
+  private final GroupSizes sizes;
+  private final GroupBudget budget;
+  private final int partitionIndex;
 
   CorrectedShard(
       LogContext logContext,
       GroupMetadataManager groups,
       RetainingOffsetManager offsets,
       Time time,
-      CoordinatorTimer<CoordinatorRecord> timer,
+      ShardTimer timer,
       GroupCoordinatorConfig config,
       CoordinatorMetrics metrics,
-      CoordinatorMetricsShard shardMetrics) {
+      CoordinatorMetricsShard shardMetrics,
+      GroupSizes sizes,
+      GroupBudget budget) {
     super(logContext, groups, offsets, time, timer, config, metrics, shardMetrics);
     this.groups = groups;
     this.offsets = offsets;
     sessionTimers = new SessionTimerRepair(groups, timer);
+    this.sizes = sizes;
+    this.budget = budget;
+    partitionIndex = shardMetrics.topicPartition().partition();
+    timer.setWrapper(
+        operation -> {
+          String groupId = AssignmentLimit.getCurrentGroupId();
+          return () -> runOperation(groupId, operation::generateRecords);
+        });
+  }
+
+  @Override
+  public void onLoaded(CoordinatorMetadataImage image) {
+    super.onLoaded(image);
+    sizes.publishSizes();
+    budget.setUsage(partitionIndex, sizes);
+  }
+
+  @Override
+  public void onUnloaded() {
+    budget.setUsage(partitionIndex, null);
+    super.onUnloaded();
+  }
+
+  @Override
+  public CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord>
+      consumerGroupHeartbeat(
+          AuthorizableRequestContext context, ConsumerGroupHeartbeatRequestData request) {
+    return runOperation(request.groupId(), () -> super.consumerGroupHeartbeat(context, request));
+  }
+
+  @Override
+  public CoordinatorResult<StreamsGroupHeartbeatResult, CoordinatorRecord> streamsGroupHeartbeat(
+      AuthorizableRequestContext context, StreamsGroupHeartbeatRequestData request) {
+    String groupId = request.groupId();
+    boolean leaving = request.memberEpoch() < 0;
+    if (!leaving) {
+      budget.requireCapacity(
+          groupId,
+          sizes
+              .estimateTaskOffsetGrowth(groupId, request.memberId(), false, request.taskOffsets())
+              .addSize(
+                  sizes.estimateTaskOffsetGrowth(
+                      groupId, request.memberId(), true, request.taskEndOffsets())));
+    }
+    var result = runOperation(groupId, () -> super.streamsGroupHeartbeat(context, request));
+    if (!leaving) {
+      sizes.countTaskOffsets(
+          groupId, request.memberId(), request.taskOffsets(), request.taskEndOffsets());
+    }
+    return result;
+  }
+
+  @Override
+  public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
+      AuthorizableRequestContext context, OffsetCommitRequestData request) {
+    return runOperation(request.groupId(), () -> super.commitOffset(context, request));
+  }
+
+  @Override
+  public CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord>
+      commitTransactionalOffset(
+          AuthorizableRequestContext context, TxnOffsetCommitRequestData request) {
+    return runOperation(request.groupId(), () -> super.commitTransactionalOffset(context, request));
+  }
+
+  /** The leader's request stores the metadata of all members, with their assignments. */
+  @Override
+  public CoordinatorResult<Void, CoordinatorRecord> classicGroupSync(
+      AuthorizableRequestContext context,
+      SyncGroupRequestData request,
+      CompletableFuture<SyncGroupResponseData> response) {
+    ClassicGroup group =
+        findClassicGroup(request.groupId(), ClassicGroupState.COMPLETING_REBALANCE);
+    if (group != null && group.isLeader(request.memberId())) {
+      String protocol = group.protocolName().orElseThrow();
+      long payloadBytes =
+          group.allMembers().stream().mapToLong(member -> member.metadata(protocol).length).sum()
+              + request.assignments().stream()
+                  .mapToLong(member -> member.assignment().length)
+                  .sum();
+      budget.requireCapacity(
+          request.groupId(),
+          SizeEstimates.estimateClassicMembers(group.numMembers(), payloadBytes)
+              .subtractSize(sizes.getClassicRecordSize(request.groupId())));
+    }
+    return runOperation(
+        request.groupId(), () -> super.classicGroupSync(context, request, response));
+  }
+
+  @Override
+  public CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> classicGroupLeave(
+      AuthorizableRequestContext context, LeaveGroupRequestData request) {
+    return runOperation(request.groupId(), () -> super.classicGroupLeave(context, request));
   }
 
   /**
@@ -51,7 +169,11 @@ final class CorrectedShard extends GroupCoordinatorShard {
       CompletableFuture<JoinGroupResponseData> response,
       boolean topologyCleanupHandled) {
     if (request.memberId().isEmpty() || !needsConversion(request.groupId())) {
-      var result = super.classicGroupJoin(context, request, response, topologyCleanupHandled);
+      requireStaticMemberCapacity(request);
+      var result =
+          runOperation(
+              request.groupId(),
+              () -> super.classicGroupJoin(context, request, response, topologyCleanupHandled));
       if (!result.replayRecords()) {
         result.records().forEach(offsets.getEmptyGroupTimes()::replayRecord);
       }
@@ -66,9 +188,67 @@ final class CorrectedShard extends GroupCoordinatorShard {
 
   @Override
   public void replay(long offset, long producerId, short producerEpoch, CoordinatorRecord record) {
+    if (record.key() instanceof OffsetCommitKey key) {
+      sizes.countOffset(
+          producerId,
+          key,
+          record.value() == null ? null : (OffsetCommitValue) record.value().message());
+      super.replay(offset, producerId, producerEpoch, record);
+      return;
+    }
     super.replay(offset, producerId, producerEpoch, record);
+    sizes.countRecord(record);
     offsets.getEmptyGroupTimes().replayRecord(record);
     sessionTimers.replayRecord(record);
+  }
+
+  @Override
+  public void replayEndTransactionMarker(
+      long producerId, short producerEpoch, TransactionResult result) {
+    sizes.countMarker(
+        producerId, () -> super.replayEndTransactionMarker(producerId, producerEpoch, result));
+  }
+
+  /** Limits the assignments of {@code operation}, and counts what it changes without a replay. */
+  private <T> CoordinatorResult<T, CoordinatorRecord> runOperation(
+      String groupId, Supplier<CoordinatorResult<T, CoordinatorRecord>> operation) {
+    try {
+      var result = new AssignmentLimit(budget, sizes, groupId).runOperation(operation);
+      if (!result.replayRecords()) {
+        result.records().forEach(sizes::countRecord);
+      }
+      return result;
+    } finally {
+      sizes.publishSizes();
+    }
+  }
+
+  /**
+   * A static member that replaces its predecessor in a stable group is stored without a SyncGroup.
+   */
+  private void requireStaticMemberCapacity(JoinGroupRequestData request) {
+    ClassicGroup group = findClassicGroup(request.groupId(), ClassicGroupState.STABLE);
+    if (group != null
+        && request.groupInstanceId() != null
+        && group.hasStaticMember(request.groupInstanceId())) {
+      String protocolName = group.protocolName().orElseThrow();
+      var protocol = request.protocols().find(protocolName);
+      long addedBytes =
+          (protocol == null ? 0L : protocol.metadata().length)
+              - group
+                  .member(group.staticMemberId(request.groupInstanceId()))
+                  .metadata(protocolName)
+                  .length;
+      budget.requireCapacity(request.groupId(), new StateSize(addedBytes, addedBytes));
+    }
+  }
+
+  private @Nullable ClassicGroup findClassicGroup(String groupId, ClassicGroupState state) {
+    return groups.groupIds().contains(groupId)
+            && groups.group(groupId) instanceof ClassicGroup group
+            && group.isInState(state)
+        ? group
+        : null;
   }
 
   private boolean needsConversion(String groupId) {

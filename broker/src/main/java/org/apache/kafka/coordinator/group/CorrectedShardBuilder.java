@@ -12,6 +12,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetrics;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorShardBuilder;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.api.streams.assignor.TaskAssignor;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.timeline.SnapshotRegistry;
@@ -23,6 +24,7 @@ final class CorrectedShardBuilder
   private final GroupCoordinatorConfig config;
   private final GroupConfigManager groupConfigs;
   private final Optional<Plugin<Authorizer>> authorizer;
+  private final GroupBudget budget;
   private @Nullable SnapshotRegistry snapshots;
   private @Nullable LogContext logContext;
   private @Nullable Time time;
@@ -34,7 +36,9 @@ final class CorrectedShardBuilder
   CorrectedShardBuilder(
       GroupCoordinatorConfig config,
       GroupConfigManager groupConfigs,
-      Optional<Plugin<Authorizer>> authorizer) {
+      Optional<Plugin<Authorizer>> authorizer,
+      GroupBudget budget) {
+    this.budget = budget;
     this.config = config;
     this.groupConfigs = groupConfigs;
     this.authorizer = authorizer;
@@ -86,23 +90,36 @@ final class CorrectedShardBuilder
   public GroupCoordinatorShard build() {
     var shardMetrics =
         ((GroupCoordinatorMetrics) requireNonNull(metrics)).newMetricsShard(snapshots, partition);
+    var shardTimer = new ShardTimer(requireNonNull(timer));
     GroupMetadataManager groups =
         new GroupMetadataManager.Builder()
             .withConfig(config)
             .withShareGroupAssignor(config.shareGroupAssignors().getFirst())
-            .withStreamsGroupAssignors(config.streamsGroupAssignors())
+            .withStreamsGroupAssignors(
+                config.streamsGroupAssignors().stream()
+                    .<TaskAssignor>map(AssignmentLimit.LimitedTaskAssignor::new)
+                    .toList())
             .withGroupConfigManager(groupConfigs)
             .withAuthorizerPlugin(authorizer)
             .withSnapshotRegistry(requireNonNull(snapshots))
             .withLogContext(requireNonNull(logContext))
             .withTime(requireNonNull(time))
-            .withTimer(requireNonNull(timer))
+            .withTimer(shardTimer)
             .withExecutor(requireNonNull(executor))
             .withGroupCoordinatorMetricsShard(shardMetrics)
             .build();
     var offsets =
         new RetainingOffsetManager(snapshots, logContext, time, groups, config, shardMetrics);
     return new CorrectedShard(
-        logContext, groups, offsets, time, timer, config, metrics, shardMetrics);
+        logContext,
+        groups,
+        offsets,
+        time,
+        shardTimer,
+        config,
+        metrics,
+        shardMetrics,
+        new GroupSizes(snapshots, groups, offsets, timer),
+        budget);
   }
 }

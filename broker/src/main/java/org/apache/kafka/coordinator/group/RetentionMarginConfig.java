@@ -1,9 +1,13 @@
 package org.apache.kafka.coordinator.group;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.coordinator.group.api.assignor.ConsumerGroupPartitionAssignor;
 
-/** Adds a varying margin to the retention by which offsets expire. */
+/**
+ * Adds a varying margin to the retention by which offsets expire, and the {@link AssignmentLimit}.
+ */
 public final class RetentionMarginConfig extends GroupCoordinatorConfig {
   private final LongSupplier marginMs;
 
@@ -17,6 +21,13 @@ public final class RetentionMarginConfig extends GroupCoordinatorConfig {
     return config instanceof RetentionMarginConfig extended
         ? extended.getBaseRetentionMs()
         : config.offsetsRetentionMs();
+  }
+
+  @Override
+  public List<ConsumerGroupPartitionAssignor> consumerGroupAssignors() {
+    return super.consumerGroupAssignors().stream()
+        .<ConsumerGroupPartitionAssignor>map(AssignmentLimit.LimitedConsumerAssignor::new)
+        .toList();
   }
 
   @Override

@@ -52,6 +52,7 @@ public final class ShardFixture {
   private static final long PRODUCER_ID = 7;
 
   public final List<CoordinatorRecord> records = new ArrayList<>();
+  final FakeGroupBudget budget = new FakeGroupBudget();
   public GroupCoordinatorShard shard = createShard();
   Uuid topicId = new Uuid(1, 2);
   long timeMs = 1_000_000;
@@ -193,7 +194,8 @@ public final class ShardFixture {
     return new CorrectedShardBuilder(
             config,
             new GroupConfigManager(config, settings.getShareGroupConfig()),
-            Optional.empty())
+            Optional.empty(),
+            budget)
         .withLogContext(new LogContext())
         .withSnapshotRegistry(new SnapshotRegistry(new LogContext()))
         .withTime(createFake(Time.class))
@@ -215,7 +217,7 @@ public final class ShardFixture {
                 Map.of(long.class, timeMs, boolean.class, false).get(method.getReturnType())));
   }
 
-  private static RequestContext createContext(ApiKeys apiKey) {
+  static RequestContext createContext(ApiKeys apiKey) {
     return new RequestContext(
         new RequestHeader(apiKey, apiKey.latestVersion(), "", 0),
         "",

@@ -55,13 +55,21 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
           GroupConfigManager groupConfigs,
           L log,
           Scheduler scheduler,
-          Time time) {
+          Time time,
+          GroupBudget budget) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
     var runtime =
         new CoordinatorFactory(
-                new LogContext(), config, groupConfigs, Optional.empty(), metrics, timer, time)
+                new LogContext(),
+                config,
+                groupConfigs,
+                Optional.empty(),
+                metrics,
+                timer,
+                time,
+                budget)
             .createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
                     .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
