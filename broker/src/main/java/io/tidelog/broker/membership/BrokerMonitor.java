@@ -24,6 +24,8 @@ public final class BrokerMonitor implements AutoCloseable {
   private final EventLoopGroup monitorLoop = Transport.createGroup("monitor", 1);
   private final Scheduler scheduler = new EventLoopScheduler(monitorLoop.next(), new Object());
   private final TaskDelayProbe taskDelays = new TaskDelayProbe();
+  private final ClientPathSampler clientPaths =
+      new ClientPathSampler(TcpStatistics::readStatistics);
   private final Executor logExecutor;
   private final PeerPathProber peers;
   private final Collection<Channel> clientChannels;
@@ -45,7 +47,7 @@ public final class BrokerMonitor implements AutoCloseable {
     peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
   }
 
-  /** Requires that the metrics of the log and of the listener are registered. */
+  /** Requires that the metrics of the log, the history and the listener are registered. */
   public void startMonitoring() {
     peers.startProbes();
     scheduler.execute(this::probeThreads);
@@ -88,7 +90,8 @@ public final class BrokerMonitor implements AutoCloseable {
                   windowStart,
                   taskDelays.computeMeanDelayMs(),
                   peers.getRoundTripMsByPeerId(),
-                  ClientPathSampler.measureRoundTrips(clientChannels));
+                  peers.getUnreachablePeerIds(),
+                  clientPaths.measureRoundTrips(clientChannels));
           scheduleSample(previous, sample);
         });
   }

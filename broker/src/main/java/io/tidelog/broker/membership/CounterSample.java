@@ -5,12 +5,14 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidelog.metadata.model.BrokerHealth;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -24,6 +26,7 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
   private static final String PRODUCE_LATENCY = "tidelog_produce_latency_seconds";
   private static final String FETCH_RESPONSES = "tidelog_fetch_responses";
   private static final String LOG_EVENTS = "tidelog_log_events";
+  private static final String PUT_FAILURES = "tidelog_history_consecutive_put_failures";
 
   static CounterSample takeSample(PrometheusRegistry registry) {
     return new CounterSample(
@@ -31,7 +34,7 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
         OPERATING_SYSTEM.getProcessCpuTime(),
         registry.scrape(
             name ->
-                Stream.of(PRODUCE_LATENCY, FETCH_RESPONSES, LOG_EVENTS)
+                Stream.of(PRODUCE_LATENCY, FETCH_RESPONSES, LOG_EVENTS, PUT_FAILURES)
                     .anyMatch(name::startsWith)));
   }
 
@@ -40,7 +43,8 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
       CounterSample previous,
       int taskDelayMs,
       Map<Integer, Integer> roundTripMsByPeerId,
-      Map<Integer, Integer> roundTripMsByClientHash) {
+      Set<Integer> unreachablePeerIds,
+      ClientPathSampler.ClientPaths clientPaths) {
     double elapsedSeconds = (timeNs - previous.timeNs) / 1e9;
     HistogramDataPointSnapshot latency = getProduceLatency();
     HistogramDataPointSnapshot previousLatency = previous.getProduceLatency();
@@ -63,7 +67,15 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
         false,
         sumCounter(LOG_EVENTS, point -> "flush_failed".equals(point.getLabels().get("event"))),
         roundTripMsByPeerId,
-        roundTripMsByClientHash);
+        clientPaths.roundTripMsByHash(),
+        clientPaths.contactAgeMsByHash(),
+        unreachablePeerIds,
+        latency.getCount() + sumCounter(FETCH_RESPONSES, _ -> true),
+        hasLatestPutFailed() && previous.hasLatestPutFailed());
+  }
+
+  private boolean hasLatestPutFailed() {
+    return ((GaugeDataPointSnapshot) getDataPoints(PUT_FAILURES).getFirst()).getValue() > 0;
   }
 
   /** Returns the lower bound of the first bucket whose count has increased, or 0. */

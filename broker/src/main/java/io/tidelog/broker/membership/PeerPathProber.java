@@ -17,19 +17,24 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Measures the round-trip time to the running brokers that follow this one in id order. Probes are
  * answered on the RPC thread and have their own connections, so client load does not delay them.
- * Confined to the RPC thread, except for {@link #getRoundTripMsByPeerId}.
+ * The other brokers are probed in rotation, and continuously once a probe has failed. Confined to
+ * the RPC thread, except for the getters.
  */
 final class PeerPathProber {
   private static final RpcMethod<Integer, Integer> ECHO =
       new RpcMethod<>("broker.echo.v1", Integer.class, Integer.class);
   private static final int PEER_COUNT = 3;
+  private static final int ROTATING_PEER_COUNT = 2;
+  private static final int UNREACHABLE_FAILURE_COUNT = 2;
   private static final long INTERVAL_MS = 200;
 
   /** The reported time is the median of this many probes, which excludes a single pause. */
@@ -43,6 +48,12 @@ final class PeerPathProber {
   private final Supplier<ClusterView> viewSupplier;
   private final Map<Integer, Deque<Probe>> probesByPeerId = new HashMap<>();
   private volatile Map<Integer, Integer> roundTripMsByPeerId = Map.of();
+  private volatile Set<Integer> unreachablePeerIds = Set.of();
+
+  /** The probes that have failed since the peer last answered one. */
+  private final Map<Integer, Long> failureCountByPeerId = new HashMap<>();
+
+  private long rotationOffset;
 
   PeerPathProber(
       Settings settings, EventLoop rpcLoop, RpcServer server, Supplier<ClusterView> viewSupplier) {
@@ -62,21 +73,52 @@ final class PeerPathProber {
     return roundTripMsByPeerId;
   }
 
+  Set<Integer> getUnreachablePeerIds() {
+    return unreachablePeerIds;
+  }
+
   private void probePeers() {
     scheduler.scheduleMs(INTERVAL_MS, this::probePeers);
     List<Broker> peers = choosePeers();
-    probesByPeerId.keySet().retainAll(peers.stream().map(Broker::brokerId).toList());
+    probesByPeerId
+        .keySet()
+        .retainAll(peers.stream().limit(PEER_COUNT).map(Broker::brokerId).toList());
+    failureCountByPeerId.keySet().retainAll(viewSupplier.get().brokers().keySet());
     Map<Integer, Integer> medians = new HashMap<>();
-    for (Broker peer : peers) {
+    for (Broker peer : peers.stream().limit(PEER_COUNT).toList()) {
       Deque<Probe> probes =
           probesByPeerId.computeIfAbsent(peer.brokerId(), _ -> new ArrayDeque<>());
       if (probes.size() == WINDOW_PROBE_COUNT) {
-        medians.put(peer.brokerId(), computeMedianMs(probes));
+        medians.put(
+            peer.brokerId(),
+            isUnreachable(peer.brokerId())
+                ? BrokerHealth.MAX_ROUND_TRIP_MS
+                : computeMedianMs(probes));
         probes.removeFirst();
       }
       probes.add(sendProbe(peer));
     }
     roundTripMsByPeerId = medians;
+    probeInRotation(peers.stream().skip(PEER_COUNT).toList());
+    unreachablePeerIds =
+        peers.stream()
+            .map(Broker::brokerId)
+            .filter(this::isUnreachable)
+            .collect(Collectors.toSet());
+  }
+
+  private boolean isUnreachable(int peerId) {
+    return failureCountByPeerId.getOrDefault(peerId, 0L) >= UNREACHABLE_FAILURE_COUNT;
+  }
+
+  private void probeInRotation(List<Broker> peers) {
+    rotationOffset += ROTATING_PEER_COUNT;
+    for (int index = 0; index < peers.size(); index++) {
+      if (Math.floorMod(index - rotationOffset, peers.size()) < ROTATING_PEER_COUNT
+          || failureCountByPeerId.containsKey(peers.get(index).brokerId())) {
+        var _ = sendProbe(peers.get(index));
+      }
+    }
   }
 
   private List<Broker> choosePeers() {
@@ -85,7 +127,6 @@ final class PeerPathProber {
         .sorted(
             Comparator.comparingLong(
                 broker -> Integer.toUnsignedLong(broker.brokerId() - brokerId)))
-        .limit(PEER_COUNT)
         .toList();
   }
 
@@ -96,8 +137,14 @@ final class PeerPathProber {
         client
             .callMethod(peer.rpcAddress(), ECHO, brokerId, BrokerHealth.MAX_ROUND_TRIP_MS)
             .handle(
-                (_, error) ->
-                    error == null ? getElapsedMs(startTimeNs) : BrokerHealth.MAX_ROUND_TRIP_MS));
+                (_, error) -> {
+                  if (error != null) {
+                    failureCountByPeerId.merge(peer.brokerId(), 1L, Long::sum);
+                    return (long) BrokerHealth.MAX_ROUND_TRIP_MS;
+                  }
+                  failureCountByPeerId.remove(peer.brokerId());
+                  return getElapsedMs(startTimeNs);
+                }));
   }
 
   /** An unanswered probe counts with its age. */

@@ -154,7 +154,16 @@ final class Autoscaler {
                 broker ->
                     !detector.isResponsive(broker)
                         || broker.degradation() != null
+                        || areUploadsFailing(broker)
                         || getHealth(broker).meanProduceLatencyMs() > BACKPRESSURE_LATENCY_MS);
+  }
+
+  /**
+   * A flush retries its PUTs without failing. The failed PUT of an idle broker is never repeated.
+   */
+  private boolean areUploadsFailing(Broker broker) {
+    LoadTracker.Report report = loads.findReport(broker);
+    return report != null && report.health().uploadsFailing() && report.unuploadedBytes() > 0;
   }
 
   private BrokerHealth getHealth(Broker broker) {

@@ -8,11 +8,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -47,23 +44,27 @@ final class DegradationDetector {
   private static final int MAX_WRITE_ITERATION_COUNT = 30;
 
   /** Reports are 1 s apart, plus up to one heartbeat interval. */
-  private static final long REPORT_WINDOW_MS = 1_200;
+  static final long REPORT_WINDOW_MS = 1_200;
 
-  private static final double MIN_EXPECTED_BATCHES_PER_SECOND = 5;
-
-  /** The time in which every client follows a move; kafka-go caches its metadata for 6 s. */
-  private static final long CLIENT_ARRIVAL_TIMEOUT_MS = 6_000;
-
-  /** The latest reports show the cause from {@code startTimeMs} to {@code endTimeMs}. */
-  record Symptom(Cause cause, long startTimeMs, long endTimeMs) {
+  /**
+   * The latest reports show the cause from {@code startTimeMs} to {@code endTimeMs}.
+   *
+   * @param partial whether a network fault leaves the broker reachable for some clients or most
+   *     peers
+   */
+  record Symptom(Cause cause, long startTimeMs, long endTimeMs, boolean partial) {
     boolean isNetworkFault() {
       return cause == Cause.CLIENT_NETWORK || cause == Cause.PEER_NETWORK;
     }
   }
 
   /** {@code wal} is the broker's OPEN WAL, and {@code utilization} its smoothed load. */
-  private record Sample(
-      Broker broker, @Nullable Wal wal, LoadTracker.Report report, double utilization) {}
+  record Sample(Broker broker, @Nullable Wal wal, LoadTracker.Report report, double utilization) {
+    /** Returns whether the broker is being refilled after clients could not reach it. */
+    boolean isOnTrial() {
+      return broker.degradation() != null && broker.degradation().cause() == Cause.CLIENT_NETWORK;
+    }
+  }
 
   private final LeaderContext context;
   private final LoadTracker loads;
@@ -71,12 +72,15 @@ final class DegradationDetector {
   private final Map<Integer, Long> stallTimeMsByBrokerId = new HashMap<>();
   private final CommonOutage clientOutage = new CommonOutage();
   private final CommonOutage networkOutage = new CommonOutage();
-  private final Set<Long> reachedWalEpochs = new HashSet<>();
-  private final Map<Long, Long> trafficExpectedMsByWalEpoch = new HashMap<>();
+  private final PeerPathBaselines peerBaselines = new PeerPathBaselines();
+  private final ClientPathDetector clientPaths;
+  private final MissingTrafficDetector missingTraffic;
 
   DegradationDetector(LeaderContext context, LoadTracker loads) {
     this.context = context;
     this.loads = loads;
+    clientPaths = new ClientPathDetector(context);
+    missingTraffic = new MissingTrafficDetector(context, loads);
   }
 
   @Nullable Symptom findSymptom(int brokerId) {
@@ -96,8 +100,15 @@ final class DegradationDetector {
     return networkOutage.isRecent(context.getTimeMs());
   }
 
-  int getSymptomCount() {
-    return symptoms.size();
+  /** Does not count partial symptoms. */
+  long getSymptomCount() {
+    return symptoms.values().stream().filter(symptom -> !symptom.partial()).count();
+  }
+
+  void recordEvacuation(int brokerId, Cause cause) {
+    if (cause == Cause.CLIENT_NETWORK) {
+      clientPaths.recordEvacuation(brokerId);
+    }
   }
 
   /** Returns whether the broker's threads are busy enough to cause writes of {@code latencyMs}. */
@@ -113,62 +124,102 @@ final class DegradationDetector {
     stallTimeMsByBrokerId
         .values()
         .removeIf(timeMs -> context.getTimeMs() - timeMs > MAX_REPORT_AGE_MS);
-    reachedWalEpochs.removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
-    trafficExpectedMsByWalEpoch
-        .keySet()
-        .removeIf(
-            walEpoch -> loads.getWalLoad(walEpoch).batches() < MIN_EXPECTED_BATCHES_PER_SECOND);
+    long nowMs = context.getTimeMs();
     List<Sample> samples = collectSamples();
-    Map<Integer, List<Integer>> timesMsByPeerId =
-        groupRoundTrips(samples, BrokerHealth::roundTripMsByPeerId);
-    boolean hasSlowClient =
-        samples.stream()
-            .flatMap(sample -> sample.report().health().roundTripMsByClientHash().values().stream())
-            .anyMatch(timeMs -> timeMs > ROUND_TRIP_MARGIN_MS);
-    Map<Integer, List<Integer>> timesMsByClientHash =
-        hasSlowClient ? groupRoundTrips(samples, BrokerHealth::roundTripMsByClientHash) : Map.of();
-    // One degraded broker of three is on two thirds of the paths, so the median is no baseline.
-    List<Integer> peerTimesMs =
-        timesMsByPeerId.values().stream().flatMap(List::stream).sorted().toList();
-    int peerBaselineMs = peerTimesMs.isEmpty() ? 0 : peerTimesMs.get(peerTimesMs.size() / 4);
-    List<Sample> producing = samples.stream().filter(this::hasLatency).toList();
-    if (holdsForMajority(samples, sample -> hasUnreachableClients(sample.report()))) {
-      clientOutage.recordOutage(context.getTimeMs());
+    peerBaselines.updateBaselines(samples, nowMs);
+    clientPaths.updateHosts(samples);
+    missingTraffic.updateObservations(samples);
+    if (holdsForMajority(
+        samples, sample -> ClientPathDetector.areAllHostsUnreachable(sample.report().health()))) {
+      clientOutage.recordOutage(nowMs);
     }
     symptoms.clear();
     if (holdsForMajority(context.getFleet().getActiveBrokers(), this::hasSlowNetwork)) {
-      networkOutage.recordOutage(context.getTimeMs());
+      networkOutage.recordOutage(nowMs);
     }
     if (isFleetNetworkSlow()) {
       return;
     }
+    int distanceMs = computeDistanceMs(samples);
+    addPeerSymptoms(samples, distanceMs);
+    List<Sample> producing = samples.stream().filter(this::hasLatency).toList();
     for (Sample sample : samples) {
-      Cause cause;
-      if (hasSlowPeerPaths(sample, timesMsByPeerId, peerBaselineMs)) {
-        cause = Cause.PEER_NETWORK;
-      } else if (((isTrafficMissing(sample) && !producing.isEmpty())
-              || hasSlowClientPaths(sample, timesMsByClientHash))
-          && !clientOutage.isRecent(context.getTimeMs())) {
-        cause = Cause.CLIENT_NETWORK;
-      } else {
-        cause = findLatencyCause(sample, producing);
+      Symptom symptom = findClientSymptom(sample, distanceMs);
+      Cause latencyCause = symptom == null ? findLatencyCause(sample, producing) : null;
+      if (latencyCause != null) {
+        // A minimum latency covers the report's whole window.
+        long windowMs = latencyCause == Cause.SLOW_VOLUME ? REPORT_WINDOW_MS : 0;
+        long endTimeMs = sample.report().timeMs();
+        symptom = new Symptom(latencyCause, endTimeMs - windowMs, endTimeMs, false);
       }
-      if (cause != null) {
-        symptoms.put(sample.broker().brokerId(), createSymptom(cause, sample.report()));
+      if (symptom != null) {
+        symptoms.merge(
+            sample.broker().brokerId(),
+            symptom,
+            (peerSymptom, other) ->
+                peerSymptom.partial() && other.isNetworkFault() && !other.partial()
+                    ? other
+                    : peerSymptom);
       }
     }
   }
 
-  /**
-   * A minimum latency covers the report's whole window, and retransmission timeouts most of it.
-   * Slow peer paths are in the reports of several brokers, so they count until now.
-   */
-  private Symptom createSymptom(Cause cause, LoadTracker.Report report) {
-    long endTimeMs = cause == Cause.PEER_NETWORK ? context.getTimeMs() : report.timeMs();
-    boolean coversWindow =
-        cause == Cause.SLOW_VOLUME
-            || (cause == Cause.CLIENT_NETWORK && hasUnreachableClients(report));
-    return new Symptom(cause, endTimeMs - (coversWindow ? REPORT_WINDOW_MS : 0), endTimeMs);
+  /** Slow paths to most peers are in the reports of several brokers, so they count until now. */
+  private void addPeerSymptoms(List<Sample> samples, int distanceMs) {
+    long nowMs = context.getTimeMs();
+    Map<Integer, List<Integer>> timesMsByPeerId = groupRoundTrips(samples);
+    // One degraded broker of three is on two thirds of the paths, so the median is no baseline.
+    int baselineMs = Math.max(distanceMs, computeLowerQuartileMs(samples, 0));
+    List<Sample> connected = new ArrayList<>();
+    for (Sample sample : samples) {
+      if (hasSlowPeerPaths(sample, timesMsByPeerId, baselineMs)) {
+        symptoms.put(
+            sample.broker().brokerId(), new Symptom(Cause.PEER_NETWORK, nowMs, nowMs, false));
+      } else if (nowMs - sample.report().timeMs() <= LATE_REPORT_AGE_MS) {
+        connected.add(sample);
+      }
+    }
+    for (int brokerId : PeerCuts.selectBrokerIds(connected, baselineMs)) {
+      symptoms.put(brokerId, new Symptom(Cause.PEER_NETWORK, nowMs, nowMs, true));
+    }
+  }
+
+  /** A request that waits for a stalled write is not counted yet, so it is not missing. */
+  private @Nullable Symptom findClientSymptom(Sample sample, int distanceMs) {
+    if (clientOutage.isRecent(context.getTimeMs())) {
+      return null;
+    }
+    if (!missingTraffic.isTrafficMissing(sample)
+        || stallTimeMsByBrokerId.containsKey(sample.broker().brokerId())) {
+      return clientPaths.findSymptom(sample, distanceMs);
+    }
+    long endTimeMs = sample.report().timeMs();
+    long durationMs = sample.isOnTrial() ? MissingTrafficDetector.CLIENT_ARRIVAL_TIMEOUT_MS : 0;
+    return new Symptom(Cause.CLIENT_NETWORK, endTimeMs - durationMs, endTimeMs, false);
+  }
+
+  /** Returns the typical time of the long paths if most brokers are far from their peers, or 0. */
+  private static int computeDistanceMs(List<Sample> samples) {
+    return holdsForMajority(
+            samples,
+            sample ->
+                holdsForMajority(
+                    sample.report().health().roundTripMsByPeerId().values(),
+                    timeMs ->
+                        timeMs > ROUND_TRIP_MARGIN_MS && timeMs < BrokerHealth.MAX_ROUND_TRIP_MS))
+        ? computeLowerQuartileMs(samples, ROUND_TRIP_MARGIN_MS)
+        : 0;
+  }
+
+  /** Considers the round trips between brokers of at least {@code minTimeMs}. */
+  private static int computeLowerQuartileMs(List<Sample> samples, int minTimeMs) {
+    List<Integer> timesMs =
+        samples.stream()
+            .flatMap(sample -> sample.report().health().roundTripMsByPeerId().values().stream())
+            .filter(timeMs -> timeMs >= minTimeMs)
+            .sorted()
+            .toList();
+    return timesMs.isEmpty() ? 0 : timesMs.get(timesMs.size() / 4);
   }
 
   private boolean hasSlowNetwork(Broker broker) {
@@ -176,14 +227,11 @@ final class DegradationDetector {
     return report != null
         && (context.getTimeMs() - report.timeMs() > LATE_REPORT_AGE_MS
             || holdsForMajority(
-                report.health().roundTripMsByPeerId().values(),
-                timeMs -> timeMs > ROUND_TRIP_MARGIN_MS));
-  }
-
-  private static boolean hasUnreachableClients(LoadTracker.Report report) {
-    return holdsForMajority(
-        report.health().roundTripMsByClientHash().values(),
-        timeMs -> timeMs == BrokerHealth.MAX_ROUND_TRIP_MS);
+                report.health().roundTripMsByPeerId().entrySet(),
+                path ->
+                    path.getValue()
+                        > peerBaselines.getBaselineMs(broker.brokerId(), path.getKey())
+                            + ROUND_TRIP_MARGIN_MS));
   }
 
   private List<Sample> collectSamples() {
@@ -208,12 +256,13 @@ final class DegradationDetector {
   }
 
   /** Returns the sorted times that the brokers report for each destination. */
-  private static Map<Integer, List<Integer>> groupRoundTrips(
-      List<Sample> samples, Function<BrokerHealth, Map<Integer, Integer>> getTimesMs) {
+  private static Map<Integer, List<Integer>> groupRoundTrips(List<Sample> samples) {
     Map<Integer, List<Integer>> timesMsByKey = new HashMap<>();
     for (Sample sample : samples) {
-      getTimesMs
-          .apply(sample.report().health())
+      sample
+          .report()
+          .health()
+          .roundTripMsByPeerId()
           .forEach(
               (key, timeMs) ->
                   timesMsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(timeMs));
@@ -228,51 +277,13 @@ final class DegradationDetector {
    */
   private boolean hasSlowPeerPaths(
       Sample sample, Map<Integer, List<Integer>> timesMsByPeerId, int baselineMs) {
-    Predicate<Integer> isSlowPath = timeMs -> isSlow(timeMs, baselineMs, ROUND_TRIP_MARGIN_MS);
+    Predicate<Integer> isSlowPath = timeMs -> isSlowPath(timeMs, baselineMs);
     return (context.getTimeMs() - sample.report().timeMs() > REPORT_WINDOW_MS
             || stallTimeMsByBrokerId.containsKey(sample.broker().brokerId())
             || holdsForMajority(
                 sample.report().health().roundTripMsByPeerId().values(), isSlowPath))
         && holdsForMajority(
             timesMsByPeerId.getOrDefault(sample.broker().brokerId(), List.of()), isSlowPath);
-  }
-
-  /** Compares each client host's time with the median of all brokers that report this host. */
-  private static boolean hasSlowClientPaths(
-      Sample sample, Map<Integer, List<Integer>> timesMsByClientHash) {
-    List<Boolean> outcomes = new ArrayList<>();
-    sample
-        .report()
-        .health()
-        .roundTripMsByClientHash()
-        .forEach(
-            (hash, timeMs) -> {
-              List<Integer> timesMs = timesMsByClientHash.getOrDefault(hash, List.of());
-              if (timesMs.size() > 1) {
-                outcomes.add(
-                    isSlow(timeMs, timesMs.get((timesMs.size() - 1) / 2), ROUND_TRIP_MARGIN_MS));
-              }
-            });
-    return holdsForMajority(outcomes, slow -> slow);
-  }
-
-  /**
-   * A client that cannot connect leaves no TCP statistics. Its partitions had traffic on their
-   * previous owners, but no request arrives for the new WAL.
-   */
-  private boolean isTrafficMissing(Sample sample) {
-    if (sample.wal() == null) {
-      return false;
-    }
-    long walEpoch = sample.wal().walEpoch();
-    if (sample.report().health().requestsPerSecond() > 0
-        || sample.report().load().computeMaxRate() > 0) {
-      reachedWalEpochs.add(walEpoch);
-    }
-    long nowMs = context.getTimeMs();
-    return !reachedWalEpochs.contains(walEpoch)
-        && nowMs - trafficExpectedMsByWalEpoch.computeIfAbsent(walEpoch, _ -> nowMs)
-            > CLIENT_ARRIVAL_TIMEOUT_MS;
   }
 
   /** The latency of a nearly full WAL is that of the object store. */
@@ -319,11 +330,18 @@ final class DegradationDetector {
             == requiredCount;
   }
 
+  /** Times are capped, so one at the cap is slow compared with any baseline below half of it. */
+  static boolean isSlowPath(int timeMs, int baselineMs) {
+    return timeMs == BrokerHealth.MAX_ROUND_TRIP_MS
+        ? 2 * baselineMs < timeMs
+        : isSlow(timeMs, baselineMs, ROUND_TRIP_MARGIN_MS);
+  }
+
   private static boolean isSlow(long timeMs, long baselineMs, int marginMs) {
     return timeMs > SLOWDOWN_FACTOR * baselineMs + marginMs;
   }
 
-  private static <T> boolean holdsForMajority(Collection<T> values, Predicate<T> condition) {
+  static <T> boolean holdsForMajority(Collection<T> values, Predicate<T> condition) {
     return 2 * values.stream().filter(condition).count() > values.size();
   }
 }

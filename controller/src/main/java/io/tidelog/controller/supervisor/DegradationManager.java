@@ -71,6 +71,9 @@ final class DegradationManager {
 
     /** Doubles with each evacuation until the broker has its full weight again. */
     long evacuationMs;
+
+    /** Whether the symptom of the last evacuation was partial. */
+    boolean partialFault;
   }
 
   private final LeaderContext context;
@@ -138,7 +141,9 @@ final class DegradationManager {
         timers.symptomStartMs = null;
       } else {
         timers.stepStartMs = nowMs;
-        timers.symptomStartMs = requireNonNullElse(timers.symptomStartMs, symptom.startTimeMs());
+        timers.symptomStartMs =
+            Math.min(
+                requireNonNullElse(timers.symptomStartMs, Long.MAX_VALUE), symptom.startTimeMs());
         if (symptom.endTimeMs() - timers.symptomStartMs >= confirmationMs
             && !broker.isEvacuated()) {
           reduceLoad(broker, symptom, timers);
@@ -171,7 +176,7 @@ final class DegradationManager {
     }
     Broker writer = context.getFleet().getHolder(wal);
     Symptom symptom = detector.findSymptom(writer.brokerId());
-    if (symptom != null && symptom.isNetworkFault() && canEvacuate(writer)) {
+    if (symptom != null && symptom.isNetworkFault() && !symptom.partial() && canEvacuate(writer)) {
       reduceLoad(writer, symptom, getTimers(writer));
     } else if (!context.isPending(new BrokerKey(writer.brokerId()))
         && (!detector.isCpuBound(writer, STALL_LATENCY_MS) || !slowdown.hasProgress(wal))) {
@@ -183,10 +188,17 @@ final class DegradationManager {
   private void reduceLoad(Broker broker, Symptom symptom, Timers timers) {
     Cause cause = symptom.cause();
     if (symptom.isNetworkFault()) {
+      if (symptom.partial() && isEvacuationPending()) {
+        return;
+      }
       if (canEvacuate(broker)) {
+        detector.recordEvacuation(broker.brokerId(), cause);
+        timers.partialFault = symptom.partial();
         timers.evacuationMs =
             Math.clamp(2 * timers.evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
         setWeight(broker, cause, 0);
+      } else if (!symptom.partial() && countEvacuations() == getMaxEvacuationCount()) {
+        endPartialEvacuation();
       }
       return;
     }
@@ -216,28 +228,66 @@ final class DegradationManager {
   private boolean canEvacuate(Broker broker) {
     FleetTable fleet = context.getFleet();
     List<Broker> brokers = fleet.getActiveBrokers();
-    long evacuatedCount =
-        fleet.getBrokers().stream()
-            .filter(
-                other -> other.isEvacuated() || context.isPending(new BrokerKey(other.brokerId())))
-            .count();
     Wal wal = fleet.findOpenWal(broker.brokerId());
     return 2 * detector.getSymptomCount() <= brokers.size()
-        && evacuatedCount < Math.max(1, brokers.size() / 3)
+        && countEvacuations() < getMaxEvacuationCount()
         && (wal == null || fleet.getStandbys(wal).stream().anyMatch(this::isHealthy))
         && context
             .getPlacement()
             .canHoldAllPartitions(
                 brokers.stream()
                     .filter(
-                        other -> isHealthy(other) && fleet.findOpenWal(other.brokerId()) != null)
+                        other ->
+                            !other.equals(broker)
+                                && isHealthy(other)
+                                && fleet.findOpenWal(other.brokerId()) != null)
                     .toList());
   }
 
+  private long countEvacuations() {
+    return context.getFleet().getBrokers().stream()
+        .filter(
+            broker -> broker.isEvacuated() || context.isPending(new BrokerKey(broker.brokerId())))
+        .count();
+  }
+
+  private int getMaxEvacuationCount() {
+    return Math.max(1, context.getFleet().getActiveBrokers().size() / 3);
+  }
+
+  /** Returns whether a broker whose network fault is not partial still has its WAL. */
+  private boolean isEvacuationPending() {
+    return context.getFleet().getBrokers().stream()
+        .anyMatch(broker -> !broker.isEvacuated() && hasFullNetworkFault(broker));
+  }
+
+  /**
+   * Returns a broker that can serve some clients, so that one that serves none can be evacuated.
+   */
+  private void endPartialEvacuation() {
+    context.getFleet().getActiveBrokers().stream()
+        .filter(
+            broker ->
+                broker.isEvacuated()
+                    && getTimers(broker).partialFault
+                    && !hasFullNetworkFault(broker))
+        .findFirst()
+        .ifPresent(
+            broker ->
+                setWeight(
+                    broker, requireNonNull(broker.degradation()).cause(), MIN_WEIGHT_PERCENT));
+  }
+
+  private boolean hasFullNetworkFault(Broker broker) {
+    Symptom symptom = detector.findSymptom(broker.brokerId());
+    return symptom != null && symptom.isNetworkFault() && !symptom.partial();
+  }
+
   private boolean isHealthy(Broker broker) {
+    Symptom symptom = detector.findSymptom(broker.brokerId());
     return failures.isResponsive(broker)
         && !broker.isEvacuated()
-        && detector.findSymptom(broker.brokerId()) == null;
+        && (symptom == null || symptom.partial());
   }
 
   private void restoreLoad(Broker broker, Degradation degradation, Timers timers) {

@@ -8,7 +8,9 @@ import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -39,7 +41,20 @@ final class LoadTracker {
     int sampleCount;
     long walEpoch;
     int ownerReportCount;
+    double latestBatches;
+    double batchesBeforeMove;
+    long moveTimeMs;
+    long appendTimeMs = Long.MIN_VALUE;
   }
+
+  /**
+   * A partition's appends, without smoothing.
+   *
+   * @param batchesBeforeMove per second, in the previous owner's last report
+   * @param moveTimeMs the time of the current owner's first report
+   * @param appendTimeMs the time of the last report with appends
+   */
+  record Activity(long partitionId, double batchesBeforeMove, long moveTimeMs, long appendTimeMs) {}
 
   /** The last report of a registration, with its rates summed and not smoothed. */
   record Report(
@@ -106,6 +121,25 @@ final class LoadTracker {
   Load getPartitionLoad(long partitionId) {
     Estimate estimate = estimates.get(partitionId);
     return estimate == null ? Load.IDLE_PARTITION : estimate.load;
+  }
+
+  /** Returns the user partitions that the WAL owns and has reported. */
+  List<Activity> listActivities(long walEpoch) {
+    List<Activity> activities = new ArrayList<>();
+    for (long partitionId : context.getPartitions().getOwnedIds(walEpoch)) {
+      Estimate estimate = estimates.get(partitionId);
+      if (estimate != null
+          && estimate.walEpoch == walEpoch
+          && !context.isInternalPartition(partitionId)) {
+        activities.add(
+            new Activity(
+                partitionId,
+                estimate.batchesBeforeMove,
+                estimate.moveTimeMs,
+                estimate.appendTimeMs));
+      }
+    }
+    return activities;
   }
 
   /** Returns the WAL's rates as of its last report, and its current partition count. */
@@ -183,22 +217,27 @@ final class LoadTracker {
   }
 
   private void updateEstimates(long walEpoch, Long2ObjectHashMap<Load> samples) {
+    long nowMs = context.getTimeMs();
     Load total = Load.ZERO;
     for (long partitionId : context.getPartitions().getOwnedIds(walEpoch)) {
       Estimate estimate = estimates.computeIfAbsent(partitionId, _ -> new Estimate());
       if (estimate.walEpoch != walEpoch) {
         estimate.walEpoch = walEpoch;
         estimate.ownerReportCount = 0;
+        estimate.batchesBeforeMove = estimate.latestBatches;
+        estimate.moveTimeMs = nowMs;
+      }
+      Load sample = samples.getOrDefault(partitionId, Load.IDLE_PARTITION);
+      estimate.latestBatches = sample.batches();
+      if (sample.batches() > 0) {
+        estimate.appendTimeMs = nowMs;
       }
       if (estimate.ownerReportCount < PARTIAL_REPORT_COUNT) {
         estimate.ownerReportCount++;
       } else {
         estimate.sampleCount = Math.min(estimate.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
         Load change =
-            samples
-                .getOrDefault(partitionId, Load.IDLE_PARTITION)
-                .subtractLoad(estimate.load)
-                .multiplyByFactor(1.0 / estimate.sampleCount);
+            sample.subtractLoad(estimate.load).multiplyByFactor(1.0 / estimate.sampleCount);
         estimate.load = estimate.load.addLoad(change);
         estimateSum = estimateSum.addLoad(change);
       }

@@ -66,12 +66,21 @@ class AutoscalerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"fullWal", "failedUpload", "stalledVolumes", "lostWal", "slowRequests"})
+  @ValueSource(
+      strings = {
+        "fullWal",
+        "failedUpload",
+        "retriedUpload",
+        "stalledVolumes",
+        "lostWal",
+        "slowRequests"
+      })
   void neverShrinksDuringAFault(String fault) {
     setTotalRate(140e6);
     IntStream.range(3, 6).forEach(fleet::startBroker);
     fleet.scheduler.runFor(90_000);
     fleet.walUsedBytes = fault.equals("fullWal") ? 3L << 30 : 0;
+    fleet.uploadsFailing = fault.equals("retriedUpload");
     fleet.volumesStalled = fault.equals("stalledVolumes");
     fleet.writeLatencyMsByWal = _ -> fault.equals("slowRequests") ? 900 : 1;
     if (fault.equals("lostWal")) {

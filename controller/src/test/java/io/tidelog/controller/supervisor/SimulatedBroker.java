@@ -14,8 +14,10 @@ import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -45,6 +47,15 @@ final class SimulatedBroker {
   /** The round-trip time to the clients. At MAX_ROUND_TRIP_MS, it has no traffic. */
   int clientRoundTripMs;
 
+  /** The client hosts whose packets it does not receive. */
+  final Set<Integer> blockedClientHashes = new HashSet<>();
+
+  /** The brokers with which it exchanges no packets. */
+  final Set<Integer> blockedPeerIds = new HashSet<>();
+
+  /** Whether coordinators append markers to its partitions while no client reaches it. */
+  boolean receivesMarkers;
+
   /** Added to its mean Produce latency. */
   int congestionMs;
 
@@ -62,6 +73,8 @@ final class SimulatedBroker {
   /** The registration that has client connections. A fence closes them. */
   private long connectedEpoch;
 
+  private final Map<Integer, Long> connectedEpochByClientHash = new HashMap<>();
+  private long requestCount;
   private long brokerEpoch;
   private boolean registering;
   private boolean running = true;
@@ -146,6 +159,11 @@ final class SimulatedBroker {
       connectedEpoch = brokerEpoch;
     }
     boolean hasClients = connectedEpoch == brokerEpoch && !loads.isEmpty();
+    List<PartitionLoad> markerLoads =
+        loads.stream()
+            .limit(receivesMarkers ? 1 : 0)
+            .map(load -> new PartitionLoad(load.partitionId(), 78, 0, 1))
+            .toList();
     if (clientRoundTripMs == BrokerHealth.MAX_ROUND_TRIP_MS
         || fleet.volumesStalled
         || wals.stream()
@@ -156,9 +174,10 @@ final class SimulatedBroker {
     int requestsPerSecond = (int) (bytesPerSecond / fleet.requestSizeBytes);
     int latencyMs =
         wals.stream().filter(Wal::isWritable).mapToInt(fleet.writeLatencyMsByWal).max().orElse(0);
+    requestCount += requestsPerSecond;
     return new BrokerLoad(
-        loads,
-        0,
+        loads.isEmpty() ? markerLoads : loads,
+        fleet.uploadsFailing ? 1_000 : 0,
         fleet.walUsedBytes,
         new BrokerHealth(
             requestsPerSecond,
@@ -170,7 +189,31 @@ final class SimulatedBroker {
             warmingUp,
             fleet.failedUploadCount,
             measurePeerRoundTrips(),
-            hasClients ? Map.of(1, clientRoundTripMs) : Map.of()));
+            hasClients ? measureClientRoundTrips() : Map.of(),
+            Map.of(),
+            fleet.getRunningBrokers().stream()
+                .filter(this::isCutFrom)
+                .map(peer -> peer.brokerId)
+                .collect(Collectors.toSet()),
+            requestCount,
+            fleet.uploadsFailing));
+  }
+
+  private Map<Integer, Integer> measureClientRoundTrips() {
+    Map<Integer, Integer> timesMs = new HashMap<>();
+    for (int hash = 1; hash <= fleet.clientHostCount; hash++) {
+      if (!blockedClientHashes.contains(hash)) {
+        connectedEpochByClientHash.put(hash, brokerEpoch);
+        timesMs.put(hash, clientRoundTripMs);
+      } else if (connectedEpochByClientHash.getOrDefault(hash, 0L) == brokerEpoch) {
+        timesMs.put(hash, BrokerHealth.MAX_ROUND_TRIP_MS);
+      }
+    }
+    return timesMs;
+  }
+
+  private boolean isCutFrom(SimulatedBroker peer) {
+    return blockedPeerIds.contains(peer.brokerId) || peer.blockedPeerIds.contains(brokerId);
   }
 
   private Map<Integer, Integer> measurePeerRoundTrips() {
@@ -182,7 +225,7 @@ final class SimulatedBroker {
             Collectors.toMap(
                 peer -> peer.brokerId,
                 peer ->
-                    peer.paused
+                    peer.paused || isCutFrom(peer)
                         ? BrokerHealth.MAX_ROUND_TRIP_MS
                         : Math.max(peerRoundTripMs, peer.peerRoundTripMs)));
   }
@@ -217,6 +260,7 @@ final class SimulatedBroker {
       Wal target = fleet.state.getFleet().findWal(partition.attempt().targetWalEpoch());
       SimulatedBroker targetBroker = fleet.getBroker(target.holderBrokerId());
       if (targetBroker.isReachable()
+          && !isCutFrom(targetBroker)
           && !targetBroker.storesNoState
           && Math.max(peerRoundTripMs, targetBroker.peerRoundTripMs)
               < BrokerHealth.MAX_ROUND_TRIP_MS) {

@@ -61,6 +61,8 @@ final class SimulatedFleet {
   boolean volumesStalled;
   long walUsedBytes;
   long failedUploadCount;
+  boolean uploadsFailing;
+  int clientHostCount = 1;
   int requestSizeBytes = 1000;
   ToIntFunction<Wal> writeLatencyMsByWal = _ -> 1;
   LongToDoubleFunction bytesPerSecondByPartitionId = _ -> 0;

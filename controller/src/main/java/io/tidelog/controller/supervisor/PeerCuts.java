@@ -1,0 +1,68 @@
+package io.tidelog.controller.supervisor;
+
+import io.tidelog.controller.supervisor.DegradationDetector.Sample;
+import io.tidelog.metadata.model.Broker;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Selects the brokers whose evacuation leaves no cut between the others. */
+final class PeerCuts {
+  private PeerCuts() {}
+
+  /**
+   * Returns one end of each cut. A broker that reaches no peer, or that no peer reaches, has
+   * another fault and is ignored.
+   *
+   * @param samples the brokers with a current report and without a fault of most of their paths
+   * @param baselineMs the round-trip time of a healthy path
+   */
+  static Set<Integer> selectBrokerIds(List<Sample> samples, int baselineMs) {
+    Map<Integer, Broker> brokersById = new HashMap<>();
+    Set<Integer> reachedIds = new HashSet<>();
+    for (Sample sample : samples) {
+      sample
+          .report()
+          .health()
+          .roundTripMsByPeerId()
+          .forEach(
+              (peerId, timeMs) -> {
+                if (!sample.report().health().unreachablePeerIds().contains(peerId)
+                    && !DegradationDetector.isSlowPath(timeMs, baselineMs)) {
+                  brokersById.put(sample.broker().brokerId(), sample.broker());
+                  reachedIds.add(peerId);
+                }
+              });
+    }
+    brokersById.keySet().retainAll(reachedIds);
+    Map<Broker, Set<Broker>> cutPeersByBroker = new HashMap<>();
+    for (Sample sample : samples) {
+      for (int peerId : sample.report().health().unreachablePeerIds()) {
+        Broker peer = brokersById.get(peerId);
+        if (peer != null && brokersById.containsKey(sample.broker().brokerId())) {
+          cutPeersByBroker.computeIfAbsent(sample.broker(), _ -> new HashSet<>()).add(peer);
+          cutPeersByBroker.computeIfAbsent(peer, _ -> new HashSet<>()).add(sample.broker());
+        }
+      }
+    }
+    Set<Integer> selectedIds = new HashSet<>();
+    while (!cutPeersByBroker.isEmpty()) {
+      Broker selected =
+          Collections.max(
+                  cutPeersByBroker.entrySet(),
+                  Comparator.<Map.Entry<Broker, Set<Broker>>>comparingInt(
+                          entry -> entry.getValue().size())
+                      .thenComparingDouble(entry -> -entry.getKey().getWeight())
+                      .thenComparingInt(entry -> entry.getKey().brokerId()))
+              .getKey();
+      selectedIds.add(selected.brokerId());
+      cutPeersByBroker.remove(selected);
+      cutPeersByBroker.values().removeIf(peers -> peers.remove(selected) && peers.isEmpty());
+    }
+    return selectedIds;
+  }
+}

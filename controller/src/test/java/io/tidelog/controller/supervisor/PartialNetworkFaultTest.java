@@ -1,0 +1,229 @@
+package io.tidelog.controller.supervisor;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.common.ExpectedFailure;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.model.Degradation;
+import io.tidelog.metadata.model.Degradation.Cause;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults of some network paths, and traffic that only resembles them. Time is simulated. */
+class PartialNetworkFaultTest {
+  private static final int SHARE_COUNT = 50;
+
+  private final Set<Integer> evacuatedIds = new HashSet<>();
+  private SimulatedFleet fleet;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotCountMarkersAsClientTraffic(boolean joining) {
+    startFleet(3);
+    int brokerId = joining ? 3 : 1;
+    if (joining) {
+      fleet.startBroker(brokerId);
+    }
+    fleet.getBroker(brokerId).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+    fleet.getBroker(brokerId).receivesMarkers = true;
+    assertTrue(runUntilEvacuated(brokerId) < 25_000);
+
+    assertOnlyTrialsFor(brokerId, 120);
+  }
+
+  @Test
+  void endsATrialThatBlocksAllProducers() {
+    startFleet(3);
+    fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+    assertTrue(runUntilEvacuated(1) < 5_000);
+    fleet.replaceLeader();
+    fleet.bytesPerSecondByPartitionId = _ -> fleet.getPartitionCount(1) > 0 ? 0 : 100_000;
+
+    assertOnlyTrialsFor(1, 120);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 30, false", "1, 30, true", "30, 1, false", "30, 1, true"})
+  void keepsAJoiningBrokerWhoseProducerHasFinished(
+      int topicCount, int partitionCount, boolean endsAtTheMove) {
+    fleet = new SimulatedFleet(1, 2, Map.of());
+    long continuingId = fleet.createTopic(1, 0).getFirst();
+    for (int index = 0; index < topicCount; index++) {
+      fleet.createTopic(partitionCount);
+    }
+    fleet.bytesPerSecondByPartitionId = id -> id == continuingId ? 1_000_000 : 100_000;
+    runForSeconds(20);
+    fleet.startBroker(2);
+    fleet.bytesPerSecondByPartitionId =
+        id ->
+            id == continuingId
+                ? 1_000_000
+                : endsAtTheMove && fleet.getPartitionCount(2) == 0 ? 100_000 : 0;
+
+    runForSeconds(60);
+
+    assertEquals(Set.of(), evacuatedIds);
+    assertEquals(0, fleet.getOwnerId(continuingId));
+    assertTrue(fleet.getPartitionCount(2) > 0);
+  }
+
+  @Test
+  void evacuatesABrokerThatAMinorityOfHostsCannotReachUntilTheyDo() {
+    startFleet(3);
+    fleet.getBroker(1).blockedClientHashes.add(2);
+    assertTrue(runUntilEvacuated(1) < 5_000);
+    assertOnlyTrialsFor(1, 120);
+
+    fleet.getBroker(1).blockedClientHashes.clear();
+
+    assertTrue(fleet.runUntil(() -> fleet.getDegradation(1) == null) < 130_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J25")
+  void keepsABrokerEmptyThroughALongCutOfAMinority() {
+    startFleet(3);
+    fleet.getBroker(1).blockedClientHashes.add(2);
+    assertTrue(runUntilEvacuated(1) < 5_000);
+
+    assertOnlyTrialsFor(1, 1_200);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J24")
+  void endsAFailedTrialWithinFiveSeconds() {
+    startFleet(3);
+    fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+    assertTrue(runUntilEvacuated(1) < 5_000);
+    fleet.runUntil(() -> fleet.getPartitionCount(1) > 0);
+
+    assertTrue(runUntilEvacuated(1) < 5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "4, 2"})
+  void limitsTheBrokersThatSomeHostsCanEvacuate(int hostCount, int expectedCount) {
+    startFleet(6);
+    for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+      broker.blockedClientHashes.addAll(List.of(1, 2, 3, 4).subList(0, hostCount));
+      runForSeconds(10);
+      broker.blockedClientHashes.clear();
+      runForSeconds(60);
+    }
+
+    assertEquals(expectedCount, evacuatedIds.size(), evacuatedIds::toString);
+  }
+
+  @Test
+  void ignoresAHostThatFailsAndResumesItsConnectionsAtDifferentTimes() {
+    startFleet(3);
+    fleet.getRunningBrokers().forEach(broker -> broker.blockedClientHashes.add(2));
+    runForSeconds(30);
+    for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+      broker.blockedClientHashes.clear();
+      runForSeconds(15);
+    }
+
+    assertEquals(Set.of(), evacuatedIds);
+  }
+
+  @Test
+  void detectsACutWhileMostClientHostsAreDown() {
+    startFleet(3);
+    fleet.getRunningBrokers().forEach(broker -> broker.blockedClientHashes.addAll(Set.of(1, 2, 3)));
+    runForSeconds(10);
+    fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+
+    assertTrue(runUntilEvacuated(1) < 5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "12, 6"})
+  void evacuatesOneEndOfACutBetweenTwoBrokersWhileItLasts(int brokerCount, int peerId) {
+    startFleet(brokerCount);
+    fleet.getBroker(0).blockedPeerIds.add(peerId);
+    assertTrue(runUntilEvacuated(peerId) < 5_000);
+    long moveCount = fleet.committedMoveCount;
+    runForSeconds(30);
+    fleet.replaceLeader();
+    runForSeconds(30);
+    assertEquals(Set.of(peerId), evacuatedIds);
+    assertEquals(new Degradation(Cause.PEER_NETWORK, 0), fleet.getDegradation(peerId));
+    assertEquals(moveCount, fleet.committedMoveCount);
+
+    fleet.getBroker(0).blockedPeerIds.clear();
+    runForSeconds(60);
+
+    assertNull(fleet.getDegradation(peerId));
+  }
+
+  @Test
+  void prefersEvacuatingABrokerThatNoClientReaches() {
+    startFleet(4);
+    fleet.getBroker(0).blockedPeerIds.add(1);
+    assertTrue(runUntilEvacuated(1) < 5_000);
+    runForSeconds(20);
+    fleet.getBroker(2).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+
+    assertTrue(runUntilEvacuated(2) < 5_000);
+    assertEquals(
+        1, fleet.state.getFleet().getBrokers().stream().filter(Broker::isEvacuated).count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesBrokersWhoseRoundTripsAreAlwaysLong(boolean volumeStalls) {
+    startFleet(4);
+    fleet.getRunningBrokers().forEach(broker -> broker.peerRoundTripMs = 120);
+    runForSeconds(100);
+    assertEquals(Set.of(), evacuatedIds);
+    if (volumeStalls) {
+      fleet.getBroker(1).volumeStalledWalEpoch = fleet.getWal(1).walEpoch();
+    } else {
+      fleet.getBroker(1).peerRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+    }
+
+    assertTrue(fleet.runUntil(() -> fleet.getDegradation(1) != null) < 5_000);
+  }
+
+  private void assertOnlyTrialsFor(int brokerId, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      runForSeconds(1);
+      assertTrue(fleet.getDegradation(brokerId).weightPercent() <= 13, "second=" + second);
+    }
+  }
+
+  private long runUntilEvacuated(int brokerId) {
+    return fleet.runUntil(
+        () -> {
+          Broker broker = fleet.state.getFleet().findBroker(brokerId);
+          return broker != null && broker.isEvacuated() && fleet.isAvailable();
+        });
+  }
+
+  private void runForSeconds(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      fleet.scheduler.runFor(1_000);
+      fleet.state.getFleet().getBrokers().stream()
+          .filter(Broker::isEvacuated)
+          .forEach(broker -> evacuatedIds.add(broker.brokerId()));
+    }
+  }
+
+  private void startFleet(int brokerCount) {
+    fleet = new SimulatedFleet(1, brokerCount, Map.of());
+    fleet.clientHostCount = 5;
+    fleet.createTopic(SHARE_COUNT * brokerCount);
+    fleet.bytesPerSecondByPartitionId = _ -> 100_000;
+    runForSeconds(20);
+  }
+}
