@@ -27,6 +27,15 @@ final class VolumePlanner {
    */
   private static final int MAX_STANDBY_ATTACHMENT_COUNT = 20;
 
+  /** The higher limit for a volume that would otherwise have no recoverer. */
+  private static final int MAX_RECOVERY_ATTACHMENT_COUNT = 25;
+
+  /**
+   * The lower limit for the standbys of a WAL that only awaits its upload. Such WALs accumulate in
+   * an outage of the object store.
+   */
+  private static final int MAX_BACKLOG_ATTACHMENT_COUNT = 16;
+
   /**
    * The quarter of the fleet with the lowest ids outlives a scale-in, and hosts one standby of each
    * volume.
@@ -62,6 +71,7 @@ final class VolumePlanner {
   void reconcileVolumes() {
     reconcileSpares();
     zones.countZones();
+    detachBacklogStandbys();
     reconcileStandbys();
   }
 
@@ -118,15 +128,62 @@ final class VolumePlanner {
         .anyMatch(volume -> volume.attachments().get(hostId) == Attachment.DETACHING)) {
       return;
     }
-    fleet.getTargetWals().stream()
+    fleet.getWals().stream()
+        .filter(
+            wal ->
+                wal.holderBrokerId() != Broker.NO_BROKER
+                    && !fleet.getHolder(wal).hostId().equals(hostId))
+        .filter(wal -> wal.isWritable() || awaitsOnlyUpload(wal))
+        .sorted(Comparator.comparing(Wal::isWritable))
         .map(fleet::getVolume)
-        .filter(volume -> volume.isAttached(hostId) && !volume.writerHostId().equals(hostId))
+        .filter(volume -> volume.isAttached(hostId))
         .findFirst()
         .ifPresent(
             volume ->
                 context.submitCommand(
                     new UpdateAttachment(
                         volume.volumeNumber(), hostId, Attachment.ATTACHED, Attachment.DETACHING)));
+  }
+
+  private boolean awaitsOnlyUpload(Wal wal) {
+    return !wal.isWritable() && context.getOwnedCount(wal) == 0;
+  }
+
+  /** Detaches the standbys beyond MAX_BACKLOG_ATTACHMENT_COUNT, those of the oldest WALs first. */
+  private void detachBacklogStandbys() {
+    FleetTable fleet = context.getFleet();
+    List<Wal> wals =
+        fleet.getWals().stream()
+            .filter(wal -> awaitsOnlyUpload(wal) && wal.holderBrokerId() != Broker.NO_BROKER)
+            .toList();
+    if (wals.isEmpty()) {
+      return;
+    }
+    Map<String, Integer> retainedCounts = new HashMap<>();
+    for (Volume volume : fleet.getVolumes()) {
+      volume
+          .attachments()
+          .forEach(
+              (hostId, attachment) -> {
+                if (volume.phase() != Volume.Phase.RELEASED && attachment != Attachment.DETACHING) {
+                  retainedCounts.merge(hostId, 1, Integer::sum);
+                }
+              });
+    }
+    for (Wal wal : wals) {
+      Volume volume = fleet.getVolume(wal);
+      for (String hostId : volume.attachments().keySet()) {
+        if (volume.isAttached(hostId)
+            && !hostId.equals(fleet.getHolder(wal).hostId())
+            && retainedCounts.getOrDefault(hostId, 0) > MAX_BACKLOG_ATTACHMENT_COUNT) {
+          retainedCounts.merge(hostId, -1, Integer::sum);
+          context.submitCommand(
+              new AttachmentKey(volume.volumeNumber()),
+              new UpdateAttachment(
+                  volume.volumeNumber(), hostId, Attachment.ATTACHED, Attachment.DETACHING));
+        }
+      }
+    }
   }
 
   private void reconcileStandbys() {
@@ -140,13 +197,16 @@ final class VolumePlanner {
       if (!wal.isLost()) {
         Broker holder = fleet.findBroker(wal.holderBrokerId());
         reconcileAttachments(
-            fleet.getVolume(wal), holder == null ? null : holder.hostId(), activeHostIds);
+            fleet.getVolume(wal),
+            holder == null ? null : holder.hostId(),
+            activeHostIds,
+            awaitsOnlyUpload(wal));
       }
     }
     for (Volume volume : fleet.getVolumes()) {
       if (volume.phase() == Volume.Phase.SPARE
           && volume.equals(fleet.findSpareVolume(volume.writerHostId()))) {
-        reconcileAttachments(volume, volume.writerHostId(), activeHostIds);
+        reconcileAttachments(volume, volume.writerHostId(), activeHostIds, false);
       }
     }
   }
@@ -156,7 +216,10 @@ final class VolumePlanner {
    * has been replaced.
    */
   private void reconcileAttachments(
-      Volume volume, @Nullable String holderHostId, Set<String> activeHostIds) {
+      Volume volume,
+      @Nullable String holderHostId,
+      Set<String> activeHostIds,
+      boolean awaitsOnlyUpload) {
     var key = new AttachmentKey(volume.volumeNumber());
     if (context.isPending(key)) {
       return;
@@ -185,7 +248,14 @@ final class VolumePlanner {
             .anyMatch(hostId -> driver.isAttachmentOverdue(volume, hostId));
     if (activeStandbyHostIds.size()
         < requiredCount + (overdue || zones.needsSecondZone(volume) ? 1 : 0)) {
-      String hostId = chooseStandbyHost(volume);
+      boolean needsRecoverer =
+          activeStandbyHostIds.isEmpty()
+              && volume.phase() == Volume.Phase.IN_USE
+              && (holderHostId == null || !awaitsOnlyUpload);
+      int standbyLimit =
+          awaitsOnlyUpload ? MAX_BACKLOG_ATTACHMENT_COUNT : MAX_STANDBY_ATTACHMENT_COUNT;
+      String hostId =
+          chooseStandbyHost(volume, needsRecoverer ? MAX_RECOVERY_ATTACHMENT_COUNT : standbyLimit);
       if (hostId != null) {
         addedHostIdByVolumeNumber.put(volume.volumeNumber(), hostId);
         context.submitCommand(
@@ -222,11 +292,11 @@ final class VolumePlanner {
   }
 
   /**
-   * Among the hosts below the attachment limit, prefers a new zone, then a long-lived host, then
-   * the least used one. Once the volume has a long-lived standby, any host that a scale-in removes
-   * after the writer ranks equally, so that every broker can follow a WAL.
+   * Among the hosts below {@code maxAttachmentCount}, prefers a new zone, then a long-lived host,
+   * then the least used one. Once the volume has a long-lived standby, any host that a scale-in
+   * removes after the writer ranks equally, so that every broker can follow a WAL.
    */
-  private @Nullable String chooseStandbyHost(Volume volume) {
+  private @Nullable String chooseStandbyHost(Volume volume, int maxAttachmentCount) {
     Map<String, Integer> attachmentCounts = new HashMap<>();
     Stream.concat(
             addedHostIdByVolumeNumber.values().stream(),
@@ -254,7 +324,7 @@ final class VolumePlanner {
                     && !volume.attachments().containsKey(brokers.get(rank).hostId())
                     && !driver.hasRejectedAttachment(brokers.get(rank).hostId())
                     && attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0)
-                        < MAX_STANDBY_ATTACHMENT_COUNT)
+                        < maxAttachmentCount)
         .min(
             Comparator.<Integer, Boolean>comparing(rank -> brokers.get(rank).isEvacuated())
                 .thenComparing(rank -> coveredZones.contains(brokers.get(rank).zone()))
