@@ -13,7 +13,9 @@ import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.rpc.RpcClient;
-import io.tidelog.rpc.RpcServer;
+import io.tidelog.cloud.service.VolumeRequest;
+import io.tidelog.cloud.service.VolumeResponse;
+import io.tidelog.cloud.volume.VolumeException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ final class ServiceProbes implements AutoCloseable {
 
   /** No key has this prefix. */
   private static final String PROBE_PREFIX = "health-probe/";
+
+  /** No volume has this id. Unlike a listing, the request is exempt from the management rate limit. */
+  private static final VolumeRequest VOLUME_PROBE = new VolumeRequest.OpenVolume("health-probe", "health-probe");
 
   private final List<CachedProbe<ServiceStatus>> probes = new ArrayList<>();
   private final List<ObjectStore> stores = new ArrayList<>();
@@ -96,7 +101,6 @@ final class ServiceProbes implements AutoCloseable {
     return status.leader() ? "leader" : "follower";
   }
 
-  @SuppressWarnings("NullAway") // A request of type Void is null.
   private void addVolumeServiceProbe(String name, Address address) {
     addProbe(
         name,
@@ -105,8 +109,16 @@ final class ServiceProbes implements AutoCloseable {
         NODE_INTERVAL,
         () ->
             client
-                .callMethod(address, RpcServer.GET_SUPPORTED_FEATURE_LEVEL, null, TIMEOUT_MS)
-                .thenApply(_ -> "available"));
+                .callMethod(address, VolumeRequest.METHOD, VOLUME_PROBE, TIMEOUT_MS)
+                .thenApply(ServiceProbes::describeVolumeService));
+  }
+
+  /** Throws if the service failed to look up the volume of VOLUME_PROBE. */
+  private static String describeVolumeService(VolumeResponse response) {
+    if (response instanceof VolumeResponse.Failed(VolumeException.Kind kind, String message) && kind != VolumeException.Kind.NOT_FOUND) {
+      throw new VolumeException(kind, message);
+    }
+    return "available";
   }
 
   private void addObjectStoreProbe(Settings settings, URI endpoint) {
