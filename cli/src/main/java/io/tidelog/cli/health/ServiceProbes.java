@@ -6,6 +6,9 @@ import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.S3ObjectStore;
+import io.tidelog.cloud.service.VolumeRequest;
+import io.tidelog.cloud.service.VolumeResponse;
+import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
@@ -13,9 +16,6 @@ import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.rpc.RpcClient;
-import io.tidelog.cloud.service.VolumeRequest;
-import io.tidelog.cloud.service.VolumeResponse;
-import io.tidelog.cloud.volume.VolumeException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,8 +34,11 @@ final class ServiceProbes implements AutoCloseable {
   /** No key has this prefix. */
   private static final String PROBE_PREFIX = "health-probe/";
 
-  /** No volume has this id. Unlike a listing, the request is exempt from the management rate limit. */
-  private static final VolumeRequest VOLUME_PROBE = new VolumeRequest.OpenVolume("health-probe", "health-probe");
+  /**
+   * No volume has this id. Unlike a listing, the request is exempt from the management rate limit.
+   */
+  private static final VolumeRequest VOLUME_PROBE =
+      new VolumeRequest.OpenVolume("health-probe", "health-probe");
 
   private final List<CachedProbe<ServiceStatus>> probes = new ArrayList<>();
   private final List<ObjectStore> stores = new ArrayList<>();
@@ -115,7 +118,8 @@ final class ServiceProbes implements AutoCloseable {
 
   /** Throws if the service failed to look up the volume of VOLUME_PROBE. */
   private static String describeVolumeService(VolumeResponse response) {
-    if (response instanceof VolumeResponse.Failed(VolumeException.Kind kind, String message) && kind != VolumeException.Kind.NOT_FOUND) {
+    if (response instanceof VolumeResponse.Failed(VolumeException.Kind kind, String message)
+        && kind != VolumeException.Kind.NOT_FOUND) {
       throw new VolumeException(kind, message);
     }
     return "available";

@@ -25,9 +25,12 @@ class ServiceProbesTest {
         var client = new RpcClient(group.next(), defaults)) {
       server.addHandler(
           VolumeRequest.METHOD,
-          (VolumeRequest _) -> CompletableFuture.completedFuture(new VolumeResponse.Failed(kind, "test")));
+          (VolumeRequest _) ->
+              CompletableFuture.completedFuture(new VolumeResponse.Failed(kind, "test")));
       String address = server.startListening(0).toString();
-      var settings = new Settings(Map.of("controller.addresses", address, "volume.service.addresses", address));
+      var settings =
+          new Settings(
+              Map.of("controller.addresses", address, "volume.service.addresses", address));
 
       try (var probes = new ServiceProbes(settings, client)) {
         assertEquals(expectedState, probes.startProbes().getLast().join().state());

@@ -56,14 +56,17 @@ final class MissingTrafficDetector {
         continue;
       }
       LoadTracker.Report report = sample.report();
+      Long requestCount = report.health().requestCount();
       Observation observation =
           observationsByWalEpoch.computeIfAbsent(
-              wal.walEpoch(), _ -> new Observation(report.health().requestCount()));
+              wal.walEpoch(), _ -> new Observation(requestCount == null ? 0 : requestCount));
       if (observation.reportTimeMs != report.timeMs()) {
         observation.reportTimeMs = report.timeMs();
-        // Appends are no evidence, because coordinators on other brokers append markers.
+        // The load includes markers from other brokers, so it counts only during an upgrade.
         observation.reached |=
-            report.health().requestCount() > observation.initialRequestCount
+            (requestCount == null
+                    ? report.load().computeMaxRate() > 0
+                    : requestCount > observation.initialRequestCount)
                 || report.health().requestsPerSecond() > 0;
         observation.trafficMissing = !observation.reached && isTrafficExpected(sample, wal);
       }

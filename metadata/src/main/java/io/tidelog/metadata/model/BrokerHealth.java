@@ -2,6 +2,7 @@ package io.tidelog.metadata.model;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a broker measured about itself and its network paths in its last sampling interval.
@@ -19,7 +20,8 @@ import java.util.Set;
  * @param contactAgeMsByClientHash the time since the last packet from each sampled host that
  *     answers, with or without traffic
  * @param unreachablePeerIds the running brokers whose latest probes have failed
- * @param requestCount Produce requests and Fetch responses since the start of the process
+ * @param requestCount Produce requests and Fetch responses since the start of the process, or null
+ *     from the previous release
  * @param uploadsFailing whether the latest PUT had failed at both ends of the interval
  */
 public record BrokerHealth(
@@ -35,13 +37,14 @@ public record BrokerHealth(
     Map<Integer, Integer> roundTripMsByClientHash,
     Map<Integer, Integer> contactAgeMsByClientHash,
     Set<Integer> unreachablePeerIds,
-    long requestCount,
+    @Nullable Long requestCount,
     boolean uploadsFailing) {
   public static final BrokerHealth UNMEASURED =
       new BrokerHealth(
-          0, 0, 0, 0, 0, 0, false, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0, false);
+          0, 0, 0, 0, 0, 0, false, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0L, false);
   public static final BrokerHealth WARMING_UP =
-      new BrokerHealth(0, 0, 0, 0, 0, 0, true, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0, false);
+      new BrokerHealth(
+          0, 0, 0, 0, 0, 0, true, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0L, false);
 
   /** The highest reported round-trip time, which is also that of a path that delivers nothing. */
   public static final int MAX_ROUND_TRIP_MS = 1_000;
