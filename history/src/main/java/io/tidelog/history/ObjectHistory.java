@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -96,9 +97,14 @@ public final class ObjectHistory implements History, AutoCloseable {
 
   @Override
   public CompletableFuture<ReadResult> readBatches(
-      long partitionId, long offset, long endOffset, int maxBytes, long uploadedOffset) {
+      long partitionId,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      long uploadedOffset,
+      IntPredicate reservation) {
     return reader.readBatches(
-        new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset);
+        new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset, reservation);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,32 @@ class ColdReadTest {
     }
     assertEquals(result.batches().readableBytes(), retained.capacity());
     assertEquals(4, HistoryFixture.verifyRead(model, 3, 10, result));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void reservesTheSizeOfTheExtentBeforeItReadsIt(int maxBytes) {
+    fixture.appendBatches(model, 10, 100);
+    fixture.uploadFlush();
+    var reservedBytes = new AtomicInteger();
+
+    var read =
+        reader
+            .history()
+            .readBatches(
+                model.partitionId,
+                0,
+                10,
+                maxBytes,
+                10,
+                sizeBytes -> {
+                  reservedBytes.set(sizeBytes);
+                  return false;
+                });
+
+    assertThrows(CompletionException.class, () -> fixture.scheduler.awaitResult(read));
+    assertEquals(10 * model.batches.getFirst().readableBytes(), reservedBytes.get());
+    assertEquals(0, HistoryFixture.getCounter(reader, "object_requests", "read"));
   }
 
   @Test

@@ -101,12 +101,14 @@ class FlushUploadTest {
             10,
             0,
             fixture.scheduler.awaitResult(
-                successor.history().readBatches(model.partitionId, 10, 20, 1 << 20, 0))));
+                successor
+                    .history()
+                    .readBatches(model.partitionId, 10, 20, 1 << 20, 0, _ -> true))));
     assertThrows(
         CompletionException.class,
         () ->
             fixture.scheduler.awaitResult(
-                successor.history().readBatches(model.partitionId, 0, 20, 1 << 20, 0)));
+                successor.history().readBatches(model.partitionId, 0, 20, 1 << 20, 0, _ -> true)));
 
     fixture.uploadFlush(writer);
     fixture.verifyPartition(model);

@@ -217,7 +217,8 @@ final class HistoryFixture {
             offset,
             getUploadedOffset(model),
             maxBytes,
-            getUploadedOffset(model));
+            getUploadedOffset(model),
+            _ -> true);
   }
 
   /** Checks a read against the model, releases it and returns its nextOffset. */

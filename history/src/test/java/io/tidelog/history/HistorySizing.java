@@ -251,7 +251,8 @@ public final class HistorySizing {
                     random.nextLong(startOffset, partition.endOffset),
                     partition.endOffset),
                 1,
-                0)
+                0,
+                _ -> true)
             : reader.findOffset(
                 new OffsetRange(partition.partitionId, startOffset, partition.endOffset),
                 timestamp);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +44,10 @@ final class ChainReader {
     this.partitionId = partition.getPartitionId();
   }
 
-  CompletableFuture<ReadResult> readBatches(long offset, long endOffset, int maxBytes) {
+  CompletableFuture<ReadResult> readBatches(
+      long offset, long endOffset, int maxBytes, IntPredicate reservation) {
     var result = new CompletableFuture<ReadResult>();
-    context.scheduler.execute(() -> readLink(offset, endOffset, maxBytes, result));
+    context.scheduler.execute(() -> readLink(offset, endOffset, maxBytes, reservation, result));
     return result;
   }
 
@@ -61,7 +63,11 @@ final class ChainReader {
   }
 
   private void readLink(
-      long offset, long endOffset, int maxBytes, CompletableFuture<ReadResult> result) {
+      long offset,
+      long endOffset,
+      int maxBytes,
+      IntPredicate reservation,
+      CompletableFuture<ReadResult> result) {
     Link link = findLink(offset, endOffset, result);
     if (link == null) {
       return;
@@ -79,7 +85,12 @@ final class ChainReader {
                   .dependencies
                   .history()
                   .readBatches(
-                      partitionId, offset, link.endOffset(), maxBytes, link.uploadedOffset())),
+                      partitionId,
+                      offset,
+                      link.endOffset(),
+                      maxBytes,
+                      link.uploadedOffset(),
+                      reservation)),
           // Key compaction may have removed a marker within the result since the read began.
           read ->
               completeRead(
@@ -106,7 +117,7 @@ final class ChainReader {
                 new ReadResult(
                     Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
                 recent),
-        () -> readLink(offset, endOffset, maxBytes, result),
+        () -> readLink(offset, endOffset, maxBytes, reservation, result),
         result);
   }
 

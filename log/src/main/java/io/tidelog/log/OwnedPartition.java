@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -253,8 +254,9 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public CompletableFuture<ReadResult> readCold(long offset, long endOffset, int maxBytes) {
-    return new ChainReader(context, this).readBatches(offset, endOffset, maxBytes);
+  public CompletableFuture<ReadResult> readCold(
+      long offset, long endOffset, int maxBytes, IntPredicate reservation) {
+    return new ChainReader(context, this).readBatches(offset, endOffset, maxBytes, reservation);
   }
 
   @Override

@@ -115,7 +115,12 @@ final class Version1TransactionScanner {
               .dependencies
               .history()
               .readBatches(
-                  key.partitionId(), offset, uploadedOffset, MAX_READ_BYTES, uploadedOffset),
+                  key.partitionId(),
+                  offset,
+                  uploadedOffset,
+                  MAX_READ_BYTES,
+                  uploadedOffset,
+                  _ -> true),
           result -> {
             applyBatches(scan, result);
             continueScan(key, scan);

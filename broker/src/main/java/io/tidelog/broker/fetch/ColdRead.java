@@ -1,13 +1,20 @@
 package io.tidelog.broker.fetch;
 
-import io.tidelog.broker.network.Connection;
-import io.tidelog.broker.network.MemoryBudget;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.broker.fetch.ColdReadAccount.Reservation;
 import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.common.Completions;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.history.CorruptDataException;
+import io.tidelog.metadata.model.AbortedTransaction;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,47 +23,58 @@ import org.jspecify.annotations.Nullable;
  * network loop.
  */
 final class ColdRead {
-  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private final FetchSession session;
-  private final MemoryBudget memory;
-  private final CompletableFuture<ReadResult> read;
-  private final long limitOffset;
+  private final CompletableFuture<ReadResult> read = new CompletableFuture<>();
+  private final Reservation reservation;
   private final int maxBytes;
-  private final long retryTimeNs;
+  private final List<Reservation> appendedReservations = new ArrayList<>();
+  private long limitOffset;
+  private @Nullable ReadResult result;
 
-  /** Completes with the memory that remains charged once the read has ended. */
-  private final CompletableFuture<Integer> chargedBytes;
+  /** The batches of a result that has been extended. */
+  private @Nullable CompositeByteBuf combinedBatches;
 
-  /** {@code reservedBytes} bounds the result, whose first batch may exceed {@code maxBytes}. */
+  /** The running read of the batches that follow the result. */
+  private @Nullable ColdRead continuation;
+
+  private boolean extensible = true;
+
+  /** {@code onCompletion} runs on the thread that completes {@code source}. */
   ColdRead(
-      FetchSession session,
-      Connection connection,
-      CompletableFuture<ReadResult> read,
+      CompletableFuture<ReadResult> source,
+      Reservation reservation,
       long limitOffset,
       int maxBytes,
-      int reservedBytes) {
-    this.session = session;
-    this.read = read;
+      Runnable onCompletion) {
+    this.reservation = reservation;
     this.limitOffset = limitOffset;
     this.maxBytes = maxBytes;
-    memory = connection.getResources().coldReadMemory();
-    retryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
-    session.coldBytes += maxBytes;
-    memory.addUsage(reservedBytes);
-    chargedBytes =
-        read.handle(
-            (result, _) -> {
-              int sizeBytes = result == null ? 0 : result.batches().readableBytes();
-              memory.addUsage(sizeBytes - reservedBytes);
-              connection.wakeUp();
-              return sizeBytes;
-            });
+    var _ =
+        Completions.cancelWith(read, source)
+            .whenComplete(
+                (batches, failure) -> {
+                  if (failure != null) {
+                    reservation.releaseBytes();
+                    read.completeExceptionally(failure);
+                  } else if (!reservation.chargeResult(batches.batches().readableBytes())
+                      || !read.complete(batches)) {
+                    batches.batches().release();
+                    reservation.releaseBytes();
+                    read.cancel(false);
+                  }
+                  onCompletion.run();
+                });
   }
 
-  /** Returns the batches, or null while the read runs or if it failed. */
+  /** Returns the batches so far, or null while the first read runs or if it failed. */
   @Nullable ReadResult getResult() {
-    return read.state() == Future.State.SUCCESS ? read.resultNow() : null;
+    if (result == null && read.state() == Future.State.SUCCESS) {
+      result = read.resultNow();
+    }
+    if (result != null && continuation != null && continuation.read.isDone()) {
+      result = appendResult(result, continuation);
+      continuation = null;
+    }
+    return result;
   }
 
   /** Returns the offset below which all batches of the result lie. */
@@ -79,18 +97,70 @@ final class ColdRead {
         };
   }
 
-  long getRetryTimeNs() {
-    return retryTimeNs;
+  Reservation getReservation() {
+    return reservation;
+  }
+
+  /** Returns false once a continuation has failed or has not fit. */
+  boolean isExtensible() {
+    return extensible;
+  }
+
+  boolean hasContinuation() {
+    return continuation != null;
+  }
+
+  /** Takes ownership of {@code next}, which starts at the result's nextOffset. */
+  void setContinuation(ColdRead next) {
+    continuation = next;
+    limitOffset = Math.max(limitOffset, next.limitOffset);
   }
 
   /** Cancels the read or releases its result. */
   void discardResult() {
     read.cancel(false);
-    ReadResult result = getResult();
-    if (result != null) {
-      result.batches().release();
+    ReadResult discarded = getResult();
+    if (discarded != null) {
+      discarded.batches().release();
     }
-    session.coldBytes -= maxBytes;
-    var _ = chargedBytes.thenAccept(sizeBytes -> memory.addUsage(-sizeBytes));
+    if (continuation != null) {
+      continuation.discardResult();
+    }
+    reservation.releaseBytes();
+    appendedReservations.forEach(Reservation::releaseBytes);
+  }
+
+  private ReadResult appendResult(ReadResult first, ColdRead next) {
+    ReadResult second = next.getResult();
+    if (second == null
+        || second.batches().readableBytes() > next.maxBytes
+        || lacksAbortMarker(first, second)) {
+      next.discardResult();
+      extensible = next.reservation.wasRefused();
+      return first;
+    }
+    if (combinedBatches == null) {
+      combinedBatches =
+          Unpooled.compositeBuffer(Integer.MAX_VALUE).addComponent(true, first.batches());
+    }
+    appendedReservations.add(next.reservation);
+    return new ReadResult(
+        combinedBatches.addComponent(true, second.batches()),
+        second.nextOffset(),
+        Stream.concat(first.abortedTransactions().stream(), second.abortedTransactions().stream())
+            .distinct()
+            .toList());
+  }
+
+  /**
+   * Key compaction may remove a marker between the two reads. A consumer would then also drop its
+   * producer's later transactions in {@code second}.
+   */
+  private static boolean lacksAbortMarker(ReadResult first, ReadResult second) {
+    Set<AbortedTransaction> remaining = new HashSet<>(second.abortedTransactions());
+    return first.abortedTransactions().stream()
+        .anyMatch(
+            aborted ->
+                aborted.markerOffset() >= first.nextOffset() && !remaining.contains(aborted));
   }
 }

@@ -81,6 +81,17 @@ final class FetchEntry {
 
   @Nullable ColdRead coldRead;
 
+  /** Whether the latest read at fetchOffset failed, other than for lack of memory. */
+  boolean coldReadFailed;
+
+  long coldRetryTimeNs;
+
+  /** The memory that the latest cold read needed, or 0 if that is unknown. */
+  int requiredColdBytes;
+
+  /** An offset that is in no tail, which saves a lookup for each response. */
+  long knownObjectOffset = -1;
+
   /** Saves a search of the hot cache for each response while the entry awaits a cold read. */
   boolean missedHotCache;
 
@@ -116,6 +127,7 @@ final class FetchEntry {
       missedHotCache = false;
       ownershipCheck = null;
       discardColdRead();
+      coldReadFailed = false;
     }
   }
 
@@ -128,10 +140,16 @@ final class FetchEntry {
 
   void discardColdRead() {
     if (coldRead != null) {
+      coldReadFailed = coldRead.hasFailed() && !coldRead.getReservation().wasRefused();
+      requiredColdBytes = coldRead.getReservation().getRequiredBytes();
       coldRead.discardResult();
       coldRead = null;
       coldResult = null;
     }
+  }
+
+  long getEndOffset(FetchRequest request) {
+    return Math.min(firstLostOffset, request.readCommitted ? lastStableOffset : highWatermark);
   }
 
   boolean isAwaitingOwnership() {

@@ -1,11 +1,8 @@
 package io.tidelog.broker.fetch;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.LostRangeTracker;
-import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.ReadablePartition;
@@ -13,17 +10,14 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a Fetch response says about a partition, and starts the ownership checks and cold
- * reads that it needs. Reused by one connection; confined to its network loop.
+ * Decides what a Fetch response says about a partition, and starts the ownership checks that it
+ * needs. Reused by one connection; confined to its network loop.
  */
 final class FetchEvaluator {
-  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
-
   private final PartitionDirectory directory;
   private final Connection connection;
   private final DataRequestAuthorizer guard;
@@ -105,7 +99,7 @@ final class FetchEvaluator {
       return false;
     }
     // An earlier request, with another isolation level, may have started the read.
-    if (entry.coldRead != null && entry.coldRead.getLimitOffset() > getEndOffset(entry)) {
+    if (entry.coldRead != null && entry.coldRead.getLimitOffset() > entry.getEndOffset(request)) {
       entry.discardColdRead();
     }
     if (entry.coldRead != null && entry.coldRead.hasFailedPermanently()) {
@@ -113,53 +107,8 @@ final class FetchEvaluator {
       setError(entry, Errors.KAFKA_STORAGE_ERROR);
       return false;
     }
-    entry.needsEvaluation = entry.fetchOffset < getEndOffset(entry);
+    entry.needsEvaluation = entry.fetchOffset < entry.getEndOffset(request);
     return entry.needsEvaluation;
-  }
-
-  long getEndOffset(FetchEntry entry) {
-    return Math.min(
-        entry.firstLostOffset,
-        request.readCommitted ? entry.lastStableOffset : entry.highWatermark);
-  }
-
-  /** Starts a read unless one is running, one has just failed, or memory is short. */
-  void startColdRead(FetchEntry entry) {
-    ColdRead previous = entry.coldRead;
-    if (previous != null) {
-      if (!previous.hasFailed()) {
-        return;
-      }
-      if (previous.getRetryTimeNs() - connection.getTimeNs() > 0) {
-        connection.wakeUpAt(previous.getRetryTimeNs());
-        return;
-      }
-      entry.discardColdRead();
-    }
-    // Enough for two responses may run, so that reading overlaps sending.
-    if (entry.session.coldBytes >= Math.max(1, 2L * request.maxBytes)) {
-      return;
-    }
-    // The second half of the memory is for each session's first read.
-    MemoryBudget memory = connection.getResources().coldReadMemory();
-    if (memory.getUsedBytes() >= memory.getLimitBytes() / (entry.session.coldBytes == 0 ? 1 : 2)) {
-      connection.wakeUpAt(connection.getTimeNs() + MEMORY_RETRY_NS);
-      return;
-    }
-    int maxBytes = Math.max(1, Math.min(entry.maxBytes, request.maxBytes));
-    ReadablePartition partition = requireNonNull(entry.partition);
-    long endOffset = getEndOffset(entry);
-    entry.coldRead =
-        new ColdRead(
-            entry.session,
-            connection,
-            EmptyBatchSkipper.readRecords(
-                entry.fetchOffset,
-                endOffset,
-                offset -> partition.readCold(offset, endOffset, maxBytes)),
-            endOffset,
-            maxBytes,
-            Math.max(maxBytes, entry.topic.getConfig().maxMessageSize()));
   }
 
   /**

@@ -18,15 +18,13 @@ import org.apache.kafka.common.protocol.Errors;
 final class FetchPlan {
   private static final int LOW_MEMORY_MAX_BYTES = 16 << 10;
 
-  /** Bounds the time for which a replay's socket write delays the loop's other connections. */
-  private static final int MAX_COLD_BYTES = 2 << 20;
-
   private static final Comparator<FetchEntry> LEAST_RECENTLY_SERVED =
       Comparator.comparingLong(entry -> entry.servedResponseNumber);
 
   private final FetchRequest request;
   private final Connection connection;
   private final FetchEvaluator evaluator;
+  private final ColdReadScheduler coldReads;
   private int maxBytes;
   private boolean allowsOversize;
   private int recordBytes;
@@ -38,7 +36,12 @@ final class FetchPlan {
   @SuppressWarnings("UnusedVariable") // See HotReader.prefetchState.
   private long prefetchResult;
 
-  FetchPlan(FetchRequest request, Connection connection, FetchEvaluator evaluator) {
+  FetchPlan(
+      FetchRequest request,
+      Connection connection,
+      FetchEvaluator evaluator,
+      ColdReadScheduler coldReads) {
+    this.coldReads = coldReads;
     this.request = request;
     this.connection = connection;
     this.evaluator = evaluator;
@@ -64,6 +67,7 @@ final class FetchPlan {
     hasErrors = false;
     truncated = false;
     awaitingOwnership = false;
+    coldReads.beginEvaluation();
     long sum = FetchEntry.prefetchEntries(entries);
     for (int index = 0; index < entries.size(); index++) {
       FetchEntry entry = entries.get(index);
@@ -75,12 +79,21 @@ final class FetchPlan {
     for (int index = 0; index < ordered.size(); index++) {
       FetchEntry entry = ordered.get(index);
       if (evaluator.evaluateEntry(entry)) {
-        planRecords(entry, hotReader);
+        planRecords(entry, hotReader, throttled);
         recordBytes += entry.recordBytes;
       } else {
         hasErrors |= entry.error != Errors.NONE;
         awaitingOwnership |= entry.isAwaitingOwnership();
       }
+    }
+    coldReads.retryFailedReads();
+    if (coldBytes > 0 && recordBytes < request.minBytes && !truncated) {
+      for (FetchEntry entry : ordered) {
+        if (entry.recordBytes > 0 && entry.coldResult != null) {
+          coldReads.extendResult(entry, entry.coldResult);
+        }
+      }
+      truncated = !coldReads.allowsWaiting();
     }
   }
 
@@ -92,26 +105,30 @@ final class FetchPlan {
     return hasErrors;
   }
 
-  /** Returns whether a size limit left out available records, or records come from a cold read. */
+  /** Returns whether a limit left out available records. */
   boolean isTruncated() {
     return truncated;
+  }
+
+  boolean hasColdRecords() {
+    return coldBytes > 0;
   }
 
   boolean isAwaitingOwnership() {
     return awaitingOwnership;
   }
 
-  private void planRecords(FetchEntry entry, HotReader hotReader) {
+  private void planRecords(FetchEntry entry, HotReader hotReader, boolean throttled) {
     int limitBytes = Math.clamp(maxBytes - recordBytes, 0, entry.maxBytes);
     // As in Kafka, the first batch of a response may exceed the limits, so that consumers progress.
     boolean allowOversize = allowsOversize && recordBytes == 0;
-    long endOffset = evaluator.getEndOffset(entry);
+    long endOffset = entry.getEndOffset(request);
     ReadResult coldResult = entry.coldRead == null ? null : entry.coldRead.getResult();
     entry.coldResult = coldResult;
     if (coldResult != null) {
       entry.recordBytes = planColdBytes(coldResult.batches(), limitBytes, allowOversize);
       coldBytes += entry.recordBytes;
-      truncated = true;
+      truncated |= entry.recordBytes < coldResult.batches().readableBytes();
     } else if (!entry.missedHotCache
         && hotReader.locateBatches(
             requireNonNull(entry.partition),
@@ -124,14 +141,16 @@ final class FetchPlan {
       truncated |= entry.hotRange.getNextOffset() < endOffset;
     } else {
       entry.missedHotCache = true;
-      evaluator.startColdRead(entry);
+      if (!throttled) {
+        coldReads.startColdRead(entry);
+      }
     }
   }
 
   /** Sends a cold result whole, or keeps it for a later response unless this one would be empty. */
   private int planColdBytes(ByteBuf batches, int limitBytes, boolean allowOversize) {
     int totalBytes = batches.readableBytes();
-    if (coldBytes > 0 && coldBytes + totalBytes > MAX_COLD_BYTES) {
+    if (coldBytes > 0 && coldBytes + totalBytes > ColdReadScheduler.MAX_COLD_BYTES) {
       return 0;
     }
     if (totalBytes <= limitBytes) {

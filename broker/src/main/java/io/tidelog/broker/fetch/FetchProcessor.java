@@ -55,6 +55,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private boolean awaitingFenceCheck;
   private long fenceDeadlineNs;
   private long lastResponseNs;
+  private long lastUnthrottledResponseNs;
   private boolean lastResponseTruncated = true;
   private boolean lastResponseFailed;
 
@@ -66,9 +67,13 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     session = new FetchSession(service, connection, guard, this::onSessionChanged);
     plan =
         new FetchPlan(
-            request, connection, new FetchEvaluator(service.directory, connection, guard, request));
+            request,
+            connection,
+            new FetchEvaluator(service.directory, connection, guard, request),
+            new ColdReadScheduler(service.directory, connection, request));
 
     lastResponseNs = connection.getTimeNs();
+    lastUnthrottledResponseNs = lastResponseNs;
     connection.getClient().markAsConsumer();
   }
 
@@ -156,7 +161,10 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     }
     phase = Phase.IDLE;
     lastResponseNs = nowNs;
-    lastResponseTruncated = plan.isTruncated();
+    if (throttleMs == 0) {
+      lastUnthrottledResponseNs = nowNs;
+    }
+    lastResponseTruncated = plan.isTruncated() || plan.hasColdRecords();
     lastResponseFailed = plan.hasErrors() && plan.getRecordBytes() == 0;
     return true;
   }
@@ -164,7 +172,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   @Override
   public void onPeriodicCheck(long nowNs) {
     session.removeForgottenEntries();
-    if (nowNs - lastResponseNs > COLD_RESULT_LIFETIME_NS && nowNs - deadlineNs > 0) {
+    if (nowNs - lastUnthrottledResponseNs > COLD_RESULT_LIFETIME_NS
+        && (phase == Phase.IDLE || nowNs - deadlineNs > 0)) {
       session.discardColdReads();
     }
   }

@@ -23,9 +23,6 @@ final class FetchSession {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
   private static final int NO_LEADER_EPOCH = -1;
 
-  /** The memory of cold reads that are running or not yet sent. */
-  long coldBytes;
-
   private final FetchService service;
   private final Connection connection;
   private final DataRequestAuthorizer guard;

@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
  * @param otherRequestMemory for the requests of all other APIs, until they start
  * @param closedConnectionMemory for the requests that outlive their connections
  * @param throttledShares limits the throttled connections' part of {@code closedConnectionMemory}
+ * @param coldReadMemory for reads of objects
+ * @param tailReadMemory for reads of WALs, which must not wait for the object store
  */
 public record ListenerResources(
     int maxRequestBytes,
@@ -22,7 +24,8 @@ public record ListenerResources(
     MemoryBudget closedConnectionMemory,
     ThrottledMemoryShares throttledShares,
     MemoryBudget responseMemory,
-    MemoryBudget coldReadMemory) {
+    MemoryBudget coldReadMemory,
+    MemoryBudget tailReadMemory) {
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
@@ -31,6 +34,7 @@ public record ListenerResources(
     var responseMemory =
         new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES));
     var coldReadMemory = new MemoryBudget(responseMemory.getLimitBytes());
+    var tailReadMemory = new MemoryBudget(responseMemory.getLimitBytes());
     GaugeWithCallback.builder()
         .name("tidelog_kafka_buffered_bytes")
         .help("Memory held by waiting requests and unsent responses")
@@ -42,7 +46,9 @@ public record ListenerResources(
                   "request");
               callback.call((double) closedConnectionMemory.getUsedBytes(), "closed_connection");
               callback.call((double) responseMemory.getUsedBytes(), "response");
-              callback.call((double) coldReadMemory.getUsedBytes(), "cold_read");
+              callback.call(
+                  (double) (coldReadMemory.getUsedBytes() + tailReadMemory.getUsedBytes()),
+                  "cold_read");
             })
         .register(metrics);
     return new ListenerResources(
@@ -54,6 +60,7 @@ public record ListenerResources(
         closedConnectionMemory,
         new ThrottledMemoryShares(closedConnectionMemory.getLimitBytes()),
         responseMemory,
-        coldReadMemory);
+        coldReadMemory,
+        tailReadMemory);
   }
 }

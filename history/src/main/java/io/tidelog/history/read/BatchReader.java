@@ -16,6 +16,8 @@ import io.tidelog.metadata.history.PartitionIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntPredicate;
 
 /**
  * Builds the result of a read from cached extents. Confined to the scheduler, on which its futures
@@ -37,7 +39,11 @@ final class BatchReader {
   }
 
   CompletableFuture<ReadResult> readBatches(
-      PartitionIndex index, OffsetRange range, int maxBytes, Requester requester) {
+      PartitionIndex index,
+      OffsetRange range,
+      int maxBytes,
+      IntPredicate reservation,
+      Requester requester) {
     checkState(
         range.startOffset() >= index.logStartOffset(),
         "%s is below logStartOffset=%d",
@@ -49,6 +55,11 @@ final class BatchReader {
         .thenCompose(
             entries -> {
               indexReader.requireOffset(entries, range, range.startOffset());
+              int boundBytes = computeResultBound(entries, range, maxBytes);
+              if (!reservation.test(boundBytes)) {
+                throw new RejectedExecutionException(
+                    "Cannot reserve sizeBytes=" + boundBytes + " for " + range);
+              }
               CompletableFuture<ByteBuf> firstPayload =
                   extents.readPayload(
                       entries.getFirst().location(), entries.getFirst().dataSizeBytes(), requester);
@@ -56,6 +67,18 @@ final class BatchReader {
               return firstPayload.thenCompose(
                   payload -> assembleResult(entries, range, maxBytes, payload, waited));
             });
+  }
+
+  /** The first batch may exceed {@code maxBytes}, but not the size of its extent. */
+  private static int computeResultBound(List<IndexEntry> entries, OffsetRange range, int maxBytes) {
+    long sizeBytes = 0;
+    for (IndexEntry entry : entries) {
+      if (sizeBytes >= maxBytes || !(entry instanceof Extent) || !range.overlapsEntry(entry)) {
+        break;
+      }
+      sizeBytes += entry.dataSizeBytes();
+    }
+    return (int) Math.max(entries.getFirst().dataSizeBytes(), Math.min(sizeBytes, maxBytes));
   }
 
   /**

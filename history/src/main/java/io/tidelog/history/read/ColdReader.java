@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,7 @@ public final class ColdReader {
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */
   public CompletableFuture<ReadResult> readBatches(
-      OffsetRange range, int maxBytes, long uploadedOffset) {
+      OffsetRange range, int maxBytes, long uploadedOffset, IntPredicate reservation) {
     var result = new CompletableFuture<ReadResult>();
     context
         .scheduler()
@@ -107,7 +108,7 @@ public final class ColdReader {
                 uploadedOffset,
                 index ->
                     batchReader.readBatches(
-                        index, range, maxBytes, new Requester(false, result::isDone))),
+                        index, range, maxBytes, reservation, new Requester(false, result::isDone))),
             batches -> deliveries.submitDelivery(batches, result),
             result::completeExceptionally);
     return result;

@@ -7,6 +7,7 @@ import io.tidelog.metadata.model.LostRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * What any thread may read of one partition during one leader epoch on this broker. The log
@@ -51,8 +52,17 @@ public interface ReadablePartition {
   /**
    * Reads at least one batch, from a WAL or from objects, and none at or after {@code endOffset}. A
    * failure never means that the offset is out of range. Cancelling the future ends the read.
+   *
+   * @param reservation see {@link io.tidelog.history.api.History#readBatches}. A read of a WAL does
+   *     not call it
    */
-  CompletableFuture<ReadResult> readCold(long offset, long endOffset, int maxBytes);
+  CompletableFuture<ReadResult> readCold(
+      long offset, long endOffset, int maxBytes, IntPredicate reservation);
+
+  /** Reads without a memory budget. */
+  default CompletableFuture<ReadResult> readCold(long offset, long endOffset, int maxBytes) {
+    return readCold(offset, endOffset, maxBytes, _ -> true);
+  }
 
   /** Finds the first record in [logStartOffset, highWatermark) at or after {@code timestamp}. */
   CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp);

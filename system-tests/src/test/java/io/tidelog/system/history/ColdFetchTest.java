@@ -2,7 +2,6 @@ package io.tidelog.system.history;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
@@ -25,7 +24,6 @@ final class ColdFetchTest {
       new HistoryCluster(Map.of("balancer.enabled", "false"));
 
   @Test
-  @ExpectedFailure(bug = "history-19", deterministic = false)
   void waitsForMinBytesOfColdRecords() {
     TopicPartition partition = HISTORY.createTopic("backlog", Map.of());
     HISTORY.produceRecords(partition, 0, 300, System.currentTimeMillis());

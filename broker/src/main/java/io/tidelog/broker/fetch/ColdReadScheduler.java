@@ -1,0 +1,191 @@
+package io.tidelog.broker.fetch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.metadata.model.Partition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the cold reads of one connection within the memory limits. Reads of tails, reads of
+ * objects and retries of the latter have separate accounts, so that none waits for another kind.
+ * Confined to the connection's network loop.
+ */
+final class ColdReadScheduler {
+  /** Bounds the time for which a replay's socket write delays the loop's other connections. */
+  static final int MAX_COLD_BYTES = 2 << 20;
+
+  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MEMORY_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MIN_READ_BYTES = 64 << 10;
+  private static final int MIN_RETRY_BYTES = 256 << 10;
+
+  private final PartitionDirectory directory;
+  private final Connection connection;
+  private final FetchRequest request;
+  private final ColdReadAccount tailAccount;
+  private final ColdReadAccount objectAccount;
+  private final ColdReadAccount retryAccount;
+
+  // The state of the current evaluation of a request.
+  private final List<FetchEntry> failedEntries = new ArrayList<>();
+  private boolean readRunning;
+  private boolean readBlocked;
+
+  ColdReadScheduler(PartitionDirectory directory, Connection connection, FetchRequest request) {
+    this.directory = directory;
+    this.connection = connection;
+    this.request = request;
+    MemoryBudget tails = connection.getResources().tailReadMemory();
+    MemoryBudget objects = connection.getResources().coldReadMemory();
+    tailAccount = new ColdReadAccount(tails, tails.getLimitBytes() / 2, MIN_READ_BYTES);
+    objectAccount = new ColdReadAccount(objects, objects.getLimitBytes() / 2, MIN_READ_BYTES);
+    retryAccount = new ColdReadAccount(objects, objects.getLimitBytes() / 4, MIN_RETRY_BYTES);
+  }
+
+  void beginEvaluation() {
+    readRunning = false;
+    readBlocked = false;
+  }
+
+  /** Starts a read unless one is running, the last one has failed, or memory is short. */
+  void startColdRead(FetchEntry entry) {
+    if (entry.coldRead != null && entry.coldRead.hasFailed()) {
+      entry.discardColdRead();
+    }
+    if (entry.coldRead != null) {
+      readRunning = true;
+    } else if (entry.coldReadFailed) {
+      failedEntries.add(entry);
+    } else {
+      startFirstRead(entry);
+    }
+  }
+
+  /** Repeats the failed reads that {@link #startColdRead} has seen, the oldest first. */
+  void retryFailedReads() {
+    if (failedEntries.isEmpty()) {
+      return;
+    }
+    long timeNs = connection.getTimeNs();
+    failedEntries.sort(Comparator.comparingLong(entry -> entry.coldRetryTimeNs - timeNs));
+    for (FetchEntry entry : failedEntries) {
+      if (entry.coldRetryTimeNs - timeNs > 0) {
+        connection.wakeUpAt(entry.coldRetryTimeNs);
+        break;
+      }
+      startFirstRead(entry);
+    }
+    failedEntries.clear();
+  }
+
+  /** Reads the batches that follow {@code result}, for a request that is below its minBytes. */
+  void extendResult(FetchEntry entry, ReadResult result) {
+    ColdRead read = requireNonNull(entry.coldRead);
+    int remainingBytes = getMaxBytes(entry) - result.batches().readableBytes();
+    connection.wakeUpAt(connection.getTimeNs() + MEMORY_CHECK_INTERVAL_NS);
+    if (result.nextOffset() >= entry.getEndOffset(request)) {
+      return;
+    }
+    if (read.hasContinuation()) {
+      readRunning = true;
+    } else if (remainingBytes <= 0 || !read.isExtensible()) {
+      readBlocked = true;
+    } else {
+      ColdRead next = startRead(entry, result.nextOffset(), remainingBytes, remainingBytes);
+      if (next != null) {
+        read.setContinuation(next);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the request may keep its results while it waits for more. It may not if others
+   * need that memory, or if only sending them lets a further read start.
+   */
+  boolean allowsWaiting() {
+    return (readRunning || !readBlocked)
+        && !objectAccount.isMemoryScarce()
+        && !tailAccount.isMemoryScarce();
+  }
+
+  private int getMaxBytes(FetchEntry entry) {
+    return Math.clamp(Math.min(entry.maxBytes, request.maxBytes), 1, MAX_COLD_BYTES);
+  }
+
+  private void startFirstRead(FetchEntry entry) {
+    int maxBytes = getMaxBytes(entry);
+    // The margin avoids most repetitions of a read that needs more than its predecessor.
+    int expectedBytes =
+        (int) Math.max(entry.requiredColdBytes, Math.min(maxBytes, 2L * entry.requiredColdBytes));
+    entry.coldRead = startRead(entry, entry.fetchOffset, maxBytes, expectedBytes);
+    if (entry.coldRead != null) {
+      entry.coldRetryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
+    }
+  }
+
+  private @Nullable ColdRead startRead(
+      FetchEntry entry, long startOffset, int maxBytes, int expectedBytes) {
+    boolean inTail = isInTail(entry, startOffset);
+    ColdReadAccount account =
+        inTail ? tailAccount : entry.coldReadFailed ? retryAccount : objectAccount;
+    // Enough for two responses may run, so that reading overlaps sending.
+    ColdReadAccount.Reservation reservation =
+        account.reserveRead(
+            inTail ? Math.max(expectedBytes, computeMaxTailBytes(entry, maxBytes)) : expectedBytes,
+            maxBytes,
+            2L * request.maxBytes);
+    if (reservation == null) {
+      if (!readBlocked) {
+        connection.wakeUpAt(
+            connection.getTimeNs()
+                + (account.isMemoryScarce() ? MEMORY_RETRY_NS : MEMORY_CHECK_INTERVAL_NS));
+      }
+      readBlocked = true;
+      return null;
+    }
+    readRunning = true;
+    ReadablePartition partition = requireNonNull(entry.partition);
+    long endOffset = entry.getEndOffset(request);
+    return new ColdRead(
+        EmptyBatchSkipper.readRecords(
+            startOffset,
+            endOffset,
+            offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
+        reservation,
+        endOffset,
+        maxBytes,
+        connection::wakeUp);
+  }
+
+  /** No index bounds the first batch of a tail's result, which may exceed {@code maxBytes}. */
+  private int computeMaxTailBytes(FetchEntry entry, int maxBytes) {
+    return Math.max(
+        maxBytes,
+        Math.min(
+            entry.topic.getConfig().maxMessageSize(), connection.getResources().maxRequestBytes()));
+  }
+
+  private boolean isInTail(FetchEntry entry, long offset) {
+    if (offset == entry.knownObjectOffset) {
+      return false;
+    }
+    Partition partition = directory.getLog().getView().findPartition(entry.partitionId);
+    if (partition == null
+        || partition.tails().stream()
+            .anyMatch(tail -> tail.startOffset() <= offset && offset < tail.endOffset())) {
+      return true;
+    }
+    entry.knownObjectOffset = offset;
+    return false;
+  }
+}
