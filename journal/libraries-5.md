@@ -4,7 +4,10 @@
 
 **Cause.** KafkaJS refreshes once for each new topic, under a lock that every call needs, and each refresh was delayed by 100 ms.
 
-**Fix.** `GrowingTopicLists` recognizes a request that extends an earlier list of topics, and that one is not delayed. It still gets new racks, since a retry can share it.
+**Fix.** `GrowingTopicLists` recognizes a new list of topics that is slightly longer than a recent one, and that request is not delayed.
+It still gets new racks, since a retry can share it.
+
+**Failed attempt.** Looking for an earlier list as a prefix found none, because KafkaJS shuffles the topics.
 
 **Rejected.** Delaying only after a change of leader misses a refresh that reaches a broker before the new view does.
 

@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,11 +13,15 @@ class GrowingTopicListsTest {
 
   @Test
   void recognizesOnlyTheFirstRequestThatExtendsARecentListOfItsTenant() {
-    assertFalse(lists.recordList("tenant", List.of("a"), 0));
-    assertTrue(lists.recordList("tenant", List.of("a", "b", "c"), 1));
-    assertFalse(lists.recordList("tenant", List.of("a", "b", "c"), 2));
-    assertFalse(lists.recordList("tenant", List.of("b", "a"), 3));
-    assertFalse(lists.recordList("other", List.of("a", "b"), 4));
-    assertFalse(lists.recordList("tenant", List.of("a", "d"), TimeUnit.MINUTES.toNanos(1)));
+    assertFalse(lists.recordList("tenant", createNames(20), 0));
+    assertTrue(lists.recordList("tenant", createNames(23), 1));
+    assertFalse(lists.recordList("tenant", createNames(23).reversed(), 2));
+    assertFalse(lists.recordList("tenant", createNames(19), 3));
+    assertFalse(lists.recordList("other", createNames(24), 4));
+    assertFalse(lists.recordList("tenant", createNames(25), TimeUnit.MINUTES.toNanos(1)));
+  }
+
+  private static List<String> createNames(int count) {
+    return IntStream.range(0, count).mapToObj(index -> "topic-" + index).toList();
   }
 }
