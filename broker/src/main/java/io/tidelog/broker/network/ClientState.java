@@ -23,6 +23,7 @@ public final class ClientState {
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
+  private static final String SARAMA_NAME = "sarama";
 
   /** The handlers' time since the last response, which the next one charges to the quota. */
   final AtomicLong unchargedThreadTimeNs = new AtomicLong();
@@ -35,6 +36,7 @@ public final class ClientState {
   private final AtomicReference<@Nullable Object> deferredCommit = new AtomicReference<>();
   private volatile ClientInformation information = ClientInformation.EMPTY;
   private volatile boolean hasLibrdkafkaClientId;
+  private volatile boolean sarama;
   private volatile short apiVersionsVersion = -1;
   private volatile boolean consumer;
   private volatile short nonIdempotentProduceVersion = -1;
@@ -89,6 +91,9 @@ public final class ClientState {
   }
 
   public RequestContext createContext(RequestHeader header) {
+    if (SARAMA_NAME.equals(header.clientId())) {
+      sarama = true;
+    }
     return new RequestContext(
         header,
         address.toString(),
@@ -103,6 +108,9 @@ public final class ClientState {
 
   public void setInformation(ClientInformation information) {
     this.information = information;
+    if (SARAMA_NAME.equals(information.softwareName())) {
+      sarama = true;
+    }
   }
 
   public void setApiVersionsVersion(short version) {
@@ -120,6 +128,11 @@ public final class ClientState {
 
   public boolean isJavaClient() {
     return information.softwareName().equals(JAVA_CLIENT_NAME);
+  }
+
+  /** Recognizes Sarama by its software name or its default {@code client.id}. */
+  public boolean isSaramaClient() {
+    return sarama;
   }
 
   public boolean isFranzGoClient() {

@@ -43,6 +43,7 @@ final class ProduceProcessor implements RequestProcessor {
   private final TrafficCounters principalCounters;
   private final RetryTracker retries = new RetryTracker();
   private final SequenceRestartDetector restarts = new SequenceRestartDetector();
+  private final SaramaSequenceGuard saramaSequences = new SaramaSequenceGuard();
 
   private boolean hasStartedRequest;
   private boolean hasValidatedRequest;
@@ -120,6 +121,9 @@ final class ProduceProcessor implements RequestProcessor {
     long recordCount = 0;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
+      if (connection.getClient().isSaramaClient() && saramaSequences.needsSequenceError(entry)) {
+        entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      } else {
       entry.error =
           retries.recordOutcome(
               entry.partitionId,
@@ -131,6 +135,7 @@ final class ProduceProcessor implements RequestProcessor {
               entry.error);
       if (entry.baseSequence == 0 || restarts.isTracking()) {
         detectSequenceRestart(entry);
+}
       }
       if (entry.error == Errors.NONE) {
         entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);

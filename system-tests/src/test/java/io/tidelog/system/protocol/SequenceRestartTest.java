@@ -41,6 +41,27 @@ class SequenceRestartTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void acknowledgesNoEarlierSequenceOnceSaramaHasReusedOne(int batchCount) {
+    storeBatches("sarama", batchCount, "CreateTime");
+    assertAppended(batchCount - 1, produceBatch(client, topic, storedBatches.getLast()));
+
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, sequence, "new"));
+    }
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, batchCount + 1, "new"));
+    assertAppended(batchCount, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "pipelines-1")
+  void acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne() {
+    acknowledgesNoNewBatchAfterRestart("other", 20);
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 1, "new"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"CreateTime", "LogAppendTime"})
   void acknowledgesIdenticalRetriesFromSequenceZero(String timestampType) {
     storeBatches("kgo", 8, timestampType);

@@ -1,0 +1,22 @@
+# pipelines-1: Sarama before 1.48 lost acknowledged records after a move
+
+**Found by** the independent test of clients and connectors. One move lost 15 to 39% of an idempotent `AsyncProducer`'s records, and the loss did not end. Kafka lost 2%.
+
+**Cause.** Those versions send the records that they buffered during a retry with sequence 0, and keep old sequences in a new epoch. The partition took them for retries.
+`RetryTracker` made each sequence error retriable, which started another retry.
+
+**Fix.** `SaramaSequenceGuard` takes a changed batch at sequence 0 as evidence of that defect. It then answers the producer's apparent duplicates and gaps with a
+sequence error, which Sarama reports without a retry.
+
+| Versions 1.38.1, 1.45.2 and 1.46.3, one run | Acknowledged | Lost | Stored twice | Failed |
+|---|---|---|---|---|
+| One move of 12 partitions | 74,667 | 0 | 0 | 36 |
+| Five kills | 302,086 | 0 | 4 | 13,671 |
+
+Version 1.62.0 had no failure in either run.
+
+**What remains.** With its own `ClientID` and a `Version` below 2.4, Sarama sends no name, and is treated as before. The rule cannot apply to every client,
+since others resend a batch after a sequence error, and would store it twice. The four duplicates were not traced; these versions form new batches
+after a disconnect. A reused sequence above 0 that is a connection's first sign of the defect still passes for a retry.
+
+**Tests.** `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceSaramaHasReusedOne`, and an expected failure beside it.
