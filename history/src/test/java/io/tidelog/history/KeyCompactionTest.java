@@ -57,7 +57,7 @@ class KeyCompactionTest {
   private int markerCount;
 
   @Test
-  void keepsATombstoneUntilItsHorizonAndThenAnEmptyLastBatch() {
+  void keepsATombstoneUntilItsHorizonAndWhileItIsTheLastRecord() {
     PartitionModel model = fixture.createPartition(EAGER);
     model.appendRecords(
         Compression.gzip().build(),
@@ -70,13 +70,29 @@ class KeyCompactionTest {
         List.of(new Visible(2, "a", "2"), new Visible(3, "b", null)), readCommitted(model));
 
     fixture.scheduler.runFor(120_000);
-    assertEquals(List.of(new Visible(2, "a", "2")), readCommitted(model));
+    assertEquals(
+        List.of(new Visible(2, "a", "2"), new Visible(3, "b", null)), readCommitted(model));
     assertEquals(0, fixture.getPartition(model).logStartOffset());
     fixture.verifyBucket();
 
     long putCount = fixture.store.getCounters().putCount();
     fixture.scheduler.runFor(600_000);
     assertEquals(putCount, fixture.store.getCounters().putCount());
+
+    model.appendRecords(Compression.NONE, createRecord("c", "1"));
+    flushAndRun(40_000);
+    assertEquals(List.of(new Visible(2, "a", "2"), new Visible(4, "c", "1")), readCommitted(model));
+  }
+
+  @Test
+  void keepsTheRecordOfAnExpiredMarkerAtTheEnd() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendTransactional(7, createRecord("a", "aborted"));
+    model.appendMarker(7, false, fixture.scheduler.getWallTimeMs());
+    flushAndRun(160_000);
+
+    assertEquals(List.of(), readCommitted(model));
+    assertEquals(1, markerCount);
   }
 
   @Test

@@ -1,14 +1,14 @@
 package io.tidelog.broker.discovery;
 
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
- * Recognizes the refresh of a KafkaJS client that has begun to use another topic: its list of topics
- * is new, and slightly longer than a recent one. KafkaJS shuffles each list. Thread-safe.
+ * Recognizes the refresh of a KafkaJS client that has begun to use another topic: its list of
+ * topics is new, and slightly longer than a recent one. KafkaJS shuffles each list. Thread-safe.
  */
 final class GrowingTopicLists {
   private static final int MAX_KEY_COUNT = 20_000;
@@ -28,11 +28,17 @@ final class GrowingTopicLists {
   /** Returns whether {@code topicNames} probably extends a recent list of {@code tenant}. */
   synchronized boolean recordList(Object tenant, List<String> topicNames, long nowNs) {
     int topicCount = topicNames.size();
-    var key = new ListKey(tenant, topicCount,
-        topicNames.stream().mapToLong(name -> new SplittableRandom(name.hashCode()).nextLong()).sum());
+    var key =
+        new ListKey(
+            tenant,
+            topicCount,
+            topicNames.stream()
+                .mapToLong(name -> new SplittableRandom(name.hashCode()).nextLong())
+                .sum());
     boolean grown =
         !isRecent(key, nowNs)
-            && IntStream.range(Math.max(MIN_TOPIC_COUNT, topicCount - MAX_ADDED_TOPIC_COUNT), topicCount)
+            && IntStream.range(
+                    Math.max(MIN_TOPIC_COUNT, topicCount - MAX_ADDED_TOPIC_COUNT), topicCount)
                 .anyMatch(count -> isRecent(new ListKey(tenant, count, 0), nowNs));
     requestTimesNs.putLast(key, nowNs);
     requestTimesNs.putLast(new ListKey(tenant, topicCount, 0), nowNs);

@@ -124,18 +124,18 @@ final class ProduceProcessor implements RequestProcessor {
       if (connection.getClient().isSaramaClient() && saramaSequences.needsSequenceError(entry)) {
         entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       } else {
-      entry.error =
-          retries.recordOutcome(
-              entry.partitionId,
-              entry.leaderEpoch,
-              entry.producerId,
-              entry.producerEpoch,
-              entry.baseSequence,
-              entry.oldest,
-              entry.error);
-      if (entry.baseSequence == 0 || restarts.isTracking()) {
-        detectSequenceRestart(entry);
-}
+        entry.error =
+            retries.recordOutcome(
+                entry.partitionId,
+                entry.leaderEpoch,
+                entry.producerId,
+                entry.producerEpoch,
+                entry.baseSequence,
+                entry.oldest,
+                entry.error);
+        if (entry.baseSequence == 0 || restarts.isTracking()) {
+          detectSequenceRestart(entry);
+        }
       }
       if (entry.error == Errors.NONE) {
         entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);

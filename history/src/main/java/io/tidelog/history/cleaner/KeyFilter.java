@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The second pass of key compaction, with Kafka's rules. It removes aborted batches, records
  * without a key and records that a later one supersedes. A tombstone, or the marker of a
  * transaction that has no record left, gets a delete horizon, and is removed by the first pass
- * after that time.
+ * after that time. The last record stays, as in Kafka's active segment: several clients fail or
+ * rewind at a log that ends with an empty batch.
  */
 final class KeyFilter {
 
@@ -69,7 +70,9 @@ final class KeyFilter {
     if (batch.isControlBatch()) {
       boolean kept =
           batch.baseOffset() >= limitOffset || producersWithRecords.remove(batch.producerId());
-      retained = rewriter.selectRecords(batch, source, _ -> kept || retainUntilHorizon(batch));
+      retained =
+          rewriter.selectRecords(
+              batch, source, cursor -> kept || retainUntilHorizon(batch, cursor));
     } else if (aborted.isAborted(batch)) {
       retained = new BitSet();
     } else if (batch.baseOffset() >= limitOffset) {
@@ -99,13 +102,15 @@ final class KeyFilter {
       return false;
     }
     // A horizon covers the whole batch, so it starts only once every key of the batch is mapped.
-    return cursor.hasValue() || batch.nextOffset() > limitOffset || retainUntilHorizon(batch);
+    return cursor.hasValue()
+        || batch.nextOffset() > limitOffset
+        || retainUntilHorizon(batch, cursor);
   }
 
-  private boolean retainUntilHorizon(RecordBatch batch) {
+  private boolean retainUntilHorizon(RecordBatch batch, StreamingRecordReader cursor) {
     OptionalLong horizonMs = batch.deleteHorizonMs();
     if (horizonMs.isPresent() && horizonMs.getAsLong() <= timeMs) {
-      return false;
+      return cursor.getOffset() == endOffset - 1;
     }
     batchNeedsHorizon = horizonMs.isEmpty();
     horizonAssigned |= batchNeedsHorizon;

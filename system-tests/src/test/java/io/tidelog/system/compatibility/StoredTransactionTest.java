@@ -143,7 +143,15 @@ class StoredTransactionTest {
         waitUntil(
             "the consumer reaches offset " + stableOffset,
             () -> {
-              consumer.poll(Duration.ofMillis(20)).forEach(record -> offsets.add(record.offset()));
+              // A Fetch returns one extent, so a pause after each would take minutes in all.
+              long previousPosition;
+              do {
+                previousPosition = consumer.position(PARTITION);
+                consumer
+                    .poll(Duration.ofMillis(100))
+                    .forEach(record -> offsets.add(record.offset()));
+              } while (consumer.position(PARTITION) > previousPosition
+                  && consumer.position(PARTITION) < stableOffset);
               return consumer.position(PARTITION) >= stableOffset;
             });
         assertEquals(

@@ -47,9 +47,11 @@ class SequenceRestartTest {
     assertAppended(batchCount - 1, produceBatch(client, topic, storedBatches.getLast()));
 
     for (int sequence = 0; sequence < batchCount; sequence++) {
-      assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, sequence, "new"));
+      assertAnswer(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, sequence, "new"));
     }
-    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, batchCount + 1, "new"));
+    assertAnswer(
+        Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, batchCount + 1, "new"));
     assertAppended(batchCount, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
   }
 
