@@ -195,6 +195,8 @@ public final class BrokerLog implements Log {
     List.copyOf(heldWalsByHolderEpoch.values()).forEach(held -> held.close(false));
     heldWalsByHolderEpoch.clear();
     followers.closeFollowers();
+    // Closes the partitions, to which the timers of coordinators would otherwise still append.
+    applyEffects();
   }
 
   @Override
