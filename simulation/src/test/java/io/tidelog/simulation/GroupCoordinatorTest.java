@@ -9,6 +9,7 @@ import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.EmbeddedGroups;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -88,6 +89,40 @@ class GroupCoordinatorTest {
     assertEquals(
         Errors.NOT_COORDINATOR.code(),
         ((HeartbeatResponseData) cluster.getScheduler().awaitResult(heartbeat)).errorCode());
+  }
+
+  @Test
+  void closesItsPartitionsWithTheLog() {
+    LeaderPartition partition =
+        broker.findActivePartition(
+            TopicLookup.findPartitionId(broker.getView(), Topic.CONSUMER_OFFSETS, 0));
+
+    broker.getLog().close();
+
+    assertEquals(LeaderPartition.Status.CLOSED, partition.getStatus());
+  }
+
+  @Test
+  void expiresOnlyASilentMemberWhileItsCoordinatorKeepsMoving() {
+    long partitionId = CoordinatorTopic.GROUPS.findPartitionId(broker.getView(), "group");
+    assertEquals(Errors.NONE, awaitHeartbeat(sendHeartbeat(groups, "silent", 0)));
+    var response =
+        (ConsumerGroupHeartbeatResponseData)
+            cluster.getScheduler().awaitResult(sendHeartbeat(groups, "live", 0));
+
+    for (int move = 1; move <= 9; move++) {
+      cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, move % 3)));
+      cluster.getScheduler().runFor(10_000);
+      response =
+          (ConsumerGroupHeartbeatResponseData)
+              cluster
+                  .getScheduler()
+                  .awaitResult(sendHeartbeat(getGroups(move % 3), "live", response.memberEpoch()));
+      assertEquals(Errors.NONE, Errors.forCode(response.errorCode()));
+      cluster.getScheduler().runFor(200);
+    }
+
+    assertEquals(Errors.UNKNOWN_MEMBER_ID, awaitHeartbeat(sendHeartbeat(groups, "silent", -1)));
   }
 
   @Test
@@ -195,11 +230,16 @@ class GroupCoordinatorTest {
   }
 
   private CompletableFuture<ApiMessage> sendHeartbeat(int memberEpoch) {
+    return sendHeartbeat(groups, "member", memberEpoch);
+  }
+
+  private static CompletableFuture<ApiMessage> sendHeartbeat(
+      EmbeddedGroups groups, String memberId, int memberEpoch) {
     return groups.handleRequest(
         new ConsumerGroupHeartbeatRequest(
             new ConsumerGroupHeartbeatRequestData()
                 .setGroupId("group")
-                .setMemberId("member")
+                .setMemberId(memberId)
                 .setMemberEpoch(memberEpoch)
                 .setRebalanceTimeoutMs(1000)
                 .setSubscribedTopicNames(List.of("events"))

@@ -11,6 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group.GroupType;
+import org.apache.kafka.coordinator.group.LoadedTimersMessage;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,9 @@ final class GroupRecordReplay {
   }
 
   private static GroupType getGroupType(CoordinatorRecord record) {
+    if (record.key() instanceof LoadedTimersMessage) {
+      return GroupType.UNKNOWN;
+    }
     CoordinatorRecordType type = CoordinatorRecordType.fromId(record.key().apiKey());
     if (type.name().startsWith("CONSUMER_GROUP_")) {
       return GroupType.CONSUMER;

@@ -33,6 +33,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.Deserializer;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.LoadedTimersMessage;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
@@ -146,9 +147,11 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       byte[] bytes = stored.value();
       CoordinatorRecord record;
       try {
+        ByteBuffer keyBuffer = ByteBuffer.wrap(stored.key());
+        ByteBuffer valueBuffer = bytes == null ? null : ByteBuffer.wrap(bytes);
         record =
-            serde.deserialize(
-                ByteBuffer.wrap(stored.key()), bytes == null ? null : ByteBuffer.wrap(bytes));
+            LoadedTimersMessage.decodeRecord(keyBuffer, valueBuffer)
+                .orElseGet(() -> serde.deserialize(keyBuffer, valueBuffer));
       } catch (Deserializer.UnknownRecordTypeException
           | Deserializer.UnknownRecordVersionException e) {
         skippedCount++;

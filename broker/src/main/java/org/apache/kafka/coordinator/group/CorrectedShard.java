@@ -26,6 +26,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetrics;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetricsShard;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
@@ -44,6 +45,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   private final GroupMetadataManager groups;
   private final RetainingOffsetManager offsets;
   private final SessionTimerRepair sessionTimers;
+  private final LoadedTimers loadedTimers;
   private final GroupSizes sizes;
   private final GroupBudget budget;
   private final int partitionIndex;
@@ -53,16 +55,18 @@ final class CorrectedShard extends GroupCoordinatorShard {
       GroupMetadataManager groups,
       RetainingOffsetManager offsets,
       Time time,
+      CoordinatorTimer<CoordinatorRecord> periodicTimer,
       ShardTimer timer,
       GroupCoordinatorConfig config,
       CoordinatorMetrics metrics,
       CoordinatorMetricsShard shardMetrics,
       GroupSizes sizes,
       GroupBudget budget) {
-    super(logContext, groups, offsets, time, timer, config, metrics, shardMetrics);
+    super(logContext, groups, offsets, time, periodicTimer, config, metrics, shardMetrics);
     this.groups = groups;
     this.offsets = offsets;
     sessionTimers = new SessionTimerRepair(groups, timer);
+    loadedTimers = timer.getLoadedTimers();
     this.sizes = sizes;
     this.budget = budget;
     partitionIndex = shardMetrics.topicPartition().partition();
@@ -75,7 +79,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
 
   @Override
   public void onLoaded(CoordinatorMetadataImage image) {
-    super.onLoaded(image);
+    loadedTimers.loadTimers(() -> super.onLoaded(image));
     sizes.publishSizes();
     budget.setUsage(partitionIndex, sizes);
   }
@@ -168,6 +172,9 @@ final class CorrectedShard extends GroupCoordinatorShard {
       JoinGroupRequestData request,
       CompletableFuture<JoinGroupResponseData> response,
       boolean topologyCleanupHandled) {
+    // Kafka restarts the timer of a joining member only when the rebalance completes.
+    loadedTimers.removeTimer(
+        GroupMetadataManager.classicGroupHeartbeatKey(request.groupId(), request.memberId()));
     if (request.memberId().isEmpty() || !needsConversion(request.groupId())) {
       requireStaticMemberCapacity(request);
       var result =
@@ -188,6 +195,10 @@ final class CorrectedShard extends GroupCoordinatorShard {
 
   @Override
   public void replay(long offset, long producerId, short producerEpoch, CoordinatorRecord record) {
+    if (record.key() instanceof LoadedTimersMessage) {
+      loadedTimers.replayRecord(record);
+      return;
+    }
     if (record.key() instanceof OffsetCommitKey key) {
       sizes.countOffset(
           producerId,

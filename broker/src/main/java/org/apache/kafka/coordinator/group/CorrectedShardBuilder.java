@@ -90,7 +90,8 @@ final class CorrectedShardBuilder
   public GroupCoordinatorShard build() {
     var shardMetrics =
         ((GroupCoordinatorMetrics) requireNonNull(metrics)).newMetricsShard(snapshots, partition);
-    var shardTimer = new ShardTimer(requireNonNull(timer));
+    var shardTimer =
+        new ShardTimer(requireNonNull(timer), new LoadedTimers(requireNonNull(snapshots), timer));
     GroupMetadataManager groups =
         new GroupMetadataManager.Builder()
             .withConfig(config)
@@ -115,6 +116,7 @@ final class CorrectedShardBuilder
         groups,
         offsets,
         time,
+        timer,
         shardTimer,
         config,
         metrics,

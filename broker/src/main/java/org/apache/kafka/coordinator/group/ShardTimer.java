@@ -11,10 +11,16 @@ final class ShardTimer implements CoordinatorTimer<CoordinatorRecord> {
   private static final long RETRY_BACKOFF_MS = 500;
 
   private final CoordinatorTimer<CoordinatorRecord> delegate;
+  private final LoadedTimers loadedTimers;
   private UnaryOperator<TimeoutOperation<CoordinatorRecord>> wrapper = operation -> operation;
 
-  ShardTimer(CoordinatorTimer<CoordinatorRecord> delegate) {
+  ShardTimer(CoordinatorTimer<CoordinatorRecord> delegate, LoadedTimers loadedTimers) {
     this.delegate = delegate;
+    this.loadedTimers = loadedTimers;
+  }
+
+  LoadedTimers getLoadedTimers() {
+    return loadedTimers;
   }
 
   /** {@code wrapper} is applied to each operation when it is scheduled. */
@@ -40,7 +46,17 @@ final class ShardTimer implements CoordinatorTimer<CoordinatorRecord> {
       boolean retry,
       long retryBackoffMs,
       TimeoutOperation<CoordinatorRecord> operation) {
-    delegate.schedule(key, delay, unit, retry, retryBackoffMs, wrapper.apply(operation));
+    TimeoutOperation<CoordinatorRecord> wrapped = wrapper.apply(operation);
+    delegate.schedule(
+        key,
+        loadedTimers.startTimer(key, unit.toMillis(delay)),
+        TimeUnit.MILLISECONDS,
+        retry,
+        retryBackoffMs,
+        () -> {
+          loadedTimers.expireTimer(key);
+          return wrapped.generateRecords();
+        });
   }
 
   @Override
@@ -57,6 +73,7 @@ final class ShardTimer implements CoordinatorTimer<CoordinatorRecord> {
 
   @Override
   public void cancel(String key) {
+    loadedTimers.cancelTimer(key);
     delegate.cancel(key);
   }
 

@@ -1,0 +1,13 @@
+# J27: each move of a coordinator restarted a failed member's session timeout
+
+**Found by** the independent check under faults: two groups read nothing for 60 s after a restart of all nodes.
+
+**Cause.** Kafka's coordinator gives every loaded member a full session timeout, and a new member gets no partitions of a failed one until that ends.
+
+**Fix.** A shard counts how long each loaded timer runs without a request of its member, and stores that once a second in one record (`LoadedTimers`). The next load continues from it.
+The first load still grants a full timeout, because a live member may have been unable to reach the former coordinator.
+
+**Cost.** A new record type in `__consumer_offsets`, which the previous release skips with a warning. After a load, a partition with members writes it once a second until each has sent a
+request or expired. It holds 4,096 timers, and further ones restart as before. If a broker fails within about 50 ms after a member's first request, that member keeps its shorter timeout.
+
+**Test.** `GroupCoordinatorTest.expiresOnlyASilentMemberWhileItsCoordinatorKeepsMoving`.
