@@ -284,7 +284,9 @@ public final class BrokerNode implements Node {
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
         warmUp.isRunning() ? BrokerHealth.WARMING_UP : monitor.getHealth(),
-        controlPlane.getCoordinatorState());
+        controlPlane.getCoordinatorState(),
+        log.getStateUsage().computeMeanPartitionBytes(),
+        statistics.unloadedHolderEpochs());
   }
 
   private ViewFreshness getViewFreshness() {

@@ -57,6 +57,10 @@ final class LogMetrics implements MultiCollector {
         "Size of the partition states, mostly producer entries",
         LogStatistics::stateBytes);
     metrics.addGauge(
+        "charged_bytes",
+        "Memory held by readers, flushes and recoveries of WALs",
+        LogStatistics::chargedBytes);
+    metrics.addGauge(
         "corrupt_wals",
         "WALs that the broker cannot recover or upload because of damage",
         _ -> log.countCorruptWals());

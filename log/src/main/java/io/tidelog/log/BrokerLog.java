@@ -5,6 +5,7 @@ import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
@@ -55,7 +56,8 @@ public final class BrokerLog implements Log {
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
   private volatile long maxKeyedSizeBytes;
-  private volatile LogStatistics statistics = new LogStatistics(0, 0, 0, 0, 0, 0);
+  private volatile LogStatistics statistics = new LogStatistics(0, 0, 0, 0, 0, 0, 0, List.of());
+  private volatile StateUsage stateUsage = StateUsage.EMPTY;
   private volatile List<PartitionLoad> partitionLoads = List.of();
   private volatile long lastTickNs;
   private volatile boolean walOpen;
@@ -171,12 +173,12 @@ public final class BrokerLog implements Log {
         heldWalsByHolderEpoch.values().stream().mapToLong(HeldWal::getUnuploadedBytes).sum(),
         appender == null ? 0 : appender.getUsedBytes(),
         appender == null ? 0 : appender.getVolume().getLayout().dataRing().getSizeBytes(),
-        appender == null ? 0 : appender.getCheckpointer().getStateSizeBytes());
-  }
-
-  /** Returns the memory of readers, flushes and recoveries. Call it on the scheduler. */
-  public long getChargedBytes() {
-    return context.getChargedBytes();
+        appender == null ? 0 : appender.getCheckpointer().getStateSizeBytes(),
+        context.getChargedBytes(),
+        listRecoveredWals().stream()
+            .filter(RecoveredWal::isUnloaded)
+            .map(held -> held.getWal().holderEpoch())
+            .toList());
   }
 
   /** Any thread may call this. */
@@ -234,6 +236,11 @@ public final class BrokerLog implements Log {
   @Override
   public long getMaxKeyedSizeBytes() {
     return maxKeyedSizeBytes;
+  }
+
+  @Override
+  public StateUsage getStateUsage() {
+    return stateUsage;
   }
 
   @Override
@@ -320,6 +327,7 @@ public final class BrokerLog implements Log {
     } else {
       writerWal = new WriterWal(context, wal, commitTracker);
       maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 6;
+      stateUsage = writerWal.getStateUsage();
       held = writerWal;
     }
     heldWalsByHolderEpoch.put(wal.holderEpoch(), held);
@@ -372,6 +380,9 @@ public final class BrokerLog implements Log {
   private void reconcilePartition(long partitionId) {
     Partition partition = view.findPartition(partitionId);
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
+      if (partition != null && held instanceof RecoveredWal recovered) {
+        recovered.recordAttempt(partition);
+      }
       if (held.isReady()) {
         held.reconcilePartition(partitionId, partition);
       }
@@ -425,8 +436,35 @@ public final class BrokerLog implements Log {
         }
       }
       walStalled = writerWal != null && writerWal.isStalled();
+      stateUsage = writerWal == null ? StateUsage.EMPTY : writerWal.getStateUsage();
+      limitRecoveredState();
       publishStatistics();
     }
+  }
+
+  /**
+   * A full broker unloads the recovered WALs whose partitions fit nowhere, so that it can recover
+   * one with coordinators. It reloads them one at a time.
+   */
+  private void limitRecoveredState() {
+    List<RecoveredWal> wals = listRecoveredWals();
+    Broker broker = view.brokers().get(context.dependencies.brokerId());
+    RecoveredWal requested =
+        wals.stream().filter(RecoveredWal::needsReload).findFirst().orElse(null);
+    if (requested != null
+        || (broker != null && partitions.getPartitionCount() >= broker.getMaxPartitionCount())) {
+      wals.forEach(RecoveredWal::unloadTailsIfIdle);
+    }
+    if (requested != null && wals.stream().noneMatch(RecoveredWal::hasReloadedPartitions)) {
+      requested.reloadTails();
+    }
+  }
+
+  private List<RecoveredWal> listRecoveredWals() {
+    return heldWalsByHolderEpoch.values().stream()
+        .filter(held -> held instanceof RecoveredWal && !held.isClosed())
+        .map(RecoveredWal.class::cast)
+        .toList();
   }
 
   private void publishStatistics() {

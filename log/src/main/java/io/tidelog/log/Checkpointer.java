@@ -27,6 +27,9 @@ final class Checkpointer {
   private static final int ROTATION_STEP_TAIL_COUNT = 32;
   private static final int ROTATION_STEP_BYTES = 256 << 10;
 
+  /** Each step is padded to a block, which would multiply the size of small snapshots. */
+  private static final int MIN_ROTATION_STEP_BYTES = 6 << 10;
+
   private final LogContext context;
   private final TailTable tails;
   private final GroupCommitter<?> committer;
@@ -182,7 +185,7 @@ final class Checkpointer {
     List<byte[]> records = new ArrayList<>();
     long stepBytes = 0;
     while (!rotationQueue.isEmpty()
-        && records.size() < ROTATION_STEP_TAIL_COUNT
+        && (records.size() < ROTATION_STEP_TAIL_COUNT || stepBytes < MIN_ROTATION_STEP_BYTES)
         && stepBytes < ROTATION_STEP_BYTES) {
       WalTail tail = rotationQueue.removeFirst();
       if (tail.getPhase() != WalTail.Phase.RELEASED) {

@@ -38,6 +38,10 @@ final class HandoffReceiver {
         // The source may have taken the state from a corrupt WAL.
         context.countEvent(LogEvent.WAL_CORRUPT);
         return refuseStates(request, "the state of " + transferred.key() + " is invalid: " + e);
+      } catch (OutOfMemoryError e) {
+        // The producers are in direct memory. A halt would repeat on each further target.
+        newTails.forEach(WalTail::release);
+        return refuseStates(request, "the state of " + transferred.key() + " does not fit: " + e);
       }
       var tail = WalTail.createIncoming(transferred.key(), state, request.viewVersion());
       newTails.add(tail);
@@ -52,6 +56,7 @@ final class HandoffReceiver {
     long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
     if (snapshots.isEmpty()
         || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
+      newTails.forEach(WalTail::release);
       return refuseStates(request, "the request is empty or the state ring has no room");
     }
     context.countEvent(LogEvent.HANDOFF_RECEIVED);

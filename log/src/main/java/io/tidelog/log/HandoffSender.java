@@ -5,6 +5,7 @@ import static io.tidelog.common.Invariants.checkState;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.ArrayDeque;
@@ -86,9 +87,16 @@ final class HandoffSender {
       tail.resumeAppends();
     }
     if (attempt != null && tail.claimAttempt(attempt.leaderEpoch())) {
-      movesByTargetWalEpoch
-          .computeIfAbsent(attempt.targetWalEpoch(), _ -> new ArrayDeque<>())
-          .add(new Move(tail, attempt.leaderEpoch()));
+      ArrayDeque<Move> queue =
+          movesByTargetWalEpoch.computeIfAbsent(attempt.targetWalEpoch(), _ -> new ArrayDeque<>());
+      var move = new Move(tail, attempt.leaderEpoch());
+      Topic topic = context.getView().findTopic(tail.key.partitionId());
+      // In a takeover the coordinators go first, since the target's state ring may fill up.
+      if (!source.isWritable() && topic != null && topic.isInternal()) {
+        queue.addFirst(move);
+      } else {
+        queue.addLast(move);
+      }
     }
   }
 

@@ -1,11 +1,15 @@
 package io.tidelog.log;
 
+import java.util.List;
+
 /**
  * The size of a broker's log at one moment.
  *
  * @param unuploadedBytes of every WAL that the broker holds
  * @param walUsedBytes the part of its own WAL's data ring that cannot be overwritten
  * @param walCapacityBytes the size of that ring, or 0 if it writes no WAL
+ * @param chargedBytes the memory that readers, flushes and recoveries of WALs hold
+ * @param unloadedHolderEpochs of the recovered WALs whose tails it has dropped from memory
  */
 public record LogStatistics(
     int partitionCount,
@@ -13,4 +17,6 @@ public record LogStatistics(
     long unuploadedBytes,
     long walUsedBytes,
     long walCapacityBytes,
-    long stateBytes) {}
+    long stateBytes,
+    long chargedBytes,
+    List<Long> unloadedHolderEpochs) {}

@@ -1,5 +1,7 @@
 package io.tidelog.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -7,7 +9,9 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.WalLayout;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +24,30 @@ import org.slf4j.LoggerFactory;
  * <p>Its tails come from a volume and may violate any invariant. Stopping the process for that
  * would stop every broker that inherits the WAL, in turn. All code that reads the tails therefore
  * runs in {@link #runContained}, calls nothing outside this WAL synchronously, and on an exception
- * closes only this WAL.
+ * closes only this WAL. After a lack of direct memory, it recovers the WAL again.
  */
 final class RecoveredWal extends HeldWal {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
 
+  private static final long UNLOAD_DELAY_TICK_COUNT = 2_000 / TICK_MS;
+
+  /** Whether the tails are in memory. Only an idle WAL leaves the first phase. */
+  private enum LoadPhase {
+    FIRST_LOAD,
+    UNLOADED,
+    RELOAD_REQUESTED,
+    RELOADED
+  }
+
   private final LogContext containedContext;
+  private @Nullable BlockVolume reservedVolume;
+  private LoadPhase loadPhase = LoadPhase.FIRST_LOAD;
+
+  /** The partitions of this WAL for which the view shows an attempt. */
+  private final Set<Long> attemptedPartitionIds = new HashSet<>();
+
+  private long idleTickCount;
+  private boolean recovering;
 
   private SegmentSource segments = new LostTails();
 
@@ -93,6 +115,63 @@ final class RecoveredWal extends HeldWal {
   @Override
   void runTick() {
     runContained(getTailManager()::maintainBacklog);
+    attemptedPartitionIds.removeIf(
+        partitionId -> !isAttempted(context.getView().findPartition(partitionId)));
+    idleTickCount = attemptedPartitionIds.isEmpty() ? idleTickCount + 1 : 0;
+  }
+
+  /** Must be called for each changed partition, also while the WAL is not ready. */
+  void recordAttempt(Partition partition) {
+    if (isAttempted(partition)) {
+      attemptedPartitionIds.add(partition.partitionId());
+      idleTickCount = 0;
+      if (loadPhase == LoadPhase.UNLOADED) {
+        loadPhase = LoadPhase.RELOAD_REQUESTED;
+      }
+    }
+  }
+
+  /** Drops the tails if none is being handed off, and no reader or upload needs them. */
+  void unloadTailsIfIdle() {
+    if (isReady()
+        && reservedVolume != null
+        && idleTickCount >= UNLOAD_DELAY_TICK_COUNT
+        && tails.hasOpenTail()
+        && tails.getWrittenTails().stream().noneMatch(WalTail::hasUnuploadedBatches)) {
+      LOG.info("Unloading walEpoch={}, whose partitions have no target", wal.walEpoch());
+      loadPhase = LoadPhase.UNLOADED;
+      dropTails();
+    }
+  }
+
+  private void dropTails() {
+    tailManager = null;
+    readyVersion = Long.MAX_VALUE;
+    tails.removeAllTails();
+    segments.releaseSegments(Long.MAX_VALUE);
+  }
+
+  boolean isUnloaded() {
+    return loadPhase == LoadPhase.UNLOADED;
+  }
+
+  boolean needsReload() {
+    return loadPhase == LoadPhase.RELOAD_REQUESTED;
+  }
+
+  boolean hasReloadedPartitions() {
+    return loadPhase == LoadPhase.RELOADED && (!isReady() || tails.hasOpenTail());
+  }
+
+  void reloadTails() {
+    loadPhase = LoadPhase.RELOADED;
+    onReserved(requireNonNull(reservedVolume));
+  }
+
+  private boolean isAttempted(@Nullable Partition partition) {
+    return partition != null
+        && partition.walEpoch() == wal.walEpoch()
+        && partition.attempt() != null;
   }
 
   @Override
@@ -111,6 +190,8 @@ final class RecoveredWal extends HeldWal {
 
   @Override
   public void onReserved(BlockVolume volume) {
+    reservedVolume = volume;
+    recovering = true;
     CompletableFuture<WalRecovery> recovery;
     if (followed == null) {
       recovery =
@@ -122,15 +203,17 @@ final class RecoveredWal extends HeldWal {
       followed = null;
     }
     ClusterView view = context.getView();
+    // A reload uses the end that this holder has committed.
+    Wal current = view.wals().getOrDefault(wal.walEpoch(), wal);
     context.scheduler.onCompletion(
-        recovery.thenCompose(started -> started.recoverWal(wal, view, this::reserveScanMemory)),
+        recovery.thenCompose(started -> started.recoverWal(current, view, this::reserveScanMemory)),
         result -> {
           releaseScanMemory();
-          if (wal.endPosition() == Wal.UNKNOWN_END) {
+          if (current.endPosition() == Wal.UNKNOWN_END) {
             commitEnd(volume, result);
           } else if (!isClosed()) {
             context.countEvent(LogEvent.WAL_RECOVERED_AT_COMMITTED_END);
-            adoptTails(volume, result, 0);
+            runContained(() -> adoptTails(volume, result, 0));
           }
         },
         error -> {
@@ -185,7 +268,7 @@ final class RecoveredWal extends HeldWal {
         result -> {
           if (result.status() == CommandResult.Status.OK) {
             context.countEvent(LogEvent.WAL_RECOVERED);
-            adoptTails(volume, recovered, result.version());
+            runContained(() -> adoptTails(volume, recovered, result.version()));
           } else {
             onSuperseded();
           }
@@ -193,6 +276,7 @@ final class RecoveredWal extends HeldWal {
   }
 
   private void adoptTails(BlockVolume volume, WalRecovery.Result result, long commitVersion) {
+    recovering = false;
     LOG.info(
         "Recovered walEpoch={} with endPosition={}, tailCount={}, stateReadBytes={}, dataReadBytes={}",
         wal.walEpoch(),
@@ -219,8 +303,8 @@ final class RecoveredWal extends HeldWal {
   private void runContained(Runnable task) {
     try {
       task.run();
-    } catch (RuntimeException e) {
-      closeAsCorrupt(e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      handleFailure(e);
     }
   }
 
@@ -228,14 +312,21 @@ final class RecoveredWal extends HeldWal {
   private <T> T callContained(Supplier<T> task, Supplier<T> getFallback) {
     try {
       return task.get();
-    } catch (RuntimeException e) {
-      closeAsCorrupt(e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      handleFailure(e);
       return getFallback.get();
     }
   }
 
-  private void closeAsCorrupt(RuntimeException error) {
-    opener.reportCorruption(error);
-    close(false);
+  private void handleFailure(Throwable error) {
+    BlockVolume volume = reservedVolume;
+    if (volume == null || !(error instanceof OutOfMemoryError)) {
+      opener.reportCorruption(error);
+      close(false);
+    } else if (!recovering) {
+      recovering = true;
+      dropTails();
+      opener.retryStep(() -> onReserved(volume), error);
+    }
   }
 }

@@ -37,6 +37,7 @@ final class TailReplay {
   /** The batches at offset 0 whose topic the view lacked: it was deleted, or the view was stale. */
   private final Map<TailKey, Long> skippedPositionsByKey = new HashMap<>();
 
+  private long queuedBytes;
   private long scanPosition;
   private long lastDescriptorsPosition = -1;
 
@@ -53,11 +54,19 @@ final class TailReplay {
   /** Queues a record for {@link #applyRecords}. */
   void addRecord(StateRecord stateRecord, long position) {
     switch (stateRecord) {
-      case StateRecord.TailSnapshot snapshot ->
-          snapshots.put(snapshot.key(), new PendingRecord<>(snapshot, position));
-      case StateRecord.BatchDescriptors record ->
-          descriptors.add(new PendingRecord<>(record, position));
+      case StateRecord.TailSnapshot snapshot -> {
+        snapshots.put(snapshot.key(), new PendingRecord<>(snapshot, position));
+        queuedBytes += snapshot.state().length;
+      }
+      case StateRecord.BatchDescriptors record -> {
+        descriptors.add(new PendingRecord<>(record, position));
+        queuedBytes += record.entries().length;
+      }
     }
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
   }
 
   /** A snapshot includes the batches of all earlier descriptors, so it is applied before them. */
@@ -75,6 +84,7 @@ final class TailReplay {
     snapshots.clear();
     descriptors.forEach(record -> replayDescriptors(record, view));
     descriptors.clear();
+    queuedBytes = 0;
   }
 
   /** Applies a batch, or its descriptor, unless its tail includes it or has been released. */

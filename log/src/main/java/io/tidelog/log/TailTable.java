@@ -1,8 +1,10 @@
 package io.tidelog.log;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
@@ -155,5 +157,36 @@ final class TailTable {
     } else if (tail.getPhase() == WalTail.Phase.INCOMING) {
       incomingTails.remove(tail);
     }
+  }
+
+  /** Takes time in proportion to the tails. */
+  StateUsage measureStateUsage(long ringBytes, ClusterView view) {
+    Topic transactionTopic = view.topicsByName().get(Topic.TRANSACTION_STATE);
+    int partitionCount = 0;
+    int transactionPartitionCount = 0;
+    long totalBytes = 0;
+    long producerBytes = 0;
+    long transactionalIdBytes = 0;
+    for (WalTail tail : getAllTails()) {
+      if (tail.getPhase() == WalTail.Phase.SEALED) {
+        continue;
+      }
+      partitionCount++;
+      totalBytes += tail.state.getSizeBytes();
+      producerBytes += tail.state.getProducerSizeBytes();
+      if (transactionTopic != null
+          && PartitionIds.getTopicNumber(tail.key.partitionId())
+              == transactionTopic.topicNumber()) {
+        transactionPartitionCount++;
+        transactionalIdBytes += tail.state.getKeyedSizeBytes();
+      }
+    }
+    return new StateUsage(
+        ringBytes,
+        partitionCount,
+        totalBytes,
+        producerBytes,
+        transactionalIdBytes,
+        transactionPartitionCount);
   }
 }

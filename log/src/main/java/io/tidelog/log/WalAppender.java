@@ -143,6 +143,11 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     return producerBudget;
   }
 
+  void limitProducerState(long walLimitBytes) {
+    producerBudget.setLimitBytes(
+        Math.min(walLimitBytes, context.getSetting(LogSettings.PRODUCER_STATE_MAX_BYTES)));
+  }
+
   Checkpointer getCheckpointer() {
     return checkpointer;
   }

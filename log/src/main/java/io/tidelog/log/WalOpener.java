@@ -103,7 +103,10 @@ final class WalOpener {
   }
 
   void reportCorruption(Throwable error) {
-    context.reportCorruptWal(wal.walEpoch());
+    // An operator would abandon a WAL that is reported as corrupt.
+    if (!(error instanceof OutOfMemoryError)) {
+      context.reportCorruptWal(wal.walEpoch());
+    }
     LOG.error(
         "Cannot recover walEpoch={} on volumeId={}; its partitions stay offline",
         wal.walEpoch(),

@@ -37,6 +37,9 @@ final class WalRecovery {
   private static final int READ_PARALLELISM = 16;
   private static final int STATE_READ_AHEAD_COUNT = 3;
 
+  /** Queued records are on the heap, which may be smaller than the used part of the state ring. */
+  private static final long MAX_QUEUED_RECORD_BYTES = 32 << 20;
+
   private final BlockVolume volume;
   private final WalLayout layout;
   private final Executor worker;
@@ -152,10 +155,17 @@ final class WalRecovery {
   }
 
   private CompletableFuture<Void> replayState(RingReader stateReader, ClusterView view) {
+    RingReader.FrameVisitor visitor =
+        (position, frame, payloadIndex, payloadSizeBytes) -> {
+          recordReader.visitFrame(position, frame, payloadIndex, payloadSizeBytes);
+          if (replay.getQueuedBytes() > MAX_QUEUED_RECORD_BYTES) {
+            replay.applyRecords(view);
+          }
+        };
     CompletableFuture<Long> end =
         writerObserved
-            ? stateReader.scanLastFrames(statePosition, 0, recordReader)
-            : stateReader.scanFrames(statePosition, STATE_READ_AHEAD_COUNT, recordReader);
+            ? stateReader.scanLastFrames(statePosition, 0, visitor)
+            : stateReader.scanFrames(statePosition, STATE_READ_AHEAD_COUNT, visitor);
     return end.thenRunAsync(
         () -> {
           replay.applyRecords(view);

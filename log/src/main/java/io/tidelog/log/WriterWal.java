@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -35,6 +36,7 @@ final class WriterWal extends HeldWal {
 
   private @Nullable WalAppender appender;
   private @Nullable SegmentLoader segmentLoader;
+  private StateUsage stateUsage;
   private boolean writable;
   private long stalledTickCount;
   private boolean retired;
@@ -45,6 +47,13 @@ final class WriterWal extends HeldWal {
     this.commitTracker = commitTracker;
     handoffReceiver = new HandoffReceiver(context, tails);
     stallTickCount = context.getSetting(LogSettings.STALL_TIMEOUT_MS) / TICK_MS;
+    stateUsage =
+        tails.measureStateUsage(WalLayout.of(wal).stateRing().getSizeBytes(), context.getView());
+  }
+
+  /** Returns the usage as of the last second. */
+  StateUsage getStateUsage() {
+    return stateUsage;
   }
 
   WalAppender getAppender() {
@@ -118,6 +127,8 @@ final class WriterWal extends HeldWal {
       getAppender().getCommitter().requestCommit();
       checkpointer.measureState();
       checkpointer.startRotationIfDue();
+      stateUsage = tails.measureStateUsage(stateUsage.ringBytes(), context.getView());
+      getAppender().limitProducerState(stateUsage.computeProducerLimitBytes());
       if (getAppender()
           .getProducerBudget()
           .advanceSecond(tails.getAllTails().stream().map(tail -> tail.state).toList())) {

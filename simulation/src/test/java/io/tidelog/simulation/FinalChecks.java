@@ -41,7 +41,7 @@ final class FinalChecks {
         "every memory budget of the log is unused",
         () ->
             cluster.getBrokers().stream()
-                .allMatch(broker -> broker.getLog().getChargedBytes() == 0));
+                .allMatch(broker -> broker.getLog().getStatistics().chargedBytes() == 0));
     stopNodes(cluster);
     verifyBucket(cluster, cluster.getState());
   }

@@ -25,6 +25,7 @@ import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
 import java.util.List;
@@ -33,6 +34,8 @@ import java.util.concurrent.Executor;
 
 /** One broker process: the real session, log and history. */
 final class SimulatedBroker {
+  static final String PARTITION_CAPACITY_KEY = "simulation.partition.capacity";
+
   private static final long MAX_WORKER_DELAY_NS = 200_000;
 
   private final SimulatedCluster cluster;
@@ -47,6 +50,7 @@ final class SimulatedBroker {
   private final SimulatedListener listener;
 
   private long nextWorkerDelayNs;
+  private boolean failsNextTransfer;
   private long dataRingOffset;
   private long dataRingReadBytes;
 
@@ -60,7 +64,17 @@ final class SimulatedBroker {
     var address = new Address(hostId, 1);
     session =
         new ControllerSession(
-            new ControllerSession.Identity(brokerId, hostId, address, address, "", 10_000),
+            new ControllerSession.Identity(
+                brokerId,
+                hostId,
+                address,
+                address,
+                "",
+                Integer.parseInt(
+                    cluster
+                        .getConfiguration()
+                        .settings()
+                        .getOrDefault(PARTITION_CAPACITY_KEY, "10000"))),
             process,
             process,
             () -> true,
@@ -158,6 +172,11 @@ final class SimulatedBroker {
     applyUpdate(session.getBrokerEpoch(), update);
   }
 
+  /** Makes the next handoff that this broker sends throw an OutOfMemoryError. */
+  void failNextTransfer() {
+    failsNextTransfer = true;
+  }
+
   void delayNextWorkerTask(long delayMs) {
     nextWorkerDelayNs = delayMs * 1_000_000;
   }
@@ -190,6 +209,10 @@ final class SimulatedBroker {
 
   private CompletableFuture<PeerResponse> callPeer(
       Broker broker, PeerRequest request, long timeoutMs) {
+    if (failsNextTransfer && request instanceof PeerRequest.TransferStates) {
+      failsNextTransfer = false;
+      throw new OutOfMemoryError("Injected lack of direct memory");
+    }
     SimulatedBroker peer = cluster.getBroker(broker.brokerId());
     PeerRequest received = SimulatedController.copyValue(PeerRequest.class, request);
     return cluster
@@ -208,7 +231,10 @@ final class SimulatedBroker {
         List.of(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
-        BrokerHealth.UNMEASURED);
+        BrokerHealth.UNMEASURED,
+        CoordinatorState.EMPTY,
+        log.getStateUsage().computeMeanPartitionBytes(),
+        statistics.unloadedHolderEpochs());
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */

@@ -82,6 +82,22 @@ class WalContainmentTest {
   }
 
   @Test
+  void repeatsARecoveryThatRanOutOfDirectMemory() {
+    Scenario scenario = createScenario();
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedBroker recoverer = cluster.getBroker(RECOVERER_ID);
+    scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
+    cluster.getTrace().tolerateErrors();
+    recoverer.failNextTransfer();
+    cluster.getBroker(0).killProcess(false);
+
+    scenario.runUntil(() -> scenario.isServedBy(RECOVERER_ID));
+    assertEquals(1, recoverer.getLog().getEventCount(LogEvent.WAL_RECOVERED_AT_COMMITTED_END));
+    assertEquals(0, recoverer.getLog().getEventCount(LogEvent.WAL_CORRUPT));
+    assertAcceptsAppends(scenario, scenario.getReference());
+  }
+
+  @Test
   void refusesAHandoffWhoseStateIsInvalid() {
     Scenario scenario = createScenario();
     SimulatedBroker target = scenario.cluster.getBroker(0);

@@ -203,10 +203,16 @@ final class TransactionShard implements ShardTable.Shard {
     long maxBytes = context.maxStateBytes();
     if (current == null) {
       long cutoffTimeMs = context.clock().getAgreedTimeMs() - context.retryWindowMs();
-      while (table.getIdBytes() >= maxBytes) {
-        if (!table.expireRecords(cutoffTimeMs, maxBytes - 1)) {
+      long walLimitBytes = logAccess.getLog().getStateUsage().computeTransactionalIdLimitBytes();
+      long maxIdBytes = Math.min(maxBytes, walLimitBytes);
+      while (table.getIdBytes() >= maxIdBytes) {
+        if (!table.expireRecords(cutoffTimeMs, maxIdBytes - 1)) {
           throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-              "Recently used transactional ids fill transaction.state.max.bytes=" + maxBytes);
+              "Recently used transactional ids fill "
+                  + (maxIdBytes == maxBytes
+                      ? "transaction.state.max.bytes="
+                      : "their share of wal.capacity.bytes, limitBytes=")
+                  + maxIdBytes);
         }
       }
       return;

@@ -7,6 +7,7 @@ import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.ClusterView;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A log with one ACTIVE partition, whose commits the test confirms. Stores no records. */
 final class FakeLog implements Log {
+  StateUsage stateUsage = new StateUsage(1L << 40, 0, 0, 0, 0, 0);
   private final List<CompletableFuture<Boolean>> commitWaiters = new ArrayList<>();
   private final LeaderPartition partition;
   private long pendingCommitSequence;
@@ -59,6 +61,11 @@ final class FakeLog implements Log {
   @Override
   public int getMaxBatchSizeBytes() {
     return Integer.MAX_VALUE;
+  }
+
+  @Override
+  public StateUsage getStateUsage() {
+    return stateUsage;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tidelog.broker.transaction.TransactionRecord.State;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.log.api.KeyedRecord;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +149,17 @@ class TransactionShardTest {
 
     assertFalse(initializeId("d").isCompletedExceptionally());
     assertEquals(List.of("a", "b", "c", "d"), listIds());
+  }
+
+  @Test
+  void refusesNewIdsBeyondTheRoomInTheStateRingButServesKnownOnes() {
+    loadShard(empty);
+    // Producers leave 100 bytes of the 7,000 up to which the state may grow.
+    log.stateUsage = new StateUsage(24_000, 2, 6_900, 6_900, 0, 2);
+
+    assertRefused(initializeId("a"));
+    beginTransaction();
+    assertEquals(State.ONGOING, getState());
   }
 
   @Test

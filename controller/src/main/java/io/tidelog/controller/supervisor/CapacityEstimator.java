@@ -96,7 +96,10 @@ final class CapacityEstimator {
     return Math.max(
         estimates.stream().mapToDouble(estimate -> estimate.requestsPerSecond).sum()
             / requestCapacity,
-        estimates.stream().mapToDouble(estimate -> estimate.cpuPercent).sum() / targetCpuPercent);
+        Math.max(
+            estimates.stream().mapToDouble(estimate -> estimate.cpuPercent).sum()
+                / targetCpuPercent,
+            new StateRingCapacity(context, loads).computeBrokerDemand()));
   }
 
   /** Returns a target without load for each OPEN WAL of {@code wals}. Their mean weight is 1. */

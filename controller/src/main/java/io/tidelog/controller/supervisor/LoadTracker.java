@@ -58,12 +58,18 @@ final class LoadTracker {
 
   /** The last report of a registration, with its rates summed and not smoothed. */
   record Report(
-      long timeMs, long unuploadedBytes, long walUsedBytes, Load load, BrokerHealth health) {}
+      long timeMs,
+      long unuploadedBytes,
+      long walUsedBytes,
+      Load load,
+      BrokerHealth health,
+      List<Long> unloadedHolderEpochs) {}
 
   private final LeaderContext context;
   private final Load brokerCapacity;
   private final Long2ObjectHashMap<Estimate> estimates = new Long2ObjectHashMap<>();
   private final Map<Long, Load> loadsByWalEpoch = new HashMap<>();
+  private final Map<Long, Long> meanStateBytesByWalEpoch = new HashMap<>();
   private final Map<Long, Report> reportsByBrokerEpoch = new HashMap<>();
 
   /** The sum of the WALs' loads would count a moved partition twice until its source reports. */
@@ -101,12 +107,25 @@ final class LoadTracker {
             report.unuploadedBytes(),
             report.walUsedBytes(),
             total,
-            report.health()));
+            report.health(),
+            report.unloadedHolderEpochs()));
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         updateEstimates(wal.walEpoch(), samples);
+        meanStateBytesByWalEpoch.put(wal.walEpoch(), report.meanStateBytes());
       }
     }
+  }
+
+  /** Returns the last report of the WAL's writer for each of its partitions, or 0. */
+  long getMeanStateBytes(long walEpoch) {
+    return meanStateBytesByWalEpoch.getOrDefault(walEpoch, 0L);
+  }
+
+  /** Returns whether {@code holder} has dropped the state of a recovered WAL from its memory. */
+  boolean isWalUnloaded(Broker holder, Wal wal) {
+    Report report = findReport(holder);
+    return report != null && report.unloadedHolderEpochs().contains(wal.holderEpoch());
   }
 
   @Nullable Report findReport(Broker broker) {
@@ -200,6 +219,9 @@ final class LoadTracker {
   /** Drops what belongs to deleted partitions, removed WALs and earlier registrations. */
   void removeObsoleteEntries() {
     FleetTable fleet = context.getFleet();
+    meanStateBytesByWalEpoch
+        .keySet()
+        .removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     loadsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
     reportsByBrokerEpoch
         .keySet()

@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.state.FleetTable;
@@ -10,7 +11,9 @@ import io.tidelog.metadata.state.PartitionTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,13 +51,19 @@ final class RecoveryManager {
 
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final LoadTracker loads;
   private final TakeoverPlanner takeovers;
   private final Map<Long, Recovery> recoveriesByWalEpoch = new HashMap<>();
 
-  RecoveryManager(LeaderContext context, FailureDetector detector, TakeoverPlanner takeovers) {
+  RecoveryManager(
+      LeaderContext context,
+      FailureDetector detector,
+      LoadTracker loads,
+      TakeoverPlanner takeovers) {
     this.takeovers = takeovers;
     this.context = context;
     this.detector = detector;
+    this.loads = loads;
   }
 
   /**
@@ -143,7 +152,8 @@ final class RecoveryManager {
 
   /**
    * A broker recovers as many partitions as it may own, or one WAL of any size. A WAL whose volume
-   * has been unreadable for MAX_TIMEOUT_MS takes no memory, and does not block another.
+   * has been unreadable for MAX_TIMEOUT_MS takes no memory, and does not block another. One that
+   * the broker has unloaded does not block a WAL with coordinators.
    */
   private boolean canHoldRecovery(Broker broker, Wal wal) {
     long heldCount = 0;
@@ -155,13 +165,27 @@ final class RecoveryManager {
               ? recovery.recovererId
               : other.holderBrokerId();
       boolean unreadable = other.awaitsRecovery() && recovery.timeoutMs == MAX_TIMEOUT_MS;
-      if (holderId == broker.brokerId() && other.walEpoch() != wal.walEpoch() && !unreadable) {
+      boolean unloaded = loads.isWalUnloaded(broker, other) && hasCoordinators(wal);
+      if (holderId == broker.brokerId()
+          && other.walEpoch() != wal.walEpoch()
+          && !unreadable
+          && !unloaded) {
         heldCount += context.getOwnedCount(other);
       }
     }
     return heldCount == 0
         || context.getOwnedCount(wal) == 0
         || heldCount + context.getOwnedCount(wal) <= broker.getMaxPartitionCount();
+  }
+
+  private boolean hasCoordinators(Wal wal) {
+    Set<Long> ownedIds = context.getPartitions().getOwnedIds(wal.walEpoch());
+    return context.listInternalTopics().stream()
+        .anyMatch(
+            topic ->
+                IntStream.range(0, topic.partitionCount())
+                    .anyMatch(
+                        index -> ownedIds.contains(PartitionIds.of(topic.topicNumber(), index))));
   }
 
   /** Counts submitted assignments too, so that simultaneous takeovers use different standbys. */

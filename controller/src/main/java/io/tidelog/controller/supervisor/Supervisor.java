@@ -38,6 +38,7 @@ public final class Supervisor implements AutoCloseable {
   private final FailureDetector detector;
   private final LoadTracker loads;
   private final CoordinatorStateRecorder coordinatorStates;
+  private final StateRingCapacity stateRings;
   private final EventLog events;
   private final AttemptMonitor attempts;
   private final RecoveryManager recoveries;
@@ -76,12 +77,13 @@ public final class Supervisor implements AutoCloseable {
     detector = new FailureDetector(context, prober);
     loads = new LoadTracker(context);
     coordinatorStates = new CoordinatorStateRecorder(context);
+    stateRings = new StateRingCapacity(context, loads);
     events = new EventLog(context);
     attempts = new AttemptMonitor(context, events);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
     takeovers = new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities);
-    recoveries = new RecoveryManager(context, detector, takeovers);
+    recoveries = new RecoveryManager(context, detector, loads, takeovers);
     var slowServices = new SlowVolumeServices(context, volumeManager);
     stalls = new StallReports(context);
     degradations =
@@ -131,10 +133,10 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
-  /** Returns the answer to a broker's command that should not be submitted, or null. */
+  /** Returns the answer to a command that should not be submitted, or null. */
   public @Nullable CommandResult findRefusal(Command command) {
     if (!(command instanceof BrokerCommand.RetireSlowWal(long walEpoch))) {
-      return null;
+      return stateRings.findRefusal(command, state);
     }
     stalls.recordReport(walEpoch);
     degradations.onStallReported(walEpoch);
@@ -258,7 +260,7 @@ public final class Supervisor implements AutoCloseable {
         Stream.concat(
                 FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds())
                     .stream(),
-                status.warnings().stream())
+                Stream.concat(stateRings.listWarnings().stream(), status.warnings().stream()))
             .toList());
   }
 

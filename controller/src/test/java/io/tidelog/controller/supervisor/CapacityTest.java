@@ -1,6 +1,7 @@
 package io.tidelog.controller.supervisor;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.BrokerHealth;
@@ -163,6 +164,52 @@ class CapacityTest {
     assertEquals(
         Status.INSUFFICIENT_CAPACITY,
         fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(2))).status());
+  }
+
+  @Test
+  void refusesADrainAndWarnsBeyondTheCapacityOfTheStateRings() {
+    SimulatedFleet fleet = createFleet(2, CAPACITY);
+    fleet.createTopic(200);
+    var drain = new OperatorCommand.DrainBrokers(List.of(1));
+    reportMeanStateBytes(fleet, 1 << 20);
+    assertNull(fleet.getSupervisor().findRefusal(drain));
+    assertEquals(List.of(), fleet.describeCluster().warnings());
+
+    reportMeanStateBytes(fleet, 2 << 20);
+    assertEquals(Status.INSUFFICIENT_CAPACITY, fleet.getSupervisor().findRefusal(drain).status());
+    assertTrue(
+        fleet.describeCluster().warnings().toString().contains("357913941 of the 419430400 bytes"));
+  }
+
+  @Test
+  void refusesMorePartitionsThanTheStateRingHoldsButNotARepeatedCommand() {
+    var fleet =
+        new SimulatedFleet(1, 1, Map.of("wal.capacity.bytes", "67108864"), 200_000, _ -> "", false);
+    var creation =
+        new TopicCommand.CreateTopics(
+            List.of(
+                new TopicCommand.NewTopic(
+                    getTopicId("first"), "first", 32_000, Map.of(), List.of())));
+    assertNull(fleet.getSupervisor().findRefusal(creation));
+    assertEquals(Status.OK, fleet.applyCommand(creation).status());
+
+    assertNull(fleet.getSupervisor().findRefusal(creation));
+    var extension = new TopicCommand.CreatePartitions(getTopicId("first"), 34_000, List.of());
+    assertEquals(
+        Status.INSUFFICIENT_CAPACITY, fleet.getSupervisor().findRefusal(extension).status());
+  }
+
+  private static void reportMeanStateBytes(SimulatedFleet fleet, long sizeBytes) {
+    var load =
+        new BrokerLoad(
+            List.of(), 0, 0, BrokerHealth.UNMEASURED, CoordinatorState.EMPTY, sizeBytes, List.of());
+    fleet
+        .state
+        .getFleet()
+        .getBrokers()
+        .forEach(
+            broker ->
+                fleet.getSupervisor().onHeartbeat(broker.brokerId(), broker.brokerEpoch(), load));
   }
 
   /** Reports 1 MiB for each of {@code partitionIds}. */

@@ -70,6 +70,9 @@ public interface Log {
   /** Returns the total size of keyed records for which the WAL has room. Thread-safe. */
   long getMaxKeyedSizeBytes();
 
+  /** Returns the state of the WAL that this broker writes, as of the last second. Thread-safe. */
+  StateUsage getStateUsage();
+
   /** Thread-safe. */
   void addListener(Listener listener);
 

@@ -25,9 +25,9 @@ public final class ProducerBudget {
 
   private static final int MAX_EXPIRY_DELAY_SECONDS = 600;
 
-  private final long limitBytes;
   private final int expirationSeconds;
   private final int retryWindowSeconds;
+  private long limitBytes;
   private long usedBytes;
   private long remainingScanBytes;
 
@@ -36,6 +36,10 @@ public final class ProducerBudget {
     // An entry's first second may be almost over when it is written.
     expirationSeconds = Math.ceilDiv(expirationMs, 1000) + 1;
     retryWindowSeconds = Math.ceilDiv(retryWindowMs, 1000) + 1;
+  }
+
+  public void setLimitBytes(long limitBytes) {
+    this.limitBytes = limitBytes;
   }
 
   /** Counts one second on all of the WAL's partitions. Returns whether producers were evicted. */

@@ -2,13 +2,29 @@ package io.tidelog.metadata.model;
 
 import java.util.List;
 
-/** What a broker reports in a heartbeat. A partition without traffic may be omitted. */
+/**
+ * What a broker reports in a heartbeat. A partition without traffic may be omitted.
+ *
+ * @param meanStateBytes the state that a handoff transfers, for each partition of its WAL
+ * @param unloadedHolderEpochs of the recovered WALs whose state it has dropped from memory
+ */
 public record BrokerLoad(
     List<PartitionLoad> partitions,
     long unuploadedBytes,
     long walUsedBytes,
     BrokerHealth health,
-    CoordinatorState coordinatorState) {
+    CoordinatorState coordinatorState,
+    long meanStateBytes,
+    List<Long> unloadedHolderEpochs) {
+  public BrokerLoad(
+      List<PartitionLoad> partitions,
+      long unuploadedBytes,
+      long walUsedBytes,
+      BrokerHealth health,
+      CoordinatorState coordinatorState) {
+    this(partitions, unuploadedBytes, walUsedBytes, health, coordinatorState, 0, List.of());
+  }
+
   public BrokerLoad(
       List<PartitionLoad> partitions,
       long unuploadedBytes,

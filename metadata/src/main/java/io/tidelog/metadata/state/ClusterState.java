@@ -65,6 +65,10 @@ public final class ClusterState {
     return tables.findTopic(topicNumber);
   }
 
+  public @Nullable Topic findTopicById(UUID topicId) {
+    return tables.topics.findTopicById(topicId);
+  }
+
   /** Returns the topics whose deletion has begun. */
   public List<Topic> listDeletingTopics() {
     return tables.topics.getTopics().stream().filter(Topic::isDeleting).toList();

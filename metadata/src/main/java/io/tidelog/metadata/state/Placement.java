@@ -5,6 +5,7 @@ import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +85,16 @@ public final class Placement {
    * with several zones, the largest zone. A single broker has no successor, and counts in full.
    */
   public long computeCapacityAfterFailure() {
+    return computeCapacityAfterFailure(Broker::getMaxPartitionCount);
+  }
+
+  /** Equals {@link #computeCapacityAfterFailure()} for another resource than partitions. */
+  public long computeCapacityAfterFailure(ToLongFunction<Broker> getCapacity) {
+    ToLongFunction<List<Broker>> sumCapacity =
+        domain -> domain.stream().mapToLong(getCapacity).sum();
     List<Broker> brokers = fleet.getActiveBrokers();
     if (brokers.size() <= 1) {
-      return sumCapacity(brokers);
+      return sumCapacity.applyAsLong(brokers);
     }
     Collection<List<Broker>> zones =
         brokers.stream()
@@ -96,8 +104,8 @@ public final class Placement {
     Stream<List<Broker>> failureDomains =
         Stream.concat(
             brokers.stream().map(List::of), zones.size() > 1 ? zones.stream() : Stream.empty());
-    return sumCapacity(brokers)
-        - failureDomains.mapToLong(Placement::sumCapacity).max().orElseThrow();
+    return sumCapacity.applyAsLong(brokers)
+        - failureDomains.mapToLong(sumCapacity).max().orElseThrow();
   }
 
   /** Returns how many partitions of user topics may be created. */

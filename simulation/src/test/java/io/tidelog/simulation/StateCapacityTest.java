@@ -1,0 +1,101 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.Unpooled;
+import io.tidelog.log.LogEvent;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.metadata.model.Topic;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** Takeovers at the limits of a broker's memory and of its state ring. */
+class StateCapacityTest {
+  @Test
+  void servesAllCoordinatorsOnASurvivorThatCannotHoldAllRecoveredWals() {
+    var scenario =
+        new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> coordinators =
+        createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(0, 1, 2, 3));
+    for (int brokerId = 1; brokerId < 4; brokerId++) {
+      for (ReferenceLog reference :
+          createTopic(scenario, "topic-" + brokerId, Collections.nCopies(85, brokerId))) {
+        var producer =
+            new SimulatedProducer(cluster, reference, SimulatedProducer.Mode.IDEMPOTENT, 1_000_000);
+        producer.produceBatch(100);
+      }
+    }
+    cluster.getScheduler().runFor(500);
+
+    List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).killProcess(false));
+    cluster.runUntil("broker 0 serves all coordinators", () -> areServed(cluster, coordinators));
+
+    cluster.getScheduler().runFor(10_000);
+    assertEquals(2, cluster.getBroker(0).getLog().getStatistics().unloadedHolderEpochs().size());
+    List.of(1, 2, 3).forEach(cluster::restartBroker);
+    cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
+    FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  @Test
+  void recoversItsOwnWalAfterPartitionsAndProducersReachTheirLimits() {
+    var scenario = new Scenario(1, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "idle", Collections.nCopies(2_000, 0));
+    cluster.getReferences().removeAll(partitions);
+    cluster.getScheduler().runFor(2_000);
+    var partition =
+        cluster.getBroker(0).findActivePartition(partitions.getFirst().getPartitionId());
+    var result = new AppendResult();
+    long producerId = 1_000;
+    do {
+      MemoryRecords batch =
+          MemoryRecords.withIdempotentRecords(
+              Compression.NONE, producerId++, (short) 0, 0, new SimpleRecord(new byte[1]));
+      partition.appendBatch(Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), result);
+      cluster.getScheduler().runFor(1);
+    } while (result.getStatus() != AppendResult.Status.PRODUCER_STATE_FULL);
+    assertTrue(producerId > 3_000, "producerId=" + producerId);
+
+    cluster.getBroker(0).killProcess(false);
+    cluster.restartBroker(0);
+    cluster.runUntil("every partition is served", () -> areServed(cluster, partitions));
+  }
+
+  @Test
+  void rotatesTheSnapshotsOfAsManyIdlePartitionsAsAWalAccepts() {
+    var scenario = new Scenario(1, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getReferences().removeAll(createTopic(scenario, "idle", Collections.nCopies(5_400, 0)));
+    var log = cluster.getBroker(0).getLog();
+    SimulatedProducer producer = scenario.createProducer(100);
+    while (log.getEventCount(LogEvent.SNAPSHOT_ROTATION) < 3) {
+      scenario.produceBytes(producer, 50_000, 50_000);
+      assertEquals(0, log.getEventCount(LogEvent.WAL_FAILED));
+    }
+  }
+
+  private static List<ReferenceLog> createTopic(
+      Scenario scenario, String name, List<Integer> brokerIds) {
+    SimulatedCluster cluster = scenario.cluster;
+    cluster
+        .getScheduler()
+        .awaitResult(cluster.createTopic(name, brokerIds.size(), Map.of(), brokerIds));
+    List<ReferenceLog> references = cluster.getReferences();
+    return List.copyOf(references.subList(references.size() - brokerIds.size(), references.size()));
+  }
+
+  private static boolean areServed(SimulatedCluster cluster, List<ReferenceLog> references) {
+    return references.stream()
+        .allMatch(
+            reference ->
+                cluster.getBroker(0).findActivePartition(reference.getPartitionId()) != null);
+  }
+}
