@@ -154,7 +154,7 @@ public final class ControllerNode implements Node {
             .filter(nodeId -> nodeId != settings.getValue(NodeSettings.NODE_ID))
             .boxed()
             .toList();
-    return (state, submit, backupSource) ->
+    return (state, submit, backupSource, backups) ->
         new Leadership(
             scheduler,
             context.volumeHost().getHostId(),
@@ -166,7 +166,7 @@ public final class ControllerNode implements Node {
                 scheduler,
                 state,
                 backupSource,
-                context.backups(),
+                backups,
                 backupIntervalMs,
                 timeMs -> backupTime.set(timeMs / 1000.0)));
   }

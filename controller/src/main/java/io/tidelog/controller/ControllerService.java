@@ -7,6 +7,7 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.ProbeVotes;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
@@ -26,7 +27,9 @@ import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.rpc.RpcConnection;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +50,8 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     Leadership createLeadership(
         ClusterState state,
         Function<Command, CompletableFuture<CommandResult>> submit,
-        BackupSource backupSource);
+        BackupSource backupSource,
+        BackupStore backups);
   }
 
   private record BrokerConnection(RpcConnection connection, long brokerEpoch) {}
@@ -63,6 +67,8 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private @Nullable RaftMember member;
   private @Nullable Leadership leadership;
   private @Nullable Function<Command, CompletableFuture<CommandResult>> submit;
+
+  private volatile String clusterId = "";
 
   /** The term in which Raft has elected this controller, which may not serve yet. */
   private long electedTerm = NOT_LEADER;
@@ -91,9 +97,14 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
         });
     server.addHandler(
         ControllerProtocol.IS_BUCKET_PROBE_MISSING,
+        key -> callLeadership(_ -> isProbeMissing(raftMember, key)));
+    server.addHandler(
+        RaftProtocol.IS_BUCKET_PROBE_MISSING,
         key ->
-            callLeadership(
-                _ -> backups.isProbeMissing(log.getClusterState().getFleet().getClusterId(), key)));
+            clusterId.isEmpty()
+                ? CompletableFuture.failedFuture(
+                    new IOException("This controller has no cluster id yet"))
+                : backups.isProbeMissing(clusterId, key));
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
     server.addHandler(
         ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));
@@ -116,7 +127,11 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
 
   @Override
   public void addCommittedEntry(long term, long index, byte[] entry) {
-    awaitTask(() -> log.addCommittedEntry(term, index, entry));
+    awaitTask(
+        () -> {
+          log.addCommittedEntry(term, index, entry);
+          publishClusterId();
+        });
   }
 
   @Override
@@ -131,6 +146,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                 () -> {
                   try {
                     log.loadSnapshot(snapshot);
+                    publishClusterId();
                     return Optional.<IOException>empty();
                   } catch (IOException e) {
                     return Optional.of(e);
@@ -140,6 +156,11 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     if (failure.isPresent()) {
       throw failure.get();
     }
+  }
+
+  @Override
+  public String getClusterId() {
+    return clusterId;
   }
 
   @Override
@@ -155,7 +176,14 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     submit =
         new CommandAdmission(scheduler, log.getClusterState(), levelCheck::submitCommand)
             ::submitCommand;
-    leadership = leadershipFactory.createLeadership(log.getClusterState(), submit, backupSource);
+    publishClusterId();
+    RaftMember raftMember = requireNonNull(member);
+    leadership =
+        leadershipFactory.createLeadership(
+            log.getClusterState(),
+            submit,
+            backupSource,
+            backups.withProbes(key -> isProbeMissing(raftMember, key)));
     leaderTermPolls.setLeaderTerm(
         new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId(), true));
   }
@@ -181,6 +209,16 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
           member = null;
           log.close();
         });
+  }
+
+  private void publishClusterId() {
+    clusterId = log.getClusterState().getFleet().getClusterId();
+  }
+
+  private CompletableFuture<Boolean> isProbeMissing(RaftMember raftMember, String key) {
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>(raftMember.sendBucketProbe(key));
+    answers.add(backups.isProbeMissing(clusterId, key));
+    return ProbeVotes.combineAnswers(answers);
   }
 
   private void updateLeadership() {

@@ -35,7 +35,7 @@ public final class ControllerStorage implements AutoCloseable {
       VolumeManager manager = backend.openManager(settings, volumeLoop);
       resources.addResource(manager::close);
       String hostId = settings.getValue(VolumeSettings.HOST_ID);
-      VolumeHost host = backend.openHost(settings, hostId, volumeLoop);
+      VolumeHost host = backend.openControllerHost(settings, hostId, volumeLoop);
       resources.addResource(host::close);
       var objects = new S3ObjectStore(settings, "backup", 1);
       resources.addResource(objects::close);

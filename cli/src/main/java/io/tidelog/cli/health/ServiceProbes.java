@@ -88,7 +88,11 @@ final class ServiceProbes implements AutoCloseable {
   /** Throws if the controller does not count towards a majority. */
   private static String describeRole(MemberStatus status) {
     if (!status.awaitedPeerIds().isEmpty()) {
-      throw new IllegalStateException("it waits for controllers " + status.awaitedPeerIds());
+      throw new IllegalStateException(
+          status.foreignPeerIds().isEmpty()
+              ? "it waits for controllers " + status.awaitedPeerIds()
+              : "its data.directory belongs to another cluster than that of controllers "
+                  + status.foreignPeerIds());
     }
     if (!status.mirror().problem().isEmpty()) {
       throw new IllegalStateException(

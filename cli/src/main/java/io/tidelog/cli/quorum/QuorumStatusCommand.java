@@ -60,6 +60,10 @@ final class QuorumStatusCommand implements Runnable {
     if (status == null) {
       return "unreachable (" + member.error() + ")";
     }
+    if (!status.awaitedPeerIds().isEmpty() && !status.foreignPeerIds().isEmpty()) {
+      return "its data.directory belongs to another cluster than that of controllers "
+          + status.foreignPeerIds();
+    }
     if (!status.awaitedPeerIds().isEmpty()) {
       return "its recovery gate waits for controllers " + status.awaitedPeerIds();
     }

@@ -11,22 +11,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
- * Distinguishes the cluster's bucket from a copy, which has the same {@link BucketMarkers}. A
- * broker writes a random key, and the controller leader reads it from its own bucket. Thread-safe.
+ * Distinguishes the cluster's bucket from a copy, which has the same {@link BucketMarkers}. A node
+ * writes a random key, and the controllers read it from their own buckets. Thread-safe.
  */
 public final class BucketProbes {
   private static final String KEY_PREFIX = "access-probe-";
 
   private final ObjectStore store;
-  private final Function<String, CompletableFuture<Boolean>> isMissingAtLeader;
+  private final Function<String, CompletableFuture<Boolean>> isMissingAtControllers;
   private final Map<Integer, CompletableFuture<Void>> probesByEndpointIndex = new HashMap<>();
   private final Map<Integer, String> keysByEndpointIndex = new ConcurrentHashMap<>();
 
-  /** {@code isMissingAtLeader} returns the leader's result of {@link #isProbeMissing} for a key. */
+  /**
+   * {@code isMissingAtControllers} returns the controllers' result of {@link #isProbeMissing} for a
+   * key.
+   */
   public BucketProbes(
-      ObjectStore store, Function<String, CompletableFuture<Boolean>> isMissingAtLeader) {
+      ObjectStore store, Function<String, CompletableFuture<Boolean>> isMissingAtControllers) {
     this.store = store;
-    this.isMissingAtLeader = isMissingAtLeader;
+    this.isMissingAtControllers = isMissingAtControllers;
   }
 
   /** Returns whether the endpoint of {@code key} has the cluster's marker, but not that key. */
@@ -63,7 +66,7 @@ public final class BucketProbes {
                     .readRange(key, 0, 1)
                     .thenAccept(ByteBuf::release)
                     .exceptionallyCompose(_ -> put))
-        .thenCompose(_ -> isMissingAtLeader.apply(key))
+        .thenCompose(_ -> isMissingAtControllers.apply(key))
         .thenAccept(
             missing -> {
               keysByEndpointIndex.remove(endpointIndex);
@@ -72,7 +75,7 @@ public final class BucketProbes {
               if (missing) {
                 throw new ObjectStoreException(
                     Kind.DENIED,
-                    "object.bucket and object.endpoints name different copies of the bucket on this broker and on the controller leader, at endpoint index %d."
+                    "object.bucket and object.endpoints name different copies of the bucket on this node and on most controllers, at endpoint index %d."
                         .formatted(endpointIndex),
                     null);
               }

@@ -26,5 +26,10 @@ public interface VolumeBackend {
   /** A back end with non-blocking I/O runs its writes on {@code eventLoop}. */
   VolumeHost openHost(Settings settings, String hostId, EventLoop eventLoop);
 
+  /** As {@link #openHost} for the mirror, which every controller of a host keeps open. */
+  default VolumeHost openControllerHost(Settings settings, String hostId, EventLoop eventLoop) {
+    return openHost(settings, hostId, eventLoop);
+  }
+
   VolumeManager openManager(Settings settings, EventLoop eventLoop);
 }

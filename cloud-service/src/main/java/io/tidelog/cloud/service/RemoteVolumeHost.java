@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RemoteVolumeHost implements VolumeHost {
   private final String hostId;
+  private final String lockScope;
 
   /** Stays open, since closing any descriptor of a file drops all of a process's POSIX locks. */
   private final FileChannel lockFile;
@@ -41,6 +42,12 @@ public final class RemoteVolumeHost implements VolumeHost {
   private final VolumeRouter router;
 
   public RemoteVolumeHost(Settings settings, EventLoop writeLoop) {
+    this(settings, writeLoop, "");
+  }
+
+  /** A volume can be open in one of the host's processes for each {@code lockScope}. */
+  RemoteVolumeHost(Settings settings, EventLoop writeLoop, String lockScope) {
+    this.lockScope = lockScope;
     hostId = VolumeSettings.getHostId(settings);
     writeClient = new RpcClient(writeLoop, settings);
     readClient = new RpcClient(readGroup.next(), settings);
@@ -83,7 +90,8 @@ public final class RemoteVolumeHost implements VolumeHost {
     try {
       // Each volume has one byte of the file, at a 62-bit hash of its id.
       long lockPosition =
-          UUID.nameUUIDFromBytes(volumeId.getBytes(UTF_8)).getMostSignificantBits() >>> 2;
+          UUID.nameUUIDFromBytes((lockScope + volumeId).getBytes(UTF_8)).getMostSignificantBits()
+              >>> 2;
       lock = lockFile.tryLock(lockPosition, 1, false);
     } catch (OverlappingFileLockException _) {
       return VolumeHandle.reportLockedVolume(volumeId, hostId);

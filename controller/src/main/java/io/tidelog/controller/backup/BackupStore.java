@@ -7,6 +7,7 @@ import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
+import io.tidelog.common.Completions;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -20,8 +21,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -57,11 +61,24 @@ public final class BackupStore {
 
   private final ObjectStore store;
   private final Executor executor;
+  private final IntFunction<CompletableFuture<Void>> verifyEndpoint;
 
   /** {@code executor} runs the compression. */
   public BackupStore(ObjectStore store, Executor executor) {
+    this(store, executor, _ -> CompletableFuture.completedFuture(null));
+  }
+
+  private BackupStore(
+      ObjectStore store, Executor executor, IntFunction<CompletableFuture<Void>> verifyEndpoint) {
     this.store = store;
     this.executor = executor;
+    this.verifyEndpoint = verifyEndpoint;
+  }
+
+  /** Returns a store that replaces no backup in a copy of the bucket. See {@link BucketProbes}. */
+  public BackupStore withProbes(Function<String, CompletableFuture<Boolean>> isProbeMissing) {
+    return new BackupStore(
+        store, executor, new BucketProbes(store, isProbeMissing)::verifyEndpoint);
   }
 
   ObjectStore getObjectStore() {
@@ -83,6 +100,10 @@ public final class BackupStore {
                 throw markers.createMissingMarkerError(missing.getFirst());
               }
             })
+        .thenCompose(
+            _ ->
+                Completions.awaitAll(
+                    IntStream.range(0, store.getEndpointCount()).mapToObj(verifyEndpoint).toList()))
         .thenApplyAsync(_ -> compressBackup(backup), executor)
         .thenCompose(content -> store.putObject(key, new ByteArrayBody(content)))
         .thenCompose(_ -> store.listObjects(PREFIX + clusterId + "/", null))

@@ -135,7 +135,8 @@ final class RaftEndpoints {
         lastEntry.isBelow(snapshotEnd) ? snapshotEnd : lastEntry,
         leaderTerm,
         barrier.getMinLeaderTerm(term),
-        monitor.getVerifiedLeaderTerm());
+        monitor.getVerifiedLeaderTerm(),
+        monitor.getForeignPeers().getLocalClusterId());
   }
 
   private void verifyLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {

@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftMember implements ConsensusLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final long STEP_DOWN_TIMEOUT_MS = 1000;
+  private static final long BUCKET_PROBE_TIMEOUT_MS = 5000;
   private static final long SUSPENDED_ELECTION_TIMEOUT_COUNT = 5;
 
   private final ReplicatedState state;
@@ -80,12 +81,20 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
     Path dataDirectory = Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
     var storageSync = new StorageSync(RatisInternals.getLogDirectory(dataDirectory));
     transport = new RaftTransport(peers, barrier, storageSync);
+    var clusterIdFile = new ClusterIdFile(dataDirectory);
     monitor =
         new RaftMonitor(
-            new EventLoopScheduler(eventLoop, new Object()), peers, barrier, leaderTermListener);
-    stateMachine = new RaftStateMachine(state, dataDirectory, storageSync, monitor::requestCheck);
+            new EventLoopScheduler(eventLoop, new Object()),
+            peers,
+            barrier,
+            new ForeignPeers(clusterIdFile::getClusterId, peers.getMajorityCount()),
+            leaderTermListener);
+    stateMachine =
+        new RaftStateMachine(
+            state, dataDirectory, storageSync, clusterIdFile, monitor::requestCheck);
     try {
       Files.createDirectories(dataDirectory);
+      clusterIdFile.loadClusterId();
       RatisInternals.repairMetadata(dataDirectory);
       server = createServer(dataDirectory);
       division = startServer();
@@ -190,7 +199,8 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
         applied.index(),
         barrier.getAwaitedPeerIds(),
         caughtUp,
-        state.getMirrorStatus());
+        state.getMirrorStatus(),
+        monitor.isLogVerified() ? List.of() : monitor.getForeignPeers().listForeignPeerIds());
   }
 
   /** Lets this member vote without the reports of the peers that are down. */
@@ -236,6 +246,16 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
                     : CompletableFuture.completedFuture(null));
   }
 
+  /** Returns each peer's answer to {@link RaftProtocol#IS_BUCKET_PROBE_MISSING}. */
+  public List<CompletableFuture<Boolean>> sendBucketProbe(String key) {
+    return peers.getRemoteIds().stream()
+        .map(
+            peerId ->
+                peers.callPeer(
+                    peerId, RaftProtocol.IS_BUCKET_PROBE_MISSING, key, BUCKET_PROBE_TIMEOUT_MS))
+        .toList();
+  }
+
   @Override
   public void requestStepDown() {
     for (int peerId : peers.getRemoteIds()) {
@@ -244,7 +264,8 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
               .callPeer(peerId, RaftProtocol.DESCRIBE_MEMBER, false, STEP_DOWN_TIMEOUT_MS)
               .thenAcceptAsync(
                   status -> {
-                    if (status.caughtUp()
+                    // After a full restart, no peer catches up before a leader has served.
+                    if ((status.caughtUp() || !monitor.isLogVerified())
                         && status.mirror().reachable()
                         && !state.getMirrorStatus().reachable()) {
                       stepDown(peerId);

@@ -26,6 +26,7 @@ final class RaftMonitor implements AutoCloseable {
   private final Scheduler scheduler;
   private final Peers peers;
   private final RecoveryBarrier barrier;
+  private final ForeignPeers foreignPeers;
   private final Runnable leaderTermListener;
   private volatile @Nullable Member member;
   private volatile long verifiedLeaderTerm = NOT_LEADER;
@@ -34,7 +35,12 @@ final class RaftMonitor implements AutoCloseable {
   private long failedReportCount;
 
   RaftMonitor(
-      Scheduler scheduler, Peers peers, RecoveryBarrier barrier, Runnable leaderTermListener) {
+      Scheduler scheduler,
+      Peers peers,
+      RecoveryBarrier barrier,
+      ForeignPeers foreignPeers,
+      Runnable leaderTermListener) {
+    this.foreignPeers = foreignPeers;
     this.scheduler = scheduler;
     this.peers = peers;
     this.barrier = barrier;
@@ -49,6 +55,11 @@ final class RaftMonitor implements AutoCloseable {
           peers.getRemoteIds().forEach(this::requestReport);
           checkPeriodically();
         });
+  }
+
+  /** Thread-safe. */
+  ForeignPeers getForeignPeers() {
+    return foreignPeers;
   }
 
   /** Thread-safe. */
@@ -138,7 +149,12 @@ final class RaftMonitor implements AutoCloseable {
     Runnable repeat = () -> scheduler.scheduleMs(REPORT_INTERVAL_MS, () -> requestReport(peerId));
     scheduler.onCompletion(
         peers.callPeer(peerId, RaftProtocol.REPORT_STATE, peerId, REPORT_TIMEOUT_MS),
-        report -> {
+        received -> {
+          RecoveryBarrier.PeerReport report = foreignPeers.filterReport(peerId, received);
+          if (report == null) {
+            repeat.run();
+            return;
+          }
           barrier.recordReport(peerId, report);
           var applied = LogPosition.of(current.stateMachine().getLastAppliedTermIndex());
           if (report.verifiedLeaderTerm() != NOT_LEADER

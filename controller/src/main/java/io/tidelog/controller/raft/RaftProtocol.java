@@ -42,11 +42,16 @@ public final class RaftProtocol {
   public static final RpcMethod<Boolean, MemberStatus> DESCRIBE_MEMBER =
       new RpcMethod<>("raft.describeMember.v1", Boolean.class, MemberStatus.class);
 
+  /** Returns whether this controller's bucket lacks the given key, which has just been written. */
+  public static final RpcMethod<String, Boolean> IS_BUCKET_PROBE_MISSING =
+      new RpcMethod<>("raft.isBucketProbeMissing.v1", String.class, Boolean.class);
+
   /**
    * One controller's part in the quorum.
    *
    * @param awaitedPeerIds the controllers for which its recovery barrier waits
    * @param caughtUp whether it has applied the log up to the term of a current leader that serves
+   * @param foreignPeerIds the controllers whose data directory has another cluster id than its own
    */
   public record MemberStatus(
       int nodeId,
@@ -55,7 +60,8 @@ public final class RaftProtocol {
       long appliedIndex,
       List<Integer> awaitedPeerIds,
       boolean caughtUp,
-      MirrorStatus mirror) {}
+      MirrorStatus mirror,
+      List<Integer> foreignPeerIds) {}
 
   private RaftProtocol() {}
 }

@@ -33,6 +33,7 @@ final class RaftStateMachine extends BaseStateMachine {
   private final ReplicatedState state;
   private final Path dataDirectory;
   private final StorageSync storageSync;
+  private final ClusterIdFile clusterIdFile;
   private final Runnable onTermApplied;
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
@@ -40,7 +41,12 @@ final class RaftStateMachine extends BaseStateMachine {
 
   /** {@code onTermApplied} runs once the first entry of a term has been applied. */
   RaftStateMachine(
-      ReplicatedState state, Path dataDirectory, StorageSync storageSync, Runnable onTermApplied) {
+      ReplicatedState state,
+      Path dataDirectory,
+      StorageSync storageSync,
+      ClusterIdFile clusterIdFile,
+      Runnable onTermApplied) {
+    this.clusterIdFile = clusterIdFile;
     this.state = state;
     this.dataDirectory = dataDirectory;
     this.storageSync = storageSync;
@@ -102,6 +108,7 @@ final class RaftStateMachine extends BaseStateMachine {
       throw new IOException("The snapshot " + file + " does not match its checksum");
     }
     state.loadSnapshot(Files.readAllBytes(file));
+    clusterIdFile.storeClusterId(state.getClusterId());
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
 
@@ -127,6 +134,7 @@ final class RaftStateMachine extends BaseStateMachine {
         entry.getTerm(),
         entry.getIndex(),
         entry.getStateMachineLogEntry().getLogData().toByteArray());
+    clusterIdFile.storeClusterId(state.getClusterId());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

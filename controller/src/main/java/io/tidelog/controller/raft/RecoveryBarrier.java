@@ -31,13 +31,15 @@ final class RecoveryBarrier {
    * @param leaderTerm the term in which the peer leads, or 0
    * @param minLeaderTerm the lowest term whose leader it accepts, or 0 while its barrier is closed
    * @param verifiedLeaderTerm the last term in which it led with a verified log, or 0
+   * @param clusterId the cluster of its data directory, or empty if that is unknown
    */
   record PeerReport(
       long term,
       LogPosition lastEntry,
       long leaderTerm,
       long minLeaderTerm,
-      long verifiedLeaderTerm) {}
+      long verifiedLeaderTerm,
+      String clusterId) {}
 
   private final List<Integer> peerIds;
   private final int majorityCount;

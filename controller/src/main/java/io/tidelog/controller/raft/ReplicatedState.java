@@ -15,4 +15,7 @@ public interface ReplicatedState {
 
   /** Thread-safe, and does not block. */
   MirrorStatus getMirrorStatus();
+
+  /** Returns the cluster id of the state, or empty. Thread-safe, and does not block. */
+  String getClusterId();
 }

@@ -75,7 +75,7 @@ final class StorageSync {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

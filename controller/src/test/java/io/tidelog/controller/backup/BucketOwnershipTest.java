@@ -60,6 +60,16 @@ final class BucketOwnershipTest {
   }
 
   @Test
+  void aLeaderStoresNoBackupInABucketThatMostControllersDoNotRead() {
+    scheduler.awaitResult(writeMarkers(CLUSTER_ENDPOINTS, CLUSTER_ID));
+    BackupStore backups =
+        openBackups(CLUSTER_ENDPOINTS).withProbes(_ -> CompletableFuture.completedFuture(true));
+
+    assertFailure(Kind.DENIED, backups.replaceBackup(CLUSTER_ID, 1, BACKUP));
+    assertEquals(List.of(), scheduler.awaitResult(backups.listBackups()));
+  }
+
+  @Test
   void aControllerDoesNotMarkTheBucketOfAnotherCluster() {
     assertMismatch(writeMarkers(CLUSTER_ENDPOINTS, "staging"));
   }

@@ -85,6 +85,29 @@ class RaftMemberTest {
   }
 
   @Test
+  void electsALeaderBesideTheDiskOfAnotherCluster() throws IOException {
+    quorum.commitKey("cluster-own", 0);
+    quorum.awaitKey("cluster-own");
+    quorum.stopMembers(0, 1, 2);
+    try (var other = new TestQuorum(directory, 3)) {
+      for (int startCount = 0; startCount < 4; startCount++) {
+        other.startMembers(0, 1, 2);
+        other.commitKey("cluster-other", 0);
+        other.awaitKey("cluster-other");
+        other.stopMembers(0, 1, 2);
+      }
+      quorum.replaceDisk(2, other.copyDisk(2));
+    }
+
+    quorum.startMembers(0, 1, 2);
+    quorum.commitKey("second", 0);
+
+    assertTrue(quorum.getMember(quorum.awaitLeader()).keys.contains("cluster-own"));
+    waitUntil(() -> quorum.getMember(2).raft.getStatus().foreignPeerIds().equals(List.of(0, 1)));
+    assertEquals(List.of(0, 1), quorum.getMember(2).raft.getStatus().awaitedPeerIds());
+  }
+
+  @Test
   void emptyFollowerReceivesASnapshotAndRestartsFromIt() {
     // Only whole segments of 8 MiB are purged.
     IntStream.range(0, 40)

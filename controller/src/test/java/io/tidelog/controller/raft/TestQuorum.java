@@ -66,6 +66,12 @@ final class TestQuorum implements AutoCloseable {
       keys.addAll(((UpdateEntries) command).updates().keySet());
     }
 
+    /** A key that starts with "cluster-" stands for the cluster id. */
+    @Override
+    public String getClusterId() {
+      return keys.stream().filter(key -> key.startsWith("cluster-")).findAny().orElse("");
+    }
+
     @Override
     public MirrorStatus getMirrorStatus() {
       return MirrorStatus.UNKNOWN;

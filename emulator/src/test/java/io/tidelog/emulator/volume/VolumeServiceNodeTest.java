@@ -8,12 +8,14 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.service.RemoteVolumeHost;
 import io.tidelog.cloud.service.RemoteVolumeManager;
+import io.tidelog.cloud.service.ServiceBackend;
 import io.tidelog.cloud.volume.VolumeContractTest;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.FreePorts;
 import io.tidelog.emulator.volume.model.VolumeFault;
@@ -86,6 +88,26 @@ class VolumeServiceNodeTest extends VolumeContractTest {
     settings.put("host.id", hostId);
     hosts.add(new RemoteVolumeHost(new Settings(settings), group.next()));
     return hosts.getLast();
+  }
+
+  @Test
+  void opensAVolumeOnceForEachControllerOfAHost() {
+    setUpVolume();
+    var backend = new ServiceBackend();
+    List<VolumeHost> controllers =
+        Stream.of("0", "1", "1")
+            .map(
+                nodeId ->
+                    backend.openControllerHost(
+                        new Settings(settings).withValue(NodeSettings.NODE_ID, nodeId),
+                        "owner",
+                        group.next()))
+            .toList();
+    controllers.forEach(host -> hosts.add((RemoteVolumeHost) host));
+
+    var _ = awaitResult(controllers.get(0).openVolume(volumeId));
+    var _ = awaitResult(controllers.get(1).openVolume(volumeId));
+    assertTrue(controllers.get(2).openVolume(volumeId).isCompletedExceptionally());
   }
 
   @Override
