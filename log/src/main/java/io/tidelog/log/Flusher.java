@@ -8,6 +8,7 @@ import io.tidelog.wal.WalLayout;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ final class Flusher {
   /** The flush of an inactive WAL is urgent if it leaves more full segments than this. */
   private static final int MAX_TIMELY_SEGMENT_COUNT = 2;
 
+  private static final int PERSISTENT_READ_FAILURE_COUNT = 30;
   private static final long MAX_FILL_TIME_MS = 30_000;
   private static final long NO_SAMPLE = -1;
 
@@ -47,6 +49,8 @@ final class Flusher {
   private long lastCommitVersion;
   private long lastFlushTimeNs;
   private long retryTimeNs;
+  private int readFailureCount;
+  private @Nullable Throwable lastReadError;
   private long sampleSegmentNumber = NO_SAMPLE;
   private long sampleTimeNs;
 
@@ -85,6 +89,7 @@ final class Flusher {
   void flushIfDue(UnuploadedSegments backlog, boolean active) {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
+      readFailureCount = 0;
       lastFlushTimeNs = nowNs;
       sampleSegmentNumber = NO_SAMPLE;
       fillTimeMs = MAX_FILL_TIME_MS;
@@ -179,26 +184,41 @@ final class Flusher {
     context.addFlushPinnedBytes(flush.getPinnedBytes());
     context.scheduler.onCompletion(
         flush.createSlices(context.dependencies.worker()),
-        slices ->
-            context.scheduler.onCompletion(
-                context
-                    .dependencies
-                    .history()
-                    .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices, availableMs),
-                version -> {
-                  context.countEvent(LogEvent.FLUSH_COMMITTED);
-                  context.corruptWalEpochs.remove(wal.walEpoch());
-                  lastCommitVersion = version;
-                  flushing = false;
-                  releaseFlush(flush);
-                },
-                error -> failFlush(flush, error)),
-        error -> failFlush(flush, error));
+        slices -> {
+          readFailureCount = 0;
+          context.scheduler.onCompletion(
+              context
+                  .dependencies
+                  .history()
+                  .uploadFlush(wal.walEpoch(), wal.holderEpoch(), slices, availableMs),
+              version -> {
+                context.countEvent(LogEvent.FLUSH_COMMITTED);
+                context.corruptWalEpochs.remove(wal.walEpoch());
+                lastCommitVersion = version;
+                flushing = false;
+                releaseFlush(flush);
+              },
+              error -> failFlush(flush, error));
+        },
+        error -> {
+          readFailureCount = isCorruption(error) ? 0 : readFailureCount + 1;
+          lastReadError = error;
+          failFlush(flush, error);
+        });
+  }
+
+  /** Returns the last error if the flushes of 30 s have all failed to read the volume, or null. */
+  @Nullable Throwable findPersistentReadError() {
+    return readFailureCount >= PERSISTENT_READ_FAILURE_COUNT ? lastReadError : null;
+  }
+
+  private static boolean isCorruption(Throwable error) {
+    return error instanceof CorruptWalException || error instanceof CorruptDataException;
   }
 
   private void failFlush(Flush flush, Throwable error) {
     LOG.warn("Flush of walEpoch={} failed: {}", wal.walEpoch(), error.toString());
-    if (error instanceof CorruptWalException || error instanceof CorruptDataException) {
+    if (isCorruption(error)) {
       context.reportCorruptWal(wal.walEpoch());
     } else {
       context.countEvent(LogEvent.FLUSH_FAILED);

@@ -59,6 +59,11 @@ final class TailManager {
             });
   }
 
+  /** See {@link Flusher#findPersistentReadError}. */
+  @Nullable Throwable findPersistentReadError() {
+    return flusher.findPersistentReadError();
+  }
+
   TailReader getReader() {
     return reader;
   }

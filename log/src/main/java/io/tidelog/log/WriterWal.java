@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.log.api.StateUsage;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.WalLayout;
 import io.tidelog.wal.WalVolume;
@@ -34,6 +36,9 @@ final class WriterWal extends HeldWal {
   private final HandoffReceiver handoffReceiver;
   private final long stallTickCount;
 
+  /** The registration to which the WAL was granted. */
+  private final long brokerEpoch;
+
   private @Nullable WalAppender appender;
   private @Nullable SegmentLoader segmentLoader;
   private StateUsage stateUsage;
@@ -44,6 +49,8 @@ final class WriterWal extends HeldWal {
 
   WriterWal(LogContext context, Wal wal, CommitTracker commitTracker) {
     super(context, wal);
+    brokerEpoch =
+        requireNonNull(context.getView().brokers().get(wal.holderBrokerId())).brokerEpoch();
     this.commitTracker = commitTracker;
     handoffReceiver = new HandoffReceiver(context, tails);
     stallTickCount = context.getSetting(LogSettings.STALL_TIMEOUT_MS) / TICK_MS;
@@ -112,6 +119,12 @@ final class WriterWal extends HeldWal {
     getTailManager().maintainBacklog();
     if (writable) {
       detectStall();
+    } else if (retired && needsOtherReader()) {
+      LOG.warn(
+          "Cannot read walEpoch={} on volumeId={}; requesting a takeover",
+          wal.walEpoch(),
+          wal.volumeId());
+      close(true);
     }
     if (!writable) {
       return;
@@ -155,6 +168,13 @@ final class WriterWal extends HeldWal {
   void onClosed(List<WalTail> removedTails, boolean fenced) {
     removedTails.forEach(context.effects::addChangedTail);
     stopWrites(fenced);
+    if (fenced) {
+      // The storage can reject a writer that the controller has not replaced.
+      context.submitUntilDecided(
+          new SupervisorCommand.FenceBroker(wal.holderBrokerId(), brokerEpoch),
+          this::isHolderInView,
+          _ -> {});
+    }
     if (appender != null) {
       appender.trimSegments(Long.MAX_VALUE);
       requireNonNull(segmentLoader).releaseSegments(Long.MAX_VALUE);
@@ -230,6 +250,26 @@ final class WriterWal extends HeldWal {
   /** Returns whether a stall has lasted longer than the WAL's replacement should take. */
   boolean isStalled() {
     return writable && stalledTickCount >= 3 * TICKS_PER_SECOND;
+  }
+
+  private boolean isHolderInView() {
+    Wal current = context.getView().wals().get(wal.walEpoch());
+    return current != null && current.holderEpoch() == wal.holderEpoch();
+  }
+
+  /**
+   * A takeover discards the cache, which may be the only readable copy of the newest records. It is
+   * therefore requested only if the volume rejects this writer, or the broker has to leave.
+   */
+  private boolean needsOtherReader() {
+    Throwable error = getTailManager().findPersistentReadError();
+    Broker broker = context.getView().brokers().get(wal.holderBrokerId());
+    return error != null
+        && (VolumeException.hasKind(error, VolumeException.Kind.RESERVATION_CONFLICT)
+            || (broker != null
+                && broker.phase() == Broker.Phase.DRAINING
+                && !tails.hasOpenTail()
+                && !VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)));
   }
 
   private boolean hasOtherOpenWal() {

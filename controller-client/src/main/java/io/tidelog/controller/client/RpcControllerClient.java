@@ -49,6 +49,9 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private static final long CALL_TIMEOUT_MS = 15_000;
   private static final long RETRY_DELAY_MS = 100;
 
+  /** How long one leader must keep rejecting a call before that counts as permanent. */
+  private static final long REJECTION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final List<Address> addresses;
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
@@ -114,7 +117,8 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
                     ? CompletableFuture.completedFuture(false)
                     : rpcClient.callMethod(
                         address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
-            Function.identity()));
+            Function.identity(),
+            false));
   }
 
   /** Returns the latest failure to reach a controller, to explain a call that does not complete. */
@@ -145,7 +149,8 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     return startCall(
         new Call<R, T>(
             address -> rpcClient.callMethod(address, method, request, CALL_TIMEOUT_MS),
-            convertResponse));
+            convertResponse,
+            method.equals(ControllerProtocol.QUERY)));
   }
 
   private <T> CompletableFuture<T> startCall(Call<?, T> call) {
@@ -242,9 +247,19 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     final CompletableFuture<T> result = new CompletableFuture<>();
     private final Function<Address, CompletableFuture<R>> send;
     private final Function<R, T> convertResponse;
-    private int attemptCount;
 
-    Call(Function<Address, CompletableFuture<R>> send, Function<R, T> convertResponse) {
+    /** False for a call whose failure would leave its effect unknown. */
+    private final boolean failsIfRejected;
+
+    private int attemptCount;
+    private long rejectingTerm = NOT_LEADER;
+    private long rejectionStartTimeNs;
+
+    Call(
+        Function<Address, CompletableFuture<R>> send,
+        Function<R, T> convertResponse,
+        boolean failsIfRejected) {
+      this.failsIfRejected = failsIfRejected;
       this.send = send;
       this.convertResponse = convertResponse;
     }
@@ -266,8 +281,29 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
       }
     }
 
+    /** An oversized or undecodable message is rejected at every attempt. */
+    private void trackRejection(Throwable error) {
+      if (!(error instanceof RpcException rpcError)
+          || (rpcError.getKind() != RpcException.Kind.REMOTE_ERROR
+              && rpcError.getKind() != RpcException.Kind.LIMIT_EXCEEDED)) {
+        rejectingTerm = NOT_LEADER;
+      } else if (rejectingTerm != leaderTerm) {
+        rejectingTerm = leaderTerm;
+        rejectionStartTimeNs = scheduler.getTimeNs();
+      } else if (scheduler.getTimeNs() - rejectionStartTimeNs >= REJECTION_TIMEOUT_NS) {
+        rejectionStartTimeNs = scheduler.getTimeNs();
+        LOG.warn("A call to the controller leader keeps failing: {}", error.getMessage());
+        if (failsIfRejected) {
+          result.completeExceptionally(error);
+        }
+      }
+    }
+
     private void scheduleRetry(int attempt, Throwable error) {
       recordError(error);
+      if (attempt == attemptCount) {
+        trackRejection(error);
+      }
       scheduler.scheduleMs(
           RETRY_DELAY_MS,
           () -> {

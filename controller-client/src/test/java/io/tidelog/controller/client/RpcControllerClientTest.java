@@ -11,8 +11,10 @@ import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +116,21 @@ class RpcControllerClientTest {
     first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
     assertEquals(RESULT, client.submitCommand(COMMAND).get());
     assertFalse(second.received.isDone());
+  }
+
+  @Test
+  void failsAQueryButNoCommandThatTheLeaderKeepsRejecting() throws Exception {
+    first.remainingFailureCount.set(Integer.MAX_VALUE);
+    first.result.complete(RESULT);
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
+
+    var query = client.runQuery(new ClusterQuery.DescribeCluster());
+
+    var error = assertThrows(ExecutionException.class, () -> query.get(30, TimeUnit.SECONDS));
+    assertEquals(RpcException.Kind.REMOTE_ERROR, ((RpcException) error.getCause()).getKind());
+    first.remainingFailureCount.set(0);
+    assertEquals(RESULT, result.get());
   }
 
   @Test

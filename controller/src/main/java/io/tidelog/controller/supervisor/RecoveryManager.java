@@ -107,9 +107,18 @@ final class RecoveryManager {
       recovery.progress = progress;
       recovery.progressTimeMs = context.getTimeMs();
     }
+    boolean delaysDrain =
+        context.getFleet().isHolderInPhase(wal, Broker.Phase.DRAINING)
+            && context.getFleet().getStandbys(wal).stream()
+                .anyMatch(
+                    broker ->
+                        broker.phase() == Broker.Phase.ACTIVE
+                            && detector.isResponsive(broker)
+                            && canHoldRecovery(broker, wal));
     long timeoutMs =
         wal.awaitsRecovery()
-            ? recovery.timeoutMs + progress.ownedCount() / MIN_RECOVERED_PARTITIONS_PER_MS
+            ? (delaysDrain ? INITIAL_TIMEOUT_MS : recovery.timeoutMs)
+                + progress.ownedCount() / MIN_RECOVERED_PARTITIONS_PER_MS
             : progress.ownedCount() > 0
                 ? Math.max(HANDOFF_TIMEOUT_MS, recovery.timeoutMs)
                 : MAX_TIMEOUT_MS;

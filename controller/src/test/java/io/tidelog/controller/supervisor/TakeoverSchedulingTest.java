@@ -67,6 +67,21 @@ class TakeoverSchedulingTest {
     assertDrainCompletes(fleet);
   }
 
+  @Test
+  void drainsTheRecovererOfAWalThatAwaitsRecovery() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(40);
+    long walEpoch = fleet.getWal(3).walEpoch();
+    fleet.getRunningBrokers().forEach(broker -> broker.volumeStalledWalEpoch = walEpoch);
+    fleet.getBroker(3).killProcess();
+    fleet.scheduler.runFor(200_000);
+    int recovererId = fleet.getHolderId(walEpoch);
+
+    fleet.drainBrokers(List.of(recovererId));
+
+    assertTrue(fleet.runUntil(() -> !fleet.getBroker(recovererId).isRunning()) <= 20_000);
+  }
+
   private static void assertDrainCompletes(SimulatedFleet fleet) {
     fleet.scheduler.runFor(50_000);
     fleet.drainBrokers(List.of(2));
