@@ -73,6 +73,10 @@ final class DegradationDetector {
   private final CommonOutage clientOutage = new CommonOutage();
   private final CommonOutage networkOutage = new CommonOutage();
   private final PeerPathBaselines peerBaselines = new PeerPathBaselines();
+
+  /** Kept while the peers report slow paths, since the broker's own reports may be outdated. */
+  private final Map<Integer, Long> peerFaultStartMsByBrokerId = new HashMap<>();
+
   private final ClientPathDetector clientPaths;
   private final MissingTrafficDetector missingTraffic;
 
@@ -138,6 +142,7 @@ final class DegradationDetector {
       networkOutage.recordOutage(nowMs);
     }
     if (isFleetNetworkSlow()) {
+      peerFaultStartMsByBrokerId.clear();
       return;
     }
     int distanceMs = computeDistanceMs(samples);
@@ -170,11 +175,16 @@ final class DegradationDetector {
     Map<Integer, List<Integer>> timesMsByPeerId = groupRoundTrips(samples);
     // One degraded broker of three is on two thirds of the paths, so the median is no baseline.
     int baselineMs = Math.max(distanceMs, computeLowerQuartileMs(samples, 0));
+    peerFaultStartMsByBrokerId
+        .keySet()
+        .removeIf(brokerId -> !hasSlowIncomingPaths(brokerId, timesMsByPeerId, baselineMs));
     List<Sample> connected = new ArrayList<>();
     for (Sample sample : samples) {
       if (hasSlowPeerPaths(sample, timesMsByPeerId, baselineMs)) {
+        long startTimeMs =
+            peerFaultStartMsByBrokerId.computeIfAbsent(sample.broker().brokerId(), _ -> nowMs);
         symptoms.put(
-            sample.broker().brokerId(), new Symptom(Cause.PEER_NETWORK, nowMs, nowMs, false));
+            sample.broker().brokerId(), new Symptom(Cause.PEER_NETWORK, startTimeMs, nowMs, false));
       } else if (nowMs - sample.report().timeMs() <= LATE_REPORT_AGE_MS) {
         connected.add(sample);
       }
@@ -282,8 +292,14 @@ final class DegradationDetector {
             || stallTimeMsByBrokerId.containsKey(sample.broker().brokerId())
             || holdsForMajority(
                 sample.report().health().roundTripMsByPeerId().values(), isSlowPath))
-        && holdsForMajority(
-            timesMsByPeerId.getOrDefault(sample.broker().brokerId(), List.of()), isSlowPath);
+        && hasSlowIncomingPaths(sample.broker().brokerId(), timesMsByPeerId, baselineMs);
+  }
+
+  private static boolean hasSlowIncomingPaths(
+      int brokerId, Map<Integer, List<Integer>> timesMsByPeerId, int baselineMs) {
+    return holdsForMajority(
+        timesMsByPeerId.getOrDefault(brokerId, List.of()),
+        timeMs -> isSlowPath(timeMs, baselineMs));
   }
 
   /** The latency of a nearly full WAL is that of the object store. */

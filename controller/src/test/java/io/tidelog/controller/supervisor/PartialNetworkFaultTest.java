@@ -167,6 +167,18 @@ class PartialNetworkFaultTest {
   }
 
   @Test
+  void doesNotRestartTheConfirmationForALossyBrokersDelayedReport() {
+    startFleet(3);
+    fleet.getBroker(1).peerRoundTripMs = 200;
+    runForSeconds(1);
+    fleet.getBroker(1).staleRoundTripMsByPeerId = Map.of(0, 0, 2, 0);
+    runForSeconds(1);
+    fleet.getBroker(1).staleRoundTripMsByPeerId = null;
+
+    assertTrue(runUntilEvacuated(1) < 1_500);
+  }
+
+  @Test
   void prefersEvacuatingABrokerThatNoClientReaches() {
     startFleet(4);
     fleet.getBroker(0).blockedPeerIds.add(1);

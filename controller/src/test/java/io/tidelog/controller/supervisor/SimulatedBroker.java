@@ -47,6 +47,9 @@ final class SimulatedBroker {
   /** The round-trip time to the clients. At MAX_ROUND_TRIP_MS, it has no traffic. */
   int clientRoundTripMs;
 
+  /** The round-trip times that a delayed report carries instead of the current ones, or null. */
+  Map<Integer, Integer> staleRoundTripMsByPeerId;
+
   /** The client hosts whose packets it does not receive. */
   final Set<Integer> blockedClientHashes = new HashSet<>();
 
@@ -188,7 +191,7 @@ final class SimulatedBroker {
             taskDelayMs,
             warmingUp,
             fleet.failedUploadCount,
-            measurePeerRoundTrips(),
+            staleRoundTripMsByPeerId != null ? staleRoundTripMsByPeerId : measurePeerRoundTrips(),
             hasClients ? measureClientRoundTrips() : Map.of(),
             Map.of(),
             fleet.getRunningBrokers().stream()
