@@ -15,6 +15,7 @@ public record HistoryMetrics(
     Counter cacheLookups,
     Counter deliveredBytes,
     Gauge cachedBytes,
+    Gauge chargedBytes,
     Gauge readRateLimit,
     Gauge consecutivePutFailures,
     Counter jobs,
@@ -48,6 +49,12 @@ public record HistoryMetrics(
         Gauge.builder()
             .name("tidelog_history_cache_bytes")
             .help("Bytes held or reserved in the cold cache")
+            .labelNames("cache")
+            .withoutExemplars()
+            .register(registry),
+        Gauge.builder()
+            .name("tidelog_history_charged_bytes")
+            .help("Bytes of the cold cache that are being loaded or searched")
             .labelNames("cache")
             .withoutExemplars()
             .register(registry),

@@ -85,6 +85,7 @@ final class BlockCache {
   private final CounterDataPoint hits;
   private final CounterDataPoint misses;
   private final GaugeDataPoint usedBytesGauge;
+  private final GaugeDataPoint chargedBytesGauge;
 
   private final Map<BlockLocation, Entry> entries = new HashMap<>();
   private final LinkedHashSet<Entry> queuedReads = new LinkedHashSet<>();
@@ -132,6 +133,7 @@ final class BlockCache {
     hits = context.metrics().cacheLookups().labelValues(name, "hit");
     misses = context.metrics().cacheLookups().labelValues(name, "miss");
     usedBytesGauge = context.metrics().cachedBytes().labelValues(name);
+    chargedBytesGauge = context.metrics().chargedBytes().labelValues(name);
   }
 
   void setReservedBytes(long sizeBytes) {
@@ -237,6 +239,7 @@ final class BlockCache {
   /** Records that a search has released the payload that {@link #readPayload} gave it. */
   void finishSearch(BlockLocation location) {
     searchingBytes -= location.sizeBytes();
+    publishChargedBytes();
     markConsumed(location);
     scheduleAdmission(0);
   }
@@ -249,10 +252,15 @@ final class BlockCache {
   /**
    * Decompresses the payload of an unread entry for its first consumer. A search gets it as it is.
    */
+  private void publishChargedBytes() {
+    chargedBytesGauge.set((double) (loadingBytes + searchingBytes));
+  }
+
   private ByteBuf retainPayload(Entry entry, Requester requester) {
     ByteBuf stored = requireNonNull(entry.payload);
     if (requester.search()) {
       searchingBytes += entry.location.sizeBytes();
+      publishChargedBytes();
     }
     if (requester.search() || stored.readableBytes() == entry.dataSizeBytes) {
       return stored.retain().duplicate();
@@ -410,6 +418,7 @@ final class BlockCache {
     usedBytes += entry.weightBytes;
     usedBytesGauge.set((double) usedBytes);
     loadingBytes += entry.weightBytes;
+    publishChargedBytes();
   }
 
   /** Copies a plain payload out of a shared response, which it would otherwise keep in memory. */
@@ -425,6 +434,7 @@ final class BlockCache {
   private void finishRequest(List<Entry> range, IntConsumer finishEntry) {
     loadingCount--;
     range.forEach(entry -> loadingBytes -= entry.weightBytes);
+    publishChargedBytes();
     IntStream.range(0, range.size()).forEach(finishEntry);
     admitReads();
   }
