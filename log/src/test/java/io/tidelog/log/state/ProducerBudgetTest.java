@@ -6,6 +6,7 @@ import static io.tidelog.log.api.AppendResult.Status.PRODUCER_STATE_FULL;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -20,6 +21,16 @@ class ProducerBudgetTest {
 
   private StateFixture first = new StateFixture(budget, 0);
   private final StateFixture second = new StateFixture(budget, 0);
+
+  @Test
+  @ExpectedFailure(bug = "J51")
+  void admitsAnyNumberOfRecentProducers() {
+    var partition = new StateFixture(StateFixture.createLargeBudget(), 0);
+
+    for (int producerId = 0; producerId < 300_000; producerId++) {
+      assertEquals(APPENDED, partition.appendIdempotent(producerId, 0));
+    }
+  }
 
   @Test
   void evictsLongestIdleProducersWhateverTheSizeOfTheirTable() {
