@@ -1,5 +1,7 @@
 package io.tidelog.broker.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.broker.control.ClientPatterns;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Futures;
@@ -8,8 +10,11 @@ import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.StoredStrings;
+import io.tidelog.broker.protocol.ReportedReplicas;
 import io.tidelog.broker.transaction.TransactionRecord.State;
 import io.tidelog.log.api.ProducerDescription;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -19,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -57,18 +63,25 @@ final class TransactionAdminHandlers {
   private final LogAccess logAccess;
   private final LongSupplier wallClockMs;
   private final Executor executor;
+  private final int brokerId;
+  private final BiFunction<Broker, Long, CompletableFuture<TransactionRpc.ProducersResponse>>
+      describeOnLeader;
 
   TransactionAdminHandlers(
       TransactionCoordinator coordinator,
       MarkerWriter markerWriter,
       LogAccess logAccess,
       LongSupplier wallClockMs,
-      Executor executor) {
+      Executor executor,
+      TransactionRpc.RpcTransport transport) {
     this.coordinator = coordinator;
     this.markerWriter = markerWriter;
     this.logAccess = logAccess;
     this.wallClockMs = wallClockMs;
     this.executor = executor;
+    brokerId = transport.brokerId();
+    describeOnLeader =
+        transport.bindMethod(TransactionRpc.DESCRIBE_PRODUCERS, this::describeOwnedPartition);
   }
 
   CompletableFuture<ListTransactionsResponseData> listTransactions(KafkaRequest request) {
@@ -210,33 +223,80 @@ final class TransactionAdminHandlers {
     return Futures.captureApiException(
             () -> {
               org.apache.kafka.common.internals.Topic.validate(topicName);
-              return logAccess.callWhenActive(
-                  TopicLookup.getPartitionId(logAccess.getView(), topicName, partitionIndex),
-                  partition -> logAccess.confirmAnswer(partition, partition.describeProducers()));
+              ClusterView view = logAccess.getView();
+              long partitionId = TopicLookup.getPartitionId(view, topicName, partitionIndex);
+              Broker leader =
+                  view.brokers()
+                      .get(view.getLeaderId(requireNonNull(view.findPartition(partitionId))));
+              // Kafka's followers answer too, so tools ask every reported replica.
+              return leader != null
+                      && new ReportedReplicas(view)
+                          .getReplicas(
+                              leader.brokerId(),
+                              requireNonNull(view.findTopic(partitionId)),
+                              partitionIndex)
+                          .all()
+                          .contains(brokerId)
+                  ? describeOnLeader
+                      .apply(leader, partitionId)
+                      .exceptionally(
+                          _ ->
+                              new TransactionRpc.ProducersResponse(
+                                  Errors.NOT_LEADER_OR_FOLLOWER.code(), List.of()))
+                  : describeOwnedPartition(partitionId);
             })
         .handleAsync(
-            (producers, failure) -> {
+            (answer, failure) -> {
               var response =
                   new DescribeProducersResponseData.PartitionResponse()
                       .setPartitionIndex(partitionIndex);
               return failure != null
                   ? response.setErrorCode(Errors.forException(failure).code())
-                  : response.setActiveProducers(
-                      producers.stream().map(this::describeProducer).toList());
+                  : response
+                      .setErrorCode(answer.errorCode())
+                      .setActiveProducers(
+                          answer.producers().stream().map(this::describeProducer).toList());
             },
             executor);
   }
 
-  private DescribeProducersResponseData.ProducerState describeProducer(
-      ProducerDescription producer) {
-    // The log computes lastAppendTimeMs from this broker's own wall time.
+  private CompletableFuture<TransactionRpc.ProducersResponse> describeOwnedPartition(
+      long partitionId) {
+    return logAccess
+        .callWhenActive(
+            partitionId,
+            partition -> logAccess.confirmAnswer(partition, partition.describeProducers()))
+        .handleAsync(
+            (producers, failure) ->
+                failure == null
+                    ? new TransactionRpc.ProducersResponse(
+                        Errors.NONE.code(),
+                        producers.stream().map(this::convertToClusterTime).toList())
+                    : new TransactionRpc.ProducersResponse(
+                        Errors.forException(failure).code(), List.of()),
+            executor);
+  }
+
+  /** The log computes lastAppendTimeMs from this broker's own wall time. */
+  private ProducerDescription convertToClusterTime(ProducerDescription producer) {
     long clockOffsetMs =
         wallClockMs.getAsLong() - logAccess.getLog().getScheduler().getWallTimeMs();
+    return new ProducerDescription(
+        producer.producerId(),
+        producer.producerEpoch(),
+        producer.lastSequence(),
+        producer.lastAppendTimeMs() + clockOffsetMs,
+        producer.coordinatorEpoch(),
+        producer.transactionStartOffset());
+  }
+
+  private DescribeProducersResponseData.ProducerState describeProducer(
+      ProducerDescription producer) {
     return new DescribeProducersResponseData.ProducerState()
         .setProducerId(producer.producerId())
         .setProducerEpoch(producer.producerEpoch())
         .setLastSequence(producer.lastSequence())
-        .setLastTimestamp(producer.lastAppendTimeMs() + clockOffsetMs)
+        .setLastTimestamp(producer.lastAppendTimeMs())
         .setCoordinatorEpoch(producer.coordinatorEpoch())
         .setCurrentTxnStartOffset(producer.transactionStartOffset());
   }

@@ -19,6 +19,7 @@ public final class TransactionApis {
   private final LogAccess logAccess;
   private final ClusterClock clock;
   private final TransactionService service;
+  private final TransactionRpc.RpcTransport transport;
 
   public TransactionApis(
       Settings settings,
@@ -33,7 +34,7 @@ public final class TransactionApis {
     this.clock = clock;
     var pendingCalls = new PendingPeerCalls();
     logAccess.getLog().addListener(pendingCalls);
-    var transport =
+    transport =
         new TransactionRpc.RpcTransport(
             settings.getValue(NodeSettings.NODE_ID), rpcServer, rpcClient, pendingCalls);
     service =
@@ -58,7 +59,12 @@ public final class TransactionApis {
 
     var admin =
         new TransactionAdminHandlers(
-            service.coordinator, service.markerWriter, logAccess, clock::getTimeMs, executor);
+            service.coordinator,
+            service.markerWriter,
+            logAccess,
+            clock::getTimeMs,
+            executor,
+            transport);
     registry.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 2, admin::listTransactions);
     registry.registerHandler(ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, admin::describeTransactions);
     registry.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, admin::describeProducers);

@@ -2,6 +2,7 @@ package io.tidelog.broker.transaction;
 
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
+import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
@@ -22,6 +23,9 @@ final class TransactionRpc {
       new RpcMethod<>(
           "transaction.findActiveProducers.v1", ProducerQuery.class, ProducerQueryResponse.class);
 
+  static final RpcMethod<Long, ProducersResponse> DESCRIBE_PRODUCERS =
+      new RpcMethod<>("transaction.describeProducers.v1", Long.class, ProducersResponse.class);
+
   /** Longer than a handler's wait for a handoff, and short enough to bypass a frozen broker. */
   private static final long TIMEOUT_MS = LogAccess.MAX_WAIT_MS + 500;
 
@@ -41,6 +45,9 @@ final class TransactionRpc {
 
   /** The queried producers that have an unfinished transaction in one of the listed shards. */
   record ProducerQueryResponse(List<Long> shardPartitionIds, List<Long> activeProducerIds) {}
+
+  /** A Kafka error code, and if that is NONE, the producers of the requested partition. */
+  record ProducersResponse(short errorCode, List<ProducerDescription> producers) {}
 
   /** Connects the brokers. */
   interface Transport {

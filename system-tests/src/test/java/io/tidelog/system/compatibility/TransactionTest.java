@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionListing;
@@ -139,6 +141,29 @@ class TransactionTest {
 
     assertEquals(List.of(), FIXTURE.readCommittedValues("expired"));
     assertEquals(Map.of(), FIXTURE.fetchCommittedOffsets("expired"));
+  }
+
+  @Test
+  void describesProducersOnEveryReportedReplica() {
+    Admin admin = FIXTURE.getAdmin();
+    getResult(admin.createTopics(List.of(new NewTopic("replicated", 1, (short) 3))).all());
+    var partition = new TopicPartition("replicated", 0);
+    try (var producer = startProducer("replicated", 60_000)) {
+      producer.beginTransaction();
+      getResult(producer.send(new ProducerRecord<>("replicated", "value")));
+
+      for (var broker : getResult(admin.describeCluster().nodes())) {
+        var options = new DescribeProducersOptions().brokerId(broker.id());
+        assertEquals(
+            OptionalLong.of(0),
+            getResult(
+                    admin.describeProducers(List.of(partition), options).partitionResult(partition))
+                .activeProducers()
+                .getFirst()
+                .currentTransactionStartOffset());
+      }
+      producer.abortTransaction();
+    }
   }
 
   @Test
