@@ -135,6 +135,9 @@ final class WriterWal extends HeldWal {
           new IllegalStateException(
               "The partition state exceeds the state ring of capacityBytes="
                   + wal.capacityBytes()));
+    } else if (context.corruptWalEpochs.contains(wal.walEpoch())) {
+      // No later segment can be uploaded, and abandon-wal would discard it with the damaged one.
+      failWrites(new IllegalStateException("A flush has found a corrupt frame"));
     } else if (newSecond) {
       // The fence read lets an idle broker notice that it has been fenced.
       getAppender().getCommitter().requestCommit();

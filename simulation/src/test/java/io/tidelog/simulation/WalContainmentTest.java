@@ -98,6 +98,25 @@ class WalContainmentTest {
   }
 
   @Test
+  void leavesAWalWhoseOwnFlushFindsACorruptFrame() {
+    var scenario = new Scenario(2, 1, 512 << 10, Map.of("cache.hot.bytes", "65536", "wal.follower.memory.bytes", "0"));
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getObjects().setUnavailable(true);
+    scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);
+    cluster.getScheduler().runFor(1_000);
+    Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
+    cluster.getTrace().tolerateErrors();
+    cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
+        .map(StoredFrame::new)
+        .filter(frame -> frame.getChecksumSeed() == WalLayout.of(wal).dataRing().checksumSeed())
+        .forEach(frame -> frame.block()[Frames.HEADER_SIZE_BYTES] ^= 1);
+    cluster.getObjects().setUnavailable(false);
+
+    scenario.runUntil(() -> scenario.getPartition().walEpoch() != wal.walEpoch());
+    assertAcceptsAppends(scenario, scenario.getReference());
+  }
+
+  @Test
   void refusesAHandoffWhoseStateIsInvalid() {
     Scenario scenario = createScenario();
     SimulatedBroker target = scenario.cluster.getBroker(0);

@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import java.util.concurrent.Executor;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -70,7 +71,7 @@ final class DeleteRecordsHandler implements ApiHandler {
         .thenCompose(
             deletions ->
                 commitDeletions(
-                    deletions.stream().flatMap(Optional::stream).toList(), data.timeoutMs()))
+                    deletions.stream().flatMap(Optional::stream).toList(), data.timeoutMs(), request.executor()))
         .thenApply(_ -> response);
   }
 
@@ -114,7 +115,7 @@ final class DeleteRecordsHandler implements ApiHandler {
         });
   }
 
-  private CompletableFuture<Void> commitDeletions(List<Deletion> deletions, int timeoutMs) {
+  private CompletableFuture<Void> commitDeletions(List<Deletion> deletions, int timeoutMs, Executor executor) {
     if (deletions.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -124,11 +125,27 @@ final class DeleteRecordsHandler implements ApiHandler {
             offsets.merge(deletion.partitionId(), deletion.result().lowWatermark(), Math::max));
     return controller
         .submitAndAwaitView(new TopicCommand.AdvanceLogStartOffsets(offsets), timeoutMs)
+        .thenCompose(_ -> Futures.mapInBatches(Futures.DEFAULT_BATCH_SIZE, executor, deletions, this::confirmDeletion))
         .thenAccept(_ -> {})
         .exceptionally(
             failure -> {
               deletions.forEach(deletion -> setError(deletion.result(), failure));
               return null;
+            });
+  }
+
+  /** Only the owner can tell that the records are no longer served, and it may have changed. */
+  private CompletableFuture<Deletion> confirmDeletion(Deletion deletion) {
+    return logAccess
+        .callWhenActive(deletion.partitionId(), partition -> CompletableFuture.completedFuture(partition.getLogStartOffset()))
+        .handle(
+            (logStartOffset, failure) -> {
+              if (failure != null) {
+                setError(deletion.result(), failure);
+              } else if (logStartOffset < deletion.result().lowWatermark()) {
+                setError(deletion.result(), Errors.REQUEST_TIMED_OUT.exception());
+              }
+              return deletion;
             });
   }
 

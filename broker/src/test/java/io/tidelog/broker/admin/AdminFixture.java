@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.log.api.LeaderPartition;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -42,6 +43,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 final class AdminFixture implements ControllerClient, AutoCloseable {
   final ClusterState state = new ClusterState();
   boolean connectionClosed;
+  LeaderPartition ownedPartition;
   final ManualScheduler scheduler = new ManualScheduler();
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
   private final ApiRegistry registry = new ApiRegistry();
@@ -51,11 +53,15 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
 
   AdminFixture() {
     var settings = new Settings(Map.of("node.id", "0", SecuritySettings.ACL_MODE.key(), "on"));
-    // The handlers call only getView.
     var log =
         (Log)
             Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Log.class}, (_, _, _) -> localView);
+                getClass().getClassLoader(), new Class<?>[] {Log.class}, (_, method, _) -> switch (method.getName()) {
+ case "findPartition" -> ownedPartition;
+ case "requestCommit" -> 1L;
+ case "awaitCommit" -> CompletableFuture.completedFuture(true);
+ default -> localView;
+});
     logAccess = new LogAccess(log, scheduler);
     var controller = new ControllerAccess(0, this, logAccess, scheduler, scheduler);
     AdminApis.registerHandlers(

@@ -1,5 +1,9 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.log.api.LeaderPartition;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -179,6 +183,24 @@ class StaleAdminRequestTest {
         new BrokerCommand.RegisterBroker(1, new UUID(2, 2), "other", address, address, "", 100));
     fixture.deliverAllCalls();
     assertEquals(SUCCESS, errors.resultNow());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false, NONE", "0, false, REQUEST_TIMED_OUT", "5, true, NOT_LEADER_OR_FOLLOWER"})
+  void confirmsDeleteRecordsOnlyAtAnOwnerThatHasAppliedIt(long startOffset, boolean moved, Errors expected) {
+    fixture.ownedPartition = createPartition(0);
+    var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(5);
+    var topic = new DeleteRecordsRequestData.DeleteRecordsTopic().setName("topic").setPartitions(List.of(partition));
+    var errors = fixture.startRequest(new DeleteRecordsRequestData().setTopics(List.of(topic)));
+    fixture.ownedPartition = moved ? null : createPartition(startOffset);
+    fixture.deliverAllCalls();
+    assertEquals(Set.of(expected), errors.resultNow());
+  }
+
+  private static LeaderPartition createPartition(long logStartOffset) {
+    Map<String, Object> valuesByMethod = Map.of("getStatus", LeaderPartition.Status.ACTIVE, "getHighWatermark", 10L, "getLogStartOffset", logStartOffset);
+    return (LeaderPartition) Proxy.newProxyInstance(
+        LeaderPartition.class.getClassLoader(), new Class<?>[] {LeaderPartition.class}, (_, method, _) -> valuesByMethod.get(method.getName()));
   }
 
   @Test
