@@ -82,7 +82,12 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
 
   /** Adds the handlers of {@link ControllerProtocol}. */
   void startService(RaftMember raftMember, RpcServer server) {
-    server.addHandler(ControllerProtocol.AWAIT_LEADER_TERM, leaderTermPolls::awaitChange);
+    server.addHandler(
+        ControllerProtocol.AWAIT_LEADER_TERM,
+        knownTerm ->
+            leaderTermPolls
+                .awaitChange(knownTerm)
+                .thenApply(term -> term.withAddresses(raftMember.getAddresses())));
     server.addHandler(
         ControllerProtocol.SUBMIT,
         command -> callLeadership(leader -> submitCommand(leader, command)));

@@ -158,6 +158,25 @@ class ControllerNodeTest {
     assertTrue(allocateProducerId() > producerId);
   }
 
+  /** Only the successor's election timeout is short, so it leads. */
+  @Test
+  void aClientWithTheFormerListReachesALeaderAtAnotherAddress() {
+    List<Address> allAddresses = QuorumFixtures.createAddresses(4);
+    addresses = List.of(allAddresses.get(0), allAddresses.get(1), allAddresses.get(3));
+    for (int nodeId : List.of(0, 1)) {
+      nodes.put(
+          nodeId,
+          createNode(nodeId, Map.of(ControllerSettings.ELECTION_TIMEOUT_MS.key(), "60000")));
+    }
+    startNode(2);
+    long producerId = allocateProducerId();
+
+    addresses = allAddresses.subList(0, 3);
+
+    assertTrue(allocateProducerId() > producerId);
+    assertEquals(2, findLeaderId());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void continuesFromARestoreIntoOneControllersDirectory(int controllerCount) throws IOException {

@@ -99,7 +99,9 @@ class WalContainmentTest {
 
   @Test
   void leavesAWalWhoseOwnFlushFindsACorruptFrame() {
-    var scenario = new Scenario(2, 1, 512 << 10, Map.of("cache.hot.bytes", "65536", "wal.follower.memory.bytes", "0"));
+    var scenario =
+        new Scenario(
+            2, 1, 512 << 10, Map.of("cache.hot.bytes", "65536", "wal.follower.memory.bytes", "0"));
     SimulatedCluster cluster = scenario.cluster;
     cluster.getObjects().setUnavailable(true);
     scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);

@@ -1,6 +1,5 @@
 package io.tidelog.broker.admin;
 
-import java.util.concurrent.Executor;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -71,7 +71,9 @@ final class DeleteRecordsHandler implements ApiHandler {
         .thenCompose(
             deletions ->
                 commitDeletions(
-                    deletions.stream().flatMap(Optional::stream).toList(), data.timeoutMs(), request.executor()))
+                    deletions.stream().flatMap(Optional::stream).toList(),
+                    data.timeoutMs(),
+                    request.executor()))
         .thenApply(_ -> response);
   }
 
@@ -115,7 +117,8 @@ final class DeleteRecordsHandler implements ApiHandler {
         });
   }
 
-  private CompletableFuture<Void> commitDeletions(List<Deletion> deletions, int timeoutMs, Executor executor) {
+  private CompletableFuture<Void> commitDeletions(
+      List<Deletion> deletions, int timeoutMs, Executor executor) {
     if (deletions.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -125,7 +128,10 @@ final class DeleteRecordsHandler implements ApiHandler {
             offsets.merge(deletion.partitionId(), deletion.result().lowWatermark(), Math::max));
     return controller
         .submitAndAwaitView(new TopicCommand.AdvanceLogStartOffsets(offsets), timeoutMs)
-        .thenCompose(_ -> Futures.mapInBatches(Futures.DEFAULT_BATCH_SIZE, executor, deletions, this::confirmDeletion))
+        .thenCompose(
+            _ ->
+                Futures.mapInBatches(
+                    Futures.DEFAULT_BATCH_SIZE, executor, deletions, this::confirmDeletion))
         .thenAccept(_ -> {})
         .exceptionally(
             failure -> {
@@ -137,7 +143,9 @@ final class DeleteRecordsHandler implements ApiHandler {
   /** Only the owner can tell that the records are no longer served, and it may have changed. */
   private CompletableFuture<Deletion> confirmDeletion(Deletion deletion) {
     return logAccess
-        .callWhenActive(deletion.partitionId(), partition -> CompletableFuture.completedFuture(partition.getLogStartOffset()))
+        .callWhenActive(
+            deletion.partitionId(),
+            partition -> CompletableFuture.completedFuture(partition.getLogStartOffset()))
         .handle(
             (logStartOffset, failure) -> {
               if (failure != null) {

@@ -1,6 +1,5 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.log.api.LeaderPartition;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -13,6 +12,7 @@ import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.common.Address;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -56,12 +56,15 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
     var log =
         (Log)
             Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Log.class}, (_, method, _) -> switch (method.getName()) {
- case "findPartition" -> ownedPartition;
- case "requestCommit" -> 1L;
- case "awaitCommit" -> CompletableFuture.completedFuture(true);
- default -> localView;
-});
+                getClass().getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "findPartition" -> ownedPartition;
+                      case "requestCommit" -> 1L;
+                      case "awaitCommit" -> CompletableFuture.completedFuture(true);
+                      default -> localView;
+                    });
     logAccess = new LogAccess(log, scheduler);
     var controller = new ControllerAccess(0, this, logAccess, scheduler, scheduler);
     AdminApis.registerHandlers(

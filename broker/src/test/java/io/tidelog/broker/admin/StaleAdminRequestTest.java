@@ -1,19 +1,17 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.log.api.LeaderPartition;
-import java.lang.reflect.Proxy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.tidelog.common.Address;
 import io.tidelog.controller.client.ConditionalSubmission;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +30,7 @@ import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -45,6 +44,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class StaleAdminRequestTest {
@@ -187,10 +187,14 @@ class StaleAdminRequestTest {
 
   @ParameterizedTest
   @CsvSource({"5, false, NONE", "0, false, REQUEST_TIMED_OUT", "5, true, NOT_LEADER_OR_FOLLOWER"})
-  void confirmsDeleteRecordsOnlyAtAnOwnerThatHasAppliedIt(long startOffset, boolean moved, Errors expected) {
+  void confirmsDeleteRecordsOnlyAtAnOwnerThatHasAppliedIt(
+      long startOffset, boolean moved, Errors expected) {
     fixture.ownedPartition = createPartition(0);
     var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(5);
-    var topic = new DeleteRecordsRequestData.DeleteRecordsTopic().setName("topic").setPartitions(List.of(partition));
+    var topic =
+        new DeleteRecordsRequestData.DeleteRecordsTopic()
+            .setName("topic")
+            .setPartitions(List.of(partition));
     var errors = fixture.startRequest(new DeleteRecordsRequestData().setTopics(List.of(topic)));
     fixture.ownedPartition = moved ? null : createPartition(startOffset);
     fixture.deliverAllCalls();
@@ -198,9 +202,19 @@ class StaleAdminRequestTest {
   }
 
   private static LeaderPartition createPartition(long logStartOffset) {
-    Map<String, Object> valuesByMethod = Map.of("getStatus", LeaderPartition.Status.ACTIVE, "getHighWatermark", 10L, "getLogStartOffset", logStartOffset);
-    return (LeaderPartition) Proxy.newProxyInstance(
-        LeaderPartition.class.getClassLoader(), new Class<?>[] {LeaderPartition.class}, (_, method, _) -> valuesByMethod.get(method.getName()));
+    Map<String, Object> valuesByMethod =
+        Map.of(
+            "getStatus",
+            LeaderPartition.Status.ACTIVE,
+            "getHighWatermark",
+            10L,
+            "getLogStartOffset",
+            logStartOffset);
+    return (LeaderPartition)
+        Proxy.newProxyInstance(
+            LeaderPartition.class.getClassLoader(),
+            new Class<?>[] {LeaderPartition.class},
+            (_, method, _) -> valuesByMethod.get(method.getName()));
   }
 
   @Test

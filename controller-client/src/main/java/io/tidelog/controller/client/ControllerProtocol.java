@@ -1,11 +1,13 @@
 package io.tidelog.controller.client;
 
+import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.rpc.RpcMethod;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The RPC methods between the controllers and their clients. Only the leader serves state. */
@@ -48,8 +50,18 @@ public final class ControllerProtocol {
    * The term in which a controller leads the cluster with {@code clusterId}. {@code
    * servesBucketProbes} is false for a release without {@link #IS_BUCKET_PROBE_MISSING}.
    */
-  public record LeaderTerm(long term, String clusterId, boolean servesBucketProbes) {
+  public record LeaderTerm(
+      long term, String clusterId, boolean servesBucketProbes, List<Address> controllerAddresses) {
     public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "", false);
+
+    /** Creates a value without the controller's {@code controller.addresses}. */
+    public LeaderTerm(long term, String clusterId, boolean servesBucketProbes) {
+      this(term, clusterId, servesBucketProbes, List.of());
+    }
+
+    public LeaderTerm withAddresses(List<Address> addresses) {
+      return new LeaderTerm(term, clusterId, servesBucketProbes, addresses);
+    }
   }
 
   /** An encoded {@link Query}. */

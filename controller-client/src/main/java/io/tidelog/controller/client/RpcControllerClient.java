@@ -21,6 +21,7 @@ import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcMethod;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,7 +53,10 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   /** How long one leader must keep rejecting a call before that counts as permanent. */
   private static final long REJECTION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The address of each controller's latest poll. */
   private final List<Address> addresses;
+
+  private final SuccessorAddresses successors;
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
   private final long[] leaderTerms;
@@ -70,7 +74,8 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
 
   /** {@code eventLoop} belongs to a group from {@link Transport#createGroup}. */
   public RpcControllerClient(Settings settings, EventLoop eventLoop) {
-    addresses = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    addresses = new ArrayList<>(settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES));
+    successors = new SuccessorAddresses(List.copyOf(addresses));
     if (addresses.isEmpty()) {
       throw new ConfigurationException("Setting controller.addresses has no address");
     }
@@ -178,6 +183,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
             knownTerm,
             2 * ControllerProtocol.LEADER_TERM_POLL_MS),
         response -> {
+          successors.recordList(index, response.controllerAddresses());
           if (response.term() == NOT_LEADER || response.servesBucketProbes()) {
             addressesWithoutBucketProbes.remove(addresses.get(index));
           } else {
@@ -189,6 +195,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
         error -> {
           recordError(error);
           updateLeaderTerm(index, NOT_LEADER);
+          addresses.set(index, successors.getAddresses().get(index));
           scheduler.scheduleMs(RETRY_DELAY_MS, () -> pollLeaderTerm(index, NOT_LEADER));
         });
   }

@@ -3,6 +3,7 @@ package io.tidelog.controller.raft;
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
 import io.netty.channel.EventLoop;
+import io.tidelog.common.Address;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
@@ -184,6 +185,10 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   /** Returns the term in which this member leads and has applied all earlier terms, if any. */
   public long getLeaderTerm() {
     return monitor.getLeaderTerm();
+  }
+
+  public List<Address> getAddresses() {
+    return peers.addresses();
   }
 
   public MemberStatus getStatus() {
