@@ -8,4 +8,4 @@
   the audit deletes its image, since the RBD listing now includes incomplete ones. The mirror races its volumes too ([operator-9](operator-9.md)).
 - **Rejected:** removing the incomplete image and creating it again. Calls of former leaders overlap, so a delayed removal could delete a live WAL.
 - **Cost:** that broker waits 8 s longer for its WAL.
-- **Test:** `VolumeProvisioningTest.racesAWalVolumeWhoseCreationKeepsFailing`.
+- **Tests:** `VolumeProvisioningTest.racesAWalVolumeWhoseCreationKeepsFailing`, and `listsAndDeletesAnIncompleteImage` in `CephContractTest`.

@@ -1,6 +1,7 @@
 package io.tidelog.system.storage;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -18,6 +19,7 @@ import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -95,6 +97,32 @@ class CephContractTest {
       assertConfigurationError(
           "volume.rbd.user=" + user + " cannot use",
           () -> backend.openHost(settings, "host", null));
+    }
+
+    /** An interrupted creation leaves a directory entry and an id object, but no header. */
+    @Test
+    void listsAndDeletesAnIncompleteImage() {
+      String volumeId = "tidelog-incomplete";
+      try (VolumeManager auditor = openManager()) {
+        List<String> previousNames =
+            ceph.runCommand("rados", "--pool=tidelog", "ls").lines().toList();
+        auditor.createVolume("incomplete", CAPACITY_BYTES).join();
+        ceph.runCommand("rados", "--pool=tidelog", "ls")
+            .lines()
+            .filter(
+                name ->
+                    name.equals(volumeId + ".state")
+                        || (name.startsWith("rbd_header.") && !previousNames.contains(name)))
+            .forEach(name -> ceph.runCommand("rados", "--pool=tidelog", "rm", name));
+
+        assertThrows(
+            CompletionException.class, auditor.createVolume("incomplete", CAPACITY_BYTES)::join);
+        assertTrue(
+            auditor.listVolumes().join().stream()
+                .anyMatch(volume -> volume.clientToken().equals("incomplete")));
+        auditor.deleteVolume(volumeId).join();
+        assertFalse(auditor.hasVolume(volumeId).join());
+      }
     }
 
     @Test
