@@ -8,6 +8,6 @@ answered without the partitions that it was about to receive.
 **Fix.** A broker answers the retriable `COORDINATOR_LOAD_IN_PROGRESS` if a coordinator partition that it has not listed has arrived or is moving
 (`ShardTable.requireCompleteListing`). The script then had no incomplete listing in 2,858, in three runs.
 
-**What remains.** As on Kafka, the protocol has no snapshot across brokers. A client that asks the target before it learns of a move, and the source afterwards, still misses the partition.
+**What remains.** As on Kafka, the protocol has no snapshot across brokers. A client that asks the target before it learns of a move, and the source afterwards, still missed the partition, until [pipelines-5](pipelines-5.md).
 
 **Test.** `GroupCoordinatorTest.refusesAListingWhileACoordinatorMovesToItsBroker`.

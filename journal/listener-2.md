@@ -14,6 +14,6 @@ A fixed time of errors after a fence was rejected: a restarted process does not 
 
 **Cost.** A client that listed within 60 s before a broker's return gets errors for up to 3 s, even if its listing is new. Listings time out while a coordinator is offline.
 
-**What remains.** Brokers of the previous release record nothing, and a listing that lasts over 60 s is not covered. The race in a planned move is in [connectors-4](connectors-4.md).
+**What remains.** Brokers of the previous release record nothing, and a listing that lasts over 60 s is not covered. The race in a planned move is in [pipelines-5](pipelines-5.md).
 
 **Tests.** `GroupCoordinatorTest.failsAListingThatSpansATakeover` and `refusesAListingWhileACoordinatorPartitionHasNoLeader`.

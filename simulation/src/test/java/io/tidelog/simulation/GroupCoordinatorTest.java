@@ -194,6 +194,21 @@ class GroupCoordinatorTest {
     assertEquals(Errors.NONE, listGroups(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsAListingOnlyIfTheTargetOfAMoveAnsweredBeforeIt(boolean targetAnswered) {
+    List.of(0, 1, 2).forEach(this::guardListings);
+    long partitionId = TopicLookup.findPartitionId(broker.getView(), Topic.CONSUMER_OFFSETS, 0);
+    assertEquals(Errors.NONE, listGroups(targetAnswered ? 1 : 2));
+
+    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
+    cluster.getScheduler().runFor(1000);
+
+    assertEquals(targetAnswered ? Errors.NOT_COORDINATOR : Errors.NONE, listGroups(0));
+    cluster.getScheduler().runFor(3000);
+    assertEquals(Errors.NONE, listGroups(0));
+  }
+
   @Test
   void refusesAListingWhileACoordinatorPartitionHasNoLeader() {
     SimulatedBroker survivor = cluster.getBroker(1);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -23,8 +24,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Fails a ListGroups or ListTransactions request whose client may have an incomplete result. A
- * client merges the answers of all brokers, and repeats only the requests that failed. After a
- * takeover, it could therefore combine the new owners' earlier answers with the former owner's
+ * client merges the answers of all brokers, and repeats only the requests that failed. After a move
+ * or a takeover, it could therefore combine the new owners' earlier answers with the former owner's
  * later one. NOT_COORDINATOR fails the whole listing instead. One instance serves one internal
  * topic. Thread-safe; its state is confined to the log's thread.
  */
@@ -40,13 +41,21 @@ public final class ListingGuard implements Log.Listener {
   /** Bounds the memory. Clients that share a bucket can only get additional errors. */
   private static final int CLIENT_BUCKET_COUNT = 509;
 
-  /** Asks whether a listing omitted partitions of an earlier registration of {@code brokerId}. */
-  public record Query(int clientBucket, int brokerId, long brokerEpoch) {}
+  /**
+   * Asks whether a listing omitted partitions of an earlier registration of {@code brokerId} or,
+   * within {@code maxAgeNs}, one of {@code movedIndexes} that the receiver now owns.
+   */
+  public record Query(
+      int clientBucket,
+      int brokerId,
+      long brokerEpoch,
+      List<Integer> movedIndexes,
+      long maxAgeNs) {}
 
   private record Owner(int brokerId, long brokerEpoch) {}
 
   /** The client of a refused request does not ask brokers above {@code maxBrokerEpoch}. */
-  private record Refusal(long maxBrokerEpoch, long deadlineNs) {}
+  private record Refusal(long maxBrokerEpoch, long startNs, long deadlineNs) {}
 
   private final int brokerId;
   private final CoordinatorTopic topic;
@@ -54,6 +63,12 @@ public final class ListingGuard implements Log.Listener {
   private final BiFunction<Broker, Query, CompletableFuture<Boolean>> queryPeer;
   private final Map<Integer, Map<Owner, Long>> ownerDeadlinesByBucket = new HashMap<>();
   private final Map<Integer, Refusal> refusalsByBucket = new HashMap<>();
+
+  /** When an answer last omitted each partition index. */
+  private final Map<Integer, Map<Integer, Long>> omissionTimesByBucket = new HashMap<>();
+
+  private final Map<Integer, Long> departureTimesByIndex = new TreeMap<>();
+  private List<Integer> leaderIds = List.of();
   private long brokerEpoch;
   private long registrationTimeNs;
 
@@ -97,10 +112,12 @@ public final class ListingGuard implements Log.Listener {
           Math.floorMod(
               Objects.hash(request.context().clientAddress, request.context().clientId()),
               CLIENT_BUCKET_COUNT);
+      long arrivalNs = getTimeNs();
       var answer = handler.handleRequest(request);
       return answer
           .handle((_, failure) -> failure != null)
-          .thenCompose(refused -> logAccess.callOnLogThread(() -> checkListing(bucket, refused)))
+          .thenCompose(
+              refused -> logAccess.callOnLogThread(() -> checkListing(bucket, arrivalNs, refused)))
           .thenCompose(
               incomplete -> {
                 if (incomplete) {
@@ -115,7 +132,13 @@ public final class ListingGuard implements Log.Listener {
   public CompletableFuture<Boolean> hasStaleListing(Query query) {
     return logAccess.callOnLogThread(
         () -> {
+          Map<Integer, Long> omissionTimes =
+              omissionTimesByBucket.getOrDefault(query.clientBucket(), Map.of());
           boolean stale = false;
+          for (int index : query.movedIndexes()) {
+            Long omissionNs = omissionTimes.get(index);
+            stale |= omissionNs != null && getTimeNs() - omissionNs <= query.maxAgeNs();
+          }
           for (Map.Entry<Owner, Long> entry : getOwnerDeadlines(query.clientBucket()).entrySet()) {
             Owner owner = entry.getKey();
             if (owner.brokerId() == query.brokerId() && owner.brokerEpoch() < query.brokerEpoch()) {
@@ -130,6 +153,13 @@ public final class ListingGuard implements Log.Listener {
 
   @Override
   public void onViewChanged(ClusterView view) {
+    List<Integer> previousIds = leaderIds;
+    leaderIds = listLeaderIds(view);
+    for (int index = 0; index < Math.min(previousIds.size(), leaderIds.size()); index++) {
+      if (previousIds.get(index) == brokerId && leaderIds.get(index) != brokerId) {
+        departureTimesByIndex.put(index, getTimeNs());
+      }
+    }
     Broker broker = view.brokers().get(brokerId);
     if (broker != null && broker.brokerEpoch() != brokerEpoch) {
       brokerEpoch = broker.brokerEpoch();
@@ -138,18 +168,22 @@ public final class ListingGuard implements Log.Listener {
   }
 
   /** Records this broker's answer, and returns whether the client's result may be incomplete. */
-  private CompletableFuture<Boolean> checkListing(int bucket, boolean refused) {
+  private CompletableFuture<Boolean> checkListing(int bucket, long arrivalNs, boolean refused) {
     long nowNs = getTimeNs();
     Refusal previous = refusalsByBucket.get(bucket);
+    if (previous != null && previous.deadlineNs() - arrivalNs <= 0) {
+      previous = null;
+    }
+    long startNs = previous == null ? arrivalNs : previous.startNs();
     long maxBrokerEpoch =
-        previous != null && previous.deadlineNs() - nowNs > 0
+        previous != null
             ? previous.maxBrokerEpoch()
             : logAccess.getView().brokers().values().stream()
                 .mapToLong(Broker::brokerEpoch)
                 .max()
                 .orElse(0);
     if (refused) {
-      refusalsByBucket.put(bucket, new Refusal(maxBrokerEpoch, nowNs + RETRY_INTERVAL_NS));
+      refusalsByBucket.put(bucket, new Refusal(maxBrokerEpoch, startNs, nowNs + RETRY_INTERVAL_NS));
       return CompletableFuture.completedFuture(false);
     }
     List<Broker> owners = listOtherOwners();
@@ -163,18 +197,46 @@ public final class ListingGuard implements Log.Listener {
     for (Broker owner : owners) {
       deadlines.put(new Owner(owner.brokerId(), owner.brokerEpoch()), nowNs + LISTING_TIMEOUT_NS);
     }
-    if (nowNs - registrationTimeNs > LISTING_TIMEOUT_NS) {
-      return CompletableFuture.completedFuture(false);
+    Map<Integer, Long> omissionTimes =
+        omissionTimesByBucket.computeIfAbsent(bucket, _ -> new HashMap<>());
+    for (int index = 0; index < leaderIds.size(); index++) {
+      if (leaderIds.get(index) != brokerId) {
+        omissionTimes.put(index, nowNs);
+      }
     }
-    var query = new Query(bucket, brokerId, brokerEpoch);
-    // A broker of the previous release does not have the method.
-    return Futures.mapConcurrently(
-            owners, owner -> queryPeer.apply(owner, query).exceptionally(_ -> false))
+    // The client may have reached the other brokers earlier than this one.
+    long maxAgeNs = nowNs - startNs + RETRY_INTERVAL_NS;
+    return Futures.mapConcurrently(owners, owner -> queryOwner(owner, bucket, maxAgeNs))
         .thenApply(answers -> answers.contains(true));
   }
 
+  private CompletableFuture<Boolean> queryOwner(Broker owner, int bucket, long maxAgeNs) {
+    long nowNs = getTimeNs();
+    List<Integer> movedIndexes =
+        departureTimesByIndex.entrySet().stream()
+            .filter(entry -> nowNs - entry.getValue() <= maxAgeNs)
+            .map(Map.Entry::getKey)
+            .filter(index -> leaderIds.get(index) == owner.brokerId())
+            .toList();
+    if (movedIndexes.isEmpty() && nowNs - registrationTimeNs > LISTING_TIMEOUT_NS) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // A broker of the previous release does not have the method.
+    return queryPeer
+        .apply(owner, new Query(bucket, brokerId, brokerEpoch, movedIndexes, maxAgeNs))
+        .exceptionally(_ -> !movedIndexes.isEmpty());
+  }
+
   private List<Broker> listOtherOwners() {
-    ClusterView view = logAccess.getView();
+    return leaderIds.stream()
+        .distinct()
+        .filter(ownerId -> ownerId != brokerId)
+        .map(logAccess.getView().brokers()::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private List<Integer> listLeaderIds(ClusterView view) {
     Topic internalTopic = view.topicsByName().get(topic.getTopicName());
     return internalTopic == null
         ? List.of()
@@ -182,10 +244,6 @@ public final class ListingGuard implements Log.Listener {
             .partitions()
             .stream()
             .map(view::getLeaderId)
-            .distinct()
-            .filter(ownerId -> ownerId != brokerId)
-            .map(view.brokers()::get)
-            .filter(Objects::nonNull)
             .toList();
   }
 
