@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     it, or {@link ProducerIdentity#NONE}
  * @param partitionIds sorted; empty unless the transaction is ongoing or prepared
  * @param marker the latest marker, or null if no transaction has ended
+ * @param timedOut whether the prepared or completed transaction was aborted by its timeout
  */
 @Stored("transaction-record")
 record TransactionRecord(
@@ -31,7 +32,8 @@ record TransactionRecord(
     @Nullable Marker marker,
     int timeoutMs,
     long startTimeMs,
-    long updateTimeMs) {
+    long updateTimeMs,
+    boolean timedOut) {
 
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
@@ -90,6 +92,27 @@ record TransactionRecord(
   TransactionRecord completeTransaction(long nowMs) {
     State completed = state == State.PREPARE_COMMIT ? State.COMPLETE_COMMIT : State.COMPLETE_ABORT;
     return new TransactionRecord(
-        completed, producer, previousProducer, List.of(), marker, timeoutMs, startTimeMs, nowMs);
+        completed,
+        producer,
+        previousProducer,
+        List.of(),
+        marker,
+        timeoutMs,
+        startTimeMs,
+        nowMs,
+        timedOut);
+  }
+
+  TransactionRecord markTimedOut() {
+    return new TransactionRecord(
+        state,
+        producer,
+        previousProducer,
+        partitionIds,
+        marker,
+        timeoutMs,
+        startTimeMs,
+        updateTimeMs,
+        /* timedOut= */ true);
   }
 }

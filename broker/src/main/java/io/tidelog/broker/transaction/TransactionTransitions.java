@@ -77,7 +77,8 @@ final class TransactionTransitions {
         current.marker(),
         current.timeoutMs(),
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
-        nowMs);
+        nowMs,
+        /* timedOut= */ false);
   }
 
   /** Handles EndTxn before version 5, which keeps the epoch. */
@@ -96,6 +97,10 @@ final class TransactionTransitions {
         && record.state() != State.EMPTY
         && !producer.equals(ProducerIdentity.NONE)
         && producer.equals(record.previousProducer())) {
+      if (commit && record.timedOut()) {
+        // Kafka Streams recovers from this error, but not from INVALID_TXN_STATE.
+        throw Errors.PRODUCER_FENCED.exception();
+      }
       return verifyOutcome(record, commit);
     }
     TransactionRecord current = verifyProducer(record, producer);
@@ -110,7 +115,7 @@ final class TransactionTransitions {
    * Aborts an ongoing transaction. Its producer may recover with an abort or with InitProducerId.
    */
   TransactionRecord abortAfterTimeout(TransactionRecord current) {
-    return prepareWithNewEpoch(current, false, current.producer());
+    return prepareWithNewEpoch(current, false, current.producer()).markTimedOut();
   }
 
   /** Returns {@code current} if it belongs to {@code producer}. */
@@ -163,7 +168,8 @@ final class TransactionTransitions {
         marker,
         current.timeoutMs(),
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
-        nowMs);
+        nowMs,
+        /* timedOut= */ false);
   }
 
   private ProducerIdentity advanceIdentity(ProducerIdentity identity) {
@@ -178,6 +184,14 @@ final class TransactionTransitions {
       @Nullable Marker marker,
       int timeoutMs) {
     return new TransactionRecord(
-        State.EMPTY, producer, previous, List.of(), marker, timeoutMs, -1, wallClockMs.getAsLong());
+        State.EMPTY,
+        producer,
+        previous,
+        List.of(),
+        marker,
+        timeoutMs,
+        -1,
+        wallClockMs.getAsLong(),
+        /* timedOut= */ false);
   }
 }

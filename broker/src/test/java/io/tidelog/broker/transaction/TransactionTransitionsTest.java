@@ -101,7 +101,7 @@ class TransactionTransitionsTest {
 
     assertEquals(SECOND, rules.initializeProducer(aborted, FIRST, 1000).producer());
     assertEquals(aborted, rules.endWithNewEpoch(aborted, FIRST, false));
-    assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithNewEpoch(aborted, FIRST, true));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.endWithNewEpoch(aborted, FIRST, true));
     assertError(Errors.PRODUCER_FENCED, () -> rules.endWithSameEpoch(aborted, FIRST, true));
   }
 
