@@ -50,6 +50,7 @@ final class ProduceRequest {
     int topicCount = reader.readCount(MAX_ENTRY_COUNT);
     for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
       WireTopic topic = topics.readTopic(reader, version);
+      reader.checkUnknownTopicCount();
       int partitionCount = reader.readCount(MAX_ENTRY_COUNT - entryCount);
       reader.checkElementCount(topicCount + entryCount + partitionCount);
       for (; partitionCount > 0; partitionCount--) {

@@ -17,6 +17,9 @@ public final class WireReader {
   /** An unknown topic costs allocations and an uncached authorization on the network thread. */
   private static final int MAX_UNKNOWN_TOPIC_COUNT = 2048;
 
+  /** The unknown topics that a network loop authorizes in about a millisecond. */
+  private static final int MAX_INLINE_UNKNOWN_TOPIC_COUNT = 128;
+
   /** Only names beyond Kafka's limit of 249 characters can exceed this. */
   private static final int MAX_UNKNOWN_NAME_BYTES = 512 << 10;
 
@@ -55,6 +58,13 @@ public final class WireReader {
       throw new MalformedRequestException(
           "The request's unknown topics exceed %d names or %d bytes"
               .formatted(MAX_UNKNOWN_TOPIC_COUNT, MAX_UNKNOWN_NAME_BYTES));
+    }
+  }
+
+  /** Calls {@link #markAsCostly} if the request has named too many unknown topics so far. */
+  public void checkUnknownTopicCount() {
+    if (unknownTopicCount > MAX_INLINE_UNKNOWN_TOPIC_COUNT) {
+      markAsCostly();
     }
   }
 

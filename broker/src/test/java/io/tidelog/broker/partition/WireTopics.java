@@ -10,4 +10,8 @@ public final class WireTopics {
     return new WireTopic(
         topic, BatchConfig.parseConfig(topic.resolveConfigs()), new TrafficCounters());
   }
+
+  public static WireTopicTable getEmptyTable() {
+    return WireTopicTable.EMPTY;
+  }
 }
