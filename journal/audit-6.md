@@ -6,4 +6,6 @@
 
 **Fix.** After the command, it reads the log start offset from the active partition. A former owner answers `NOT_LEADER_OR_FOLLOWER`, and an owner without the view `REQUEST_TIMED_OUT`.
 
+**The script** could not tell after the refusal. It now repeats the request at the new owner, as a client does, and checks any success as before.
+
 **Test.** `StaleAdminRequestTest.confirmsDeleteRecordsOnlyAtAnOwnerThatHasAppliedIt`.
