@@ -50,7 +50,7 @@ public final class AbandonWalCommand implements Runnable {
   @Option(
       names = "--force",
       description =
-          "Abandons the WAL although its volume still exists, such as a corrupt one. The volume is deleted.")
+          "Abandons the WAL although its writer still runs or its volume still exists, such as a corrupt one. The volume is deleted.")
   private boolean forced;
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -69,12 +69,23 @@ public final class AbandonWalCommand implements Runnable {
       }
       Wal wal = selectWal(candidates, walEpoch);
       printLostOffsets(admin, wal.walEpoch());
+      boolean hasRunningWriter = wal.phase() == Wal.Phase.RETIRED;
+      if (hasRunningWriter) {
+        System.out.printf(
+            "Broker %d still holds this WAL, and may upload these records even without the volume.%n",
+            wal.holderBrokerId());
+      }
       if (!confirmed) {
         System.out.println("Nothing was changed. Add --confirm to discard these offsets.");
         return;
       }
       if (!forced) {
         requireMissingVolume(settings, wal, admin.fetchView().clusterId(), cluster.volumes());
+        if (hasRunningWriter) {
+          throw new OperationException(
+              "Broker %d may upload WAL %d from its memory once the object store is available. If it cannot, add --force."
+                  .formatted(wal.holderBrokerId(), wal.walEpoch()));
+        }
       }
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));

@@ -179,6 +179,25 @@ class AbandonWalTest {
   }
 
   @Test
+  void refusesAWalThatItsWriterCanStillUpload() throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of())) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+      fixture.setObjectStoreAvailable(false);
+      sendRecord(fixture, "cached");
+      Wal wal = fixture.getWal(2).wal();
+      assertTrue(fixture.volumes.destroyVolume(wal.volumeId()));
+      sendRecord(fixture, "next");
+
+      runAbandonWal(fixture, 1, wal.walEpoch(), "--confirm").assertErrorContains("from its memory");
+
+      fixture.setObjectStoreAvailable(true);
+      fixture.waitUntilRemoved(wal);
+      assertEquals(List.of("0=cached", "1=next"), readRecords(fixture, 2));
+    }
+  }
+
+  @Test
   void needsNoForceWhileTheListingOmitsNewVolumes() {
     try (var fixture = new FailoverFixture(3, Map.of("volume.listing.delay.ms", "600000"))) {
       fixture.restoreBrokers();
