@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.controller.mirror.ConsensusLog;
+import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -122,6 +123,30 @@ class MirrorTest {
     cluster.getScheduler().runFor(5_000);
     assertEquals(0, allocateProducerId());
     assertFalse(cluster.getObjects().getKeys().contains("controller-generations/1"));
+  }
+
+  /** The live controller's requests complete {@code delayMs} after those of the restore. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 5_000})
+  void aRestoreBesideALiveClusterRefusesAfterAPauseOfTheVolumes(int delayMs) {
+    var restoreHost = cluster.getVolumes().createHost("restore");
+    var leaderHost = controller.getLastLeader().volumeHost;
+    getMirrorVolumeIds()
+        .forEach(volumeId -> awaitResult(cluster.getVolumes().attachVolume(volumeId, "restore")));
+    leaderHost.setPartitioned(true);
+    CompletableFuture<Void> restore =
+        controller.restoreDisks(cluster.createProcess("restore"), restoreHost);
+    cluster.getScheduler().runFor(1_500);
+    restoreHost.setPartitioned(true);
+    cluster.getScheduler().runFor(3_500);
+    restoreHost.setPartitioned(false);
+    cluster.getScheduler().runFor(delayMs);
+    leaderHost.setPartitioned(false);
+
+    var error = assertThrows(CompletionException.class, () -> awaitResult(restore));
+
+    assertTrue(error.getMessage().contains("is running"), error.getMessage());
+    assertEquals(0, allocateProducerId());
   }
 
   @Test
@@ -244,6 +269,28 @@ class MirrorTest {
     var error = assertThrows(CompletionException.class, () -> awaitResult(startRestore("restore")));
 
     assertTrue(error.getMessage().contains("--accept-data-loss"), error.getMessage());
+  }
+
+  @Test
+  void aRestoreNeedsForceIfTheStorageHasNoVolumeOfTheCluster() {
+    controller.loseDisks(0);
+    cluster.getBrokers().forEach(broker -> broker.killProcess(true));
+    cluster.getScheduler().runFor(10_000);
+    listVolumeIds().forEach(cluster.getVolumes()::destroyVolume);
+    cluster.getScheduler().runFor(10_000);
+    var context =
+        SimulatedLeader.createContext(
+            cluster, cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"));
+    var restore = new MirrorRestore(context, null);
+
+    assertThrows(CompletionException.class, () -> awaitResult(restore.inspectMirror()));
+    var error =
+        assertThrows(CompletionException.class, () -> awaitResult(restore.restoreState(true)));
+
+    assertTrue(error.getMessage().contains("add --force"), error.getMessage());
+    assertFalse(cluster.getObjects().getKeys().contains("controller-generations/1"));
+    assertFalse(
+        awaitResult(new MirrorRestore(context, null, true).restoreState(true)).replay().lossless());
   }
 
   @Test

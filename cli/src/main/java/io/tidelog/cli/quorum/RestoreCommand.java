@@ -46,6 +46,12 @@ final class RestoreCommand implements Runnable {
           "If a mirror volume is lost, discards every WAL and restores only the records that are in objects.")
   private boolean acceptsDataLoss;
 
+  @Option(
+      names = "--force",
+      description =
+          "Counts a mirror volume as lost even if its storage has no other volume of the cluster.")
+  private boolean forced;
+
   @Mixin private TargetOptions target = new TargetOptions();
 
   @Override
@@ -61,7 +67,7 @@ final class RestoreCommand implements Runnable {
     }
     try (var storage = new ControllerStorage(settings, "restore")) {
       MirrorContext context = storage.getContext();
-      var restore = new MirrorRestore(context, clusterId);
+      var restore = new MirrorRestore(context, clusterId, forced);
       if (dataDirectory == null) {
         MirrorRestore.Replay replay = awaitResult(context, restore::inspectMirror);
         printReplay(replay);

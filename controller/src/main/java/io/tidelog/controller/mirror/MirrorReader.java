@@ -1,9 +1,13 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Replays the mirror onto a state from the bucket, and follows each switch to the next pair. */
@@ -14,6 +18,8 @@ final class MirrorReader {
     COMPLETE,
     /** A volume does not exist, so the state may lack confirmed entries. */
     VOLUME_MISSING,
+    /** Like {@link #VOLUME_MISSING}, but its storage has no volume of the cluster at all. */
+    STORAGE_UNVERIFIED,
     /** The frames end before an entry that had taken effect. */
     DAMAGED,
     /** Another process of this host has a volume open, so the mirror cannot be read. */
@@ -22,11 +28,20 @@ final class MirrorReader {
     IN_USE;
 
     boolean isIncomplete() {
-      return this == VOLUME_MISSING || this == DAMAGED;
+      return this == VOLUME_MISSING || this == STORAGE_UNVERIFIED || this == DAMAGED;
     }
   }
 
   private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
+
+  /** After an outage, a controller may first have to time out a heartbeat that was lost. */
+  private static final long OBSERVATION_AFTER_STALL_MS =
+      MirrorVolume.OPERATION_TIMEOUT_MS + OBSERVATION_MS;
+
+  /** Lets an observation end on volumes that are always slow. */
+  private static final int MAX_OBSERVATION_RESTART_COUNT = 10;
+
+  private static final long HEARTBEAT_POLL_INTERVAL_MS = 250;
   private static final long MISSING_CHECK_INTERVAL_MS = 250;
 
   /** A process that is exiting may still hold its lock. */
@@ -37,8 +52,9 @@ final class MirrorReader {
   private final boolean fences;
   private final TaskScope scope;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+  private final List<String> missingVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
-  private boolean volumeMissing;
+  private int observationRestartCount;
   private long lockedDurationMs;
 
   private MirrorReader(MirrorContext context, MirroredState state, boolean fences) {
@@ -111,17 +127,22 @@ final class MirrorReader {
       return;
     }
     if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
-      volumes.stream().filter(MirrorVolume::isMissing).forEach(MirrorVolume::close);
+      for (MirrorVolume volume : volumes.stream().filter(MirrorVolume::isMissing).toList()) {
+        missingVolumeIds.add(volume.getVolumeId());
+        volume.close();
+      }
       volumes = volumes.stream().filter(volume -> !volume.isMissing()).toList();
-      volumeMissing = true;
       startReplay();
     }
     scope.scheduleMs(MISSING_CHECK_INTERVAL_MS, this::checkMissingVolumes);
   }
 
   private void finishReplay() {
-    if (volumeMissing) {
-      reportUnlessInUse(Outcome.VOLUME_MISSING);
+    if (!missingVolumeIds.isEmpty()) {
+      scope.onSuccess(
+          verifyStorage(),
+          verified ->
+              reportUnlessInUse(verified ? Outcome.VOLUME_MISSING : Outcome.STORAGE_UNVERIFIED));
       return;
     }
     scope.onSuccess(
@@ -135,6 +156,20 @@ final class MirrorReader {
                     : Outcome.COMPLETE));
   }
 
+  /** Returns whether the service of each missing volume lists a volume of this cluster. */
+  private CompletableFuture<Boolean> verifyStorage() {
+    VolumeManager manager = context.volumeManager();
+    return scope
+        .retryCall("list the volumes", TaskScope.CLOUD_TIMEOUT_MS, manager::listVolumes)
+        .thenApply(
+            descriptions ->
+                descriptions.stream()
+                    .filter(volume -> volume.clientToken().contains(state.getClusterId()))
+                    .map(volume -> manager.getServiceId(volume.volumeId()))
+                    .toList()
+                    .containsAll(missingVolumeIds.stream().map(manager::getServiceId).toList()));
+  }
+
   private void reportUnlessInUse(Outcome result) {
     if (fences) {
       reportOutcome(result);
@@ -142,13 +177,33 @@ final class MirrorReader {
     }
     scope.onSuccess(
         readEachVolume(MirrorVolume::readHeartbeat),
-        earlier ->
-            scope.scheduleMs(
-                OBSERVATION_MS,
-                () ->
-                    scope.onSuccess(
-                        detectWrites(earlier),
-                        written -> reportOutcome(written ? Outcome.IN_USE : result))));
+        heartbeats -> observeHeartbeats(heartbeats, OBSERVATION_MS, result));
+  }
+
+  /**
+   * Counts only the intervals between answered reads toward {@code remainingMs}. A slow read
+   * restarts the observation, because its cause may have delayed the heartbeats too.
+   */
+  private void observeHeartbeats(List<Long> heartbeats, long remainingMs, Outcome result) {
+    long startTimeNs = scope.getTimeNs();
+    Consumer<Boolean> continueObservation =
+        written -> {
+          long elapsedMs = TimeUnit.NANOSECONDS.toMillis(scope.getTimeNs() - startTimeNs);
+          if (written) {
+            reportOutcome(Outcome.IN_USE);
+          } else if (elapsedMs > MirrorVolume.HEARTBEAT_INTERVAL_MS
+              && observationRestartCount < MAX_OBSERVATION_RESTART_COUNT) {
+            observationRestartCount++;
+            observeHeartbeats(heartbeats, OBSERVATION_AFTER_STALL_MS, result);
+          } else if (remainingMs > HEARTBEAT_POLL_INTERVAL_MS) {
+            observeHeartbeats(heartbeats, remainingMs - HEARTBEAT_POLL_INTERVAL_MS, result);
+          } else {
+            reportOutcome(result);
+          }
+        };
+    scope.scheduleMs(
+        HEARTBEAT_POLL_INTERVAL_MS,
+        () -> scope.onSuccess(detectWrites(heartbeats), continueObservation));
   }
 
   /** A new frame may be a switch, after which the heartbeats go to another pair. */

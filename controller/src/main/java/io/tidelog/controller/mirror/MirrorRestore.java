@@ -59,6 +59,7 @@ public final class MirrorRestore {
 
   private final MirrorContext context;
   private final @Nullable String requestedClusterId;
+  private final boolean skipsStorageCheck;
   private final TaskScope scope;
   private final Generations generations;
   private final Map<String, Integer> readCountsByDamage = new HashMap<>();
@@ -68,7 +69,14 @@ public final class MirrorRestore {
 
   /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
   public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
+    this(context, requestedClusterId, false);
+  }
+
+  /** {@code skipsStorageCheck} accepts a storage that has no volume of the cluster. */
+  public MirrorRestore(
+      MirrorContext context, @Nullable String requestedClusterId, boolean skipsStorageCheck) {
     this.context = context;
+    this.skipsStorageCheck = skipsStorageCheck;
     this.requestedClusterId = requestedClusterId;
     scope = new TaskScope(context.scheduler());
     generations = new Generations(scope, context.backups());
@@ -102,6 +110,7 @@ public final class MirrorRestore {
     return replaySnapshot(source, true)
         .thenCompose(
             attempt -> {
+              verifyStorage(attempt);
               verifyRestorable(attempt, acceptsDataLoss);
               return startGeneration(attempt.state())
                   .thenCompose(
@@ -169,7 +178,22 @@ public final class MirrorRestore {
   }
 
   private CompletableFuture<Attempt> inspectNewestSnapshot() {
-    return findNewestSnapshot().thenCompose(source -> replaySnapshot(source, false));
+    return findNewestSnapshot()
+        .thenCompose(source -> replaySnapshot(source, false))
+        .thenApply(
+            attempt -> {
+              verifyStorage(attempt);
+              return attempt;
+            });
+  }
+
+  /** A wrong address, pool or region also reports that the mirror's volumes do not exist. */
+  private void verifyStorage(Attempt attempt) {
+    if (attempt.outcome() == MirrorReader.Outcome.STORAGE_UNVERIFIED && !skipsStorageCheck) {
+      throw new MirrorConflictException(
+          "The storage that lacks a mirror volume has no other volume of cluster %s either. Nothing was changed. Check the volume.* settings. If they are right and those volumes are lost, add --force."
+              .formatted(attempt.state().getClusterId()));
+    }
   }
 
   private CompletableFuture<Attempt> replaySnapshot(Source source, boolean fences) {

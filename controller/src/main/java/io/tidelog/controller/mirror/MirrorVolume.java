@@ -35,7 +35,7 @@ final class MirrorVolume implements AutoCloseable {
   private static final long FENCE_POSITION = 2L * BlockVolume.BLOCK_SIZE_BYTES;
 
   /** Covers an attachment, which usually takes 1 to 4 s. */
-  private static final long OPERATION_TIMEOUT_MS = 6_000;
+  static final long OPERATION_TIMEOUT_MS = 6_000;
 
   /** A cloud may answer NOT_FOUND for some seconds after it has created a volume. */
   private static final long MISSING_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
