@@ -41,4 +41,10 @@ final class FetchEntryBudget {
     blockCountsByTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
     freeBlockCount++;
   }
+
+  synchronized long getUsedBytes() {
+    return blockCountsByTenant.values().stream().mapToLong(Integer::longValue).sum()
+        * BLOCK_ENTRY_COUNT
+        * ENTRY_SIZE_BYTES;
+  }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.broker.fetch;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.Connection;
@@ -47,6 +49,14 @@ public final class FetchService implements Log.Listener {
             .map(loop -> new FetchLoop(loop.getScheduler(), directory, pacer))
             .toList();
     directory.getLog().addListener(this);
+  }
+
+  public void registerMetrics(PrometheusRegistry registry) {
+    GaugeWithCallback.builder()
+        .name("tidelog_fetch_session_bytes")
+        .help("Memory charged to the partitions of fetch sessions")
+        .callback(callback -> callback.call((double) entryBudget.getUsedBytes()))
+        .register(registry);
   }
 
   public ApiEndpoint getEndpoint(BrokerSecurity security) {
