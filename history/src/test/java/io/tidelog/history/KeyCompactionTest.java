@@ -161,6 +161,50 @@ class KeyCompactionTest {
     assertEquals(List.of(new Visible(1, "group", "2")), readCommitted(model));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiresAPartitionThatIsCompactedRepeatedly(boolean hasTimestamps) {
+    Map<String, String> configs = new HashMap<>(EAGER);
+    configs.putAll(Map.of("cleanup.policy", "compact,delete", "retention.ms", "160000"));
+    PartitionModel model = fixture.createPartition(configs);
+    for (int round = 0; round < 30; round++) {
+      long timestamp = hasTimestamps ? fixture.scheduler.getWallTimeMs() : -1;
+      model.appendRecords(
+          Compression.NONE, new SimpleRecord(timestamp, Utils.utf8("k" + round), new byte[1]));
+      flushAndRun(10_000);
+    }
+
+    long logStartOffset = fixture.getPartition(model).logStartOffset();
+    assertTrue(logStartOffset >= 12 && logStartOffset <= 15, "logStartOffset=" + logStartOffset);
+  }
+
+  /** The record shares its extent with the next ones only if its value is small. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2048})
+  void compactsAfterTheDeletionOfARecordWithinTheMinimumLag(int valueSizeBytes) {
+    Map<String, String> configs = new HashMap<>(EAGER);
+    configs.put("min.compaction.lag.ms", "5000");
+    PartitionModel model = fixture.createPartition(configs);
+    model.appendRecords(Compression.NONE, createRecord("a", "1"));
+    flushAndRun(0);
+    model.appendRecords(
+        Compression.NONE,
+        new SimpleRecord(
+            fixture.scheduler.getWallTimeMs() + 3_000_000,
+            Utils.utf8("b"),
+            new byte[valueSizeBytes]));
+    model.appendRecords(Compression.NONE, createRecord("c", "1"), createRecord("c", "2"));
+    flushAndRun(40_000);
+
+    fixture.controller.advanceLogStartOffset(model.partitionId, 2);
+    fixture.scheduler.runFor(60_000);
+
+    ReadResult result =
+        fixture.scheduler.awaitResult(fixture.startRead(fixture.members.getLast(), model, 2, 1));
+    assertEquals(1, RecordBatches.wrapBatch(result.batches(), 0).countOrNull());
+    result.batches().release();
+  }
+
   @Test
   void appliesRetentionTooIfThePolicySaysSo() {
     PartitionModel model =

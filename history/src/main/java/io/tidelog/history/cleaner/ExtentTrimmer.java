@@ -41,8 +41,20 @@ public final class ExtentTrimmer {
             partitionId,
             clipped.startOffset(),
             clipped.endOffset(),
-            clipped.maxTimestamp(),
+            computeMaxTimestamp(trimmed, clipped.maxTimestamp()),
             clipped.abortedTransactions(),
             BlockPayload.wrapBytes(BlockReader.consumeBytes(trimmed))));
+  }
+
+  /** A batch without a timestamp counts with {@code defaultTimestamp}. */
+  private static long computeMaxTimestamp(ByteBuf batches, long defaultTimestamp) {
+    long maxTimestamp = 0;
+    for (int index = 0;
+        index < batches.writerIndex();
+        index += RecordBatches.getSizeBytes(batches, index)) {
+      long timestamp = RecordBatches.getMaxTimestamp(batches, index);
+      maxTimestamp = Math.max(maxTimestamp, timestamp < 0 ? defaultTimestamp : timestamp);
+    }
+    return maxTimestamp;
   }
 }

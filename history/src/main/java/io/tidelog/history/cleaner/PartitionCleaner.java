@@ -41,6 +41,8 @@ public final class PartitionCleaner {
       CleanerState state,
       boolean horizonAssigned) {}
 
+  private static final long RETENTION_INTERVAL_COUNT = 16;
+
   private final HistoryContext context;
   private final BlockReader reader;
   private final CleanedOutput output;
@@ -51,6 +53,7 @@ public final class PartitionCleaner {
   private final List<Extent> cleanedExtents = new ArrayList<>();
   private final ByteBuf pendingBatches = Unpooled.buffer();
   private boolean mapFull;
+  private long maxIntervalIndex;
   private long pendingEndOffset;
   private long pendingMaxTimestamp = -1;
 
@@ -150,10 +153,11 @@ public final class PartitionCleaner {
         .visitBatches(
             context.executor(),
             () -> true,
-            (batch, source) -> addBatch(filter.filterBatch(batch, source), times.upperTimeMs()))
+            (batch, source) ->
+                addBatch(filter.filterBatch(batch, source), policy, times.lowerTimeMs()))
         .thenApply(
             _ -> {
-              finishExtent(times.upperTimeMs());
+              finishExtent();
               return createResult(
                   Stream.concat(cleanedExtents.stream(), extents.stream().skip(rewrittenCount))
                       .toList(),
@@ -166,23 +170,37 @@ public final class PartitionCleaner {
             });
   }
 
-  private void addBatch(@Nullable ByteBuffer batch, long timeMs) {
+  private void addBatch(@Nullable ByteBuffer batch, RetentionPolicy policy, long timeMs) {
     if (batch == null) {
       return;
     }
-    if (pendingBatches.isReadable()
-        && pendingBatches.readableBytes() + batch.remaining() > extentBytes) {
-      finishExtent(timeMs);
+    ByteBuf bytes = Unpooled.wrappedBuffer(batch);
+    long endOffset = RecordBatches.getEndOffset(bytes, 0);
+    long timestamp = RecordBatches.getMaxTimestamp(bytes, 0);
+    if (timestamp < 0) {
+      timestamp =
+          extents.get(IndexEntries.findFirstEndingAfter(extents, endOffset - 1)).maxTimestamp();
     }
-    int index = pendingBatches.writerIndex();
+    // An extent expires as a whole. The clamp bounds the number of extents for any timestamps.
+    long intervalMs = Math.max(1, policy.retentionMs() / RETENTION_INTERVAL_COUNT);
+    long intervalIndex =
+        Math.clamp(
+            timestamp / intervalMs,
+            timeMs / intervalMs - 2 * RETENTION_INTERVAL_COUNT,
+            timeMs / intervalMs + RETENTION_INTERVAL_COUNT);
+    if (pendingBatches.isReadable()
+        && (pendingBatches.readableBytes() + batch.remaining() > extentBytes
+            || intervalIndex > maxIntervalIndex)) {
+      finishExtent();
+    }
+    maxIntervalIndex = Math.max(maxIntervalIndex, intervalIndex);
     pendingBatches.writeBytes(batch);
-    pendingEndOffset = RecordBatches.getEndOffset(pendingBatches, index);
-    pendingMaxTimestamp =
-        Math.max(pendingMaxTimestamp, RecordBatches.getMaxTimestamp(pendingBatches, index));
+    pendingEndOffset = endOffset;
+    pendingMaxTimestamp = Math.max(pendingMaxTimestamp, timestamp);
   }
 
   /** Adds an extent without aborted transactions: those that end in it have no batch left. */
-  private void finishExtent(long timeMs) {
+  private void finishExtent() {
     long startOffset =
         cleanedExtents.isEmpty()
             ? extents.getFirst().startOffset()
@@ -193,7 +211,7 @@ public final class PartitionCleaner {
                 partitionId,
                 startOffset,
                 pendingEndOffset,
-                pendingMaxTimestamp < 0 ? timeMs : pendingMaxTimestamp,
+                pendingMaxTimestamp,
                 List.of(),
                 BlockPayload.wrapBytes(ByteBufUtil.getBytes(pendingBatches)))));
     pendingBatches.clear();

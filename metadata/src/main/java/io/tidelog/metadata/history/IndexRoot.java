@@ -64,11 +64,16 @@ public record IndexRoot(
                 0,
                 PassOutcome.COMPLETE);
       }
+      // Retention or a deletion may have removed the extent whose timestamp is stored.
+      long firstDirtyTimestamp =
+          root != null && root.firstExtent().endOffset() > state.cleanOffset
+              ? root.firstExtent().maxTimestamp()
+              : state.firstDirtyTimestamp;
       return new CleanerState(
           state.cleanOffset,
           state.dirtySizeBytes + IndexEntries.sumDataSizeBytes(extents),
           state.dirtySizeBytes > 0 || extents.isEmpty()
-              ? state.firstDirtyTimestamp
+              ? firstDirtyTimestamp
               : extents.getFirst().maxTimestamp(),
           state.deleteHorizonMs,
           state.passTimeMs,
