@@ -103,10 +103,10 @@ public final class KafkaListener implements AutoCloseable {
             pacer,
             clock);
     endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
-    endpoints.put(
-        ApiKeys.FETCH,
-        new FetchService(settings, directory, fenceCheck, loops.getLoops(), traffic, pacer)
-            .getEndpoint(security));
+    var fetchService =
+        new FetchService(settings, directory, fenceCheck, loops.getLoops(), traffic, pacer);
+    fetchService.registerMetrics(metrics);
+    endpoints.put(ApiKeys.FETCH, fetchService.getEndpoint(security));
 
     log.addListener(directory);
     log.addListener(detector);

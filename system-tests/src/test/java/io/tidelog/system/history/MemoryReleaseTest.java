@@ -33,10 +33,11 @@ class MemoryReleaseTest {
   private static final String BUFFERED_BYTES = "tidelog_kafka_buffered_bytes";
   private static final String LOG_BYTES = "tidelog_log_charged_bytes";
   private static final String HISTORY_BYTES = "tidelog_history_charged_bytes";
+  private static final String SESSION_BYTES = "tidelog_fetch_session_bytes";
   private static final int BROKER_COUNT = 2;
   private static final int ROUND_RECORD_COUNT = 400;
   private static final List<TopicPartition> PARTITIONS =
-      IntStream.range(0, 4).mapToObj(index -> new TopicPartition("events", index)).toList();
+      IntStream.range(0, 40).mapToObj(index -> new TopicPartition("events", index)).toList();
 
   @AutoClose
   private final TestCluster cluster =
@@ -71,6 +72,7 @@ class MemoryReleaseTest {
           () ->
               blocked.poll(Duration.ofMillis(100)).isEmpty()
                   && sumMetric(HISTORY_BYTES) > 0
+                  && sumMetric(SESSION_BYTES) > 0
                   && sumMetric(BUFFERED_BYTES) > 0);
       blocked.close(CloseOptions.timeout(Duration.ZERO));
       readRecords(ROUND_RECORD_COUNT / PARTITIONS.size() + 1, ROUND_RECORD_COUNT);
@@ -81,7 +83,7 @@ class MemoryReleaseTest {
       waitUntilZero("tidelog_log_unuploaded_bytes");
       readRecords(0, 2 * ROUND_RECORD_COUNT);
     }
-    List.of(BUFFERED_BYTES, "tidelog_kafka_handler_bytes", LOG_BYTES, HISTORY_BYTES)
+    List.of(BUFFERED_BYTES, "tidelog_kafka_handler_bytes", SESSION_BYTES, LOG_BYTES, HISTORY_BYTES)
         .forEach(this::waitUntilZero);
   }
 

@@ -75,6 +75,9 @@ class DataPathLimitsTest {
     assertOtherClientIsServed();
     assertEquals(BROKER_EPOCH, getBrokerEpoch());
     TestCluster.waitUntil("all buffers are released", () -> getBufferedBytes() == 0);
+    TestCluster.waitUntil(
+        "all fetch sessions are released",
+        () -> FIXTURE.getMetric(0, "tidelog_fetch_session_bytes") == 0);
   }
 
   @Test
