@@ -139,20 +139,37 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
+  /** Returns once the WALs of the brokers that the controller has removed are uploaded. */
+  public void waitForRemovedBrokers(Duration timeout) {
+    // DrainProgress attributes those WALs to any id that is not registered.
+    Polling.waitUntil(
+        "the WALs of removed brokers are uploaded",
+        timeout,
+        () -> new DrainProgress(describeCluster(), List.of(Broker.NO_BROKER), false).isComplete());
+  }
+
   /** Returns the ids of the ACTIVE brokers, in ascending order. */
   public List<Integer> listActiveBrokerIds() {
     return listIds(broker -> broker.phase() == Broker.Phase.ACTIVE);
   }
 
-  /** Returns the ids of the DRAINING brokers, in ascending order. */
-  public List<Integer> listDrainingBrokerIds() {
-    return listIds(broker -> broker.phase() == Broker.Phase.DRAINING);
+  /** Returns the ids of the brokers in any phase, in ascending order. */
+  public List<Integer> listRegisteredBrokerIds() {
+    return listIds(_ -> true);
   }
 
   /** Returns the ascending ids of the ACTIVE brokers, and of fenced ones that may return. */
   public List<Integer> listMemberIds() {
     return listIds(
         broker -> broker.phase() != Broker.Phase.DRAINING && !BrokerExits.hasExited(broker));
+  }
+
+  /** Returns the running brokers, and the fenced ones that may return. */
+  public List<Broker> listPossiblyRunningBrokers() {
+    return describeCluster().brokers().stream()
+        .map(BrokerStatus::broker)
+        .filter(broker -> !BrokerExits.hasExited(broker))
+        .toList();
   }
 
   /** Drains a broker, and returns once a new process has registered and accepts partitions. */

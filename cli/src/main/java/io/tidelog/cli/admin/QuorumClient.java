@@ -1,5 +1,6 @@
 package io.tidelog.cli.admin;
 
+import java.util.Objects;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
@@ -34,6 +35,18 @@ public final class QuorumClient implements AutoCloseable {
     List<CompletableFuture<Member>> calls =
         IntStream.range(0, addresses.size()).mapToObj(id -> callMember(id, false)).toList();
     return calls.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Throws OperationException if the answers show that {@code members} omits a controller. */
+  public static void requireAllMembers(List<Member> members) {
+    List<MemberStatus> statuses = members.stream().map(Member::status).filter(Objects::nonNull).toList();
+    long duplicateCount = statuses.size() - statuses.stream().map(MemberStatus::nodeId).distinct().count();
+    for (MemberStatus status : statuses) {
+      if (status.memberCount() > members.size() - duplicateCount) {
+        throw new OperationException(
+            "controller.addresses must list each of the %d controllers.".formatted(status.memberCount()));
+      }
+    }
   }
 
   public Member openGate(int nodeId) {

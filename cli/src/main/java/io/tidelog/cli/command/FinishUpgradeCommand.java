@@ -1,5 +1,6 @@
 package io.tidelog.cli.command;
 
+import io.tidelog.cli.admin.QuorumClient;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
@@ -10,8 +11,6 @@ import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
-import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
@@ -39,10 +38,11 @@ public final class FinishUpgradeCommand implements Runnable {
   public void run() {
     Settings settings = target.loadRunningClusterSettings();
     int level = FeatureLevel.getSupportedLevel();
-    try (var admin = new ClusterAdmin(settings)) {
-      ClusterView view = admin.fetchView();
-      if (ActiveFeatureLevel.getLevel(view.entries()) < level) {
-        requireSupport(settings, listNodes(settings, view), level);
+    try (var admin = new ClusterAdmin(settings);
+        var quorum = new QuorumClient(settings)) {
+      QuorumClient.requireAllMembers(quorum.describeMembers());
+      if (ActiveFeatureLevel.getLevel(admin.fetchView().entries()) < level) {
+        requireSupport(settings, listNodes(settings, admin), level);
         admin.submitCommand(
             new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(level), List.of()));
       }
@@ -50,7 +50,7 @@ public final class FinishUpgradeCommand implements Runnable {
     System.out.println("Feature level " + level + " is active.");
   }
 
-  private static Map<Address, String> listNodes(Settings settings, ClusterView view) {
+  private static Map<Address, String> listNodes(Settings settings, ClusterAdmin admin) {
     Map<Address, String> namesByAddress = new LinkedHashMap<>();
     settings
         .getValue(ControllerClientSettings.CONTROLLER_ADDRESSES)
@@ -60,8 +60,7 @@ public final class FinishUpgradeCommand implements Runnable {
           .getValue(VolumeSettings.SERVICE_ADDRESSES)
           .forEach(address -> namesByAddress.put(address, "The volume service"));
     }
-    view.brokers().values().stream()
-        .filter(Broker::isRunning)
+    admin.listPossiblyRunningBrokers()
         .forEach(broker -> namesByAddress.put(broker.rpcAddress(), "Broker " + broker.brokerId()));
     return namesByAddress;
   }

@@ -5,7 +5,6 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.common.settings.ConfigurationException;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -49,9 +48,9 @@ public final class ScaleCommand implements Runnable {
                 + brokerIds
                 + ". To add one, run `tidelog broker` with a new node.id on its machine.");
       }
-      List<Integer> memberIds = admin.listMemberIds();
+      List<Integer> remainingIds = admin.listMemberIds().stream().limit(brokerCount).toList();
       List<Integer> fencedIds =
-          memberIds.stream().limit(brokerCount).filter(id -> !brokerIds.contains(id)).toList();
+          remainingIds.stream().filter(id -> !brokerIds.contains(id)).toList();
       if (!fencedIds.isEmpty()) {
         throw new OperationException(
             "Brokers "
@@ -59,14 +58,12 @@ public final class ScaleCommand implements Runnable {
                 + " would remain, but are fenced. Repeat the command once they have returned or been removed, or use `tidelog drain`.");
       }
       admin.drainBrokers(
-          Stream.concat(
-                  memberIds.stream().skip(brokerCount), admin.listDrainingBrokerIds().stream())
-              .distinct()
-              .toList(),
+          admin.listRegisteredBrokerIds().stream().filter(id -> !remainingIds.contains(id)).toList(),
           timeoutOption.getTimeout(),
           System.err::println,
           true,
           () -> {});
+      admin.waitForRemovedBrokers(timeoutOption.getTimeout());
     }
   }
 }

@@ -38,6 +38,7 @@ final class QuorumStatusCommand implements Runnable {
               System.out.printf(
                   "Controller %d at %s: %s%n",
                   member.nodeId(), member.address(), formatState(member)));
+      QuorumClient.requireAllMembers(members);
       if (!isHealthy(members)) {
         throw new OperationException("Not every controller has caught up. Stop no other one.");
       }

@@ -205,7 +205,8 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
         barrier.getAwaitedPeerIds(),
         caughtUp,
         state.getMirrorStatus(),
-        monitor.isLogVerified() ? List.of() : monitor.getForeignPeers().listForeignPeerIds());
+        monitor.isLogVerified() ? List.of() : monitor.getForeignPeers().listForeignPeerIds(),
+        peers.addresses().size());
   }
 
   /** Lets this member vote without the reports of the peers that are down. */

@@ -52,6 +52,7 @@ public final class RaftProtocol {
    * @param awaitedPeerIds the controllers for which its recovery barrier waits
    * @param caughtUp whether it has applied the log up to the term of a current leader that serves
    * @param foreignPeerIds the controllers whose data directory has another cluster id than its own
+   * @param memberCount the number of controllers, or 0 from an earlier release
    */
   public record MemberStatus(
       int nodeId,
@@ -61,7 +62,8 @@ public final class RaftProtocol {
       List<Integer> awaitedPeerIds,
       boolean caughtUp,
       MirrorStatus mirror,
-      List<Integer> foreignPeerIds) {}
+      List<Integer> foreignPeerIds,
+      int memberCount) {}
 
   private RaftProtocol() {}
 }

@@ -86,6 +86,13 @@ class RemoteClusterTest {
     runCommand(1, "drain", 2, "--timeout", 1);
 
     runCommand(1, "scale", 2, "--timeout", 1).assertErrorContains("brokers [2] have drained");
+    cluster.getBroker(2).killProcess();
+    try (var admin = cluster.createClusterAdmin()) {
+      TestCluster.waitUntil(
+          "broker 2 is fenced",
+          () -> admin.describeCluster().brokers().stream().anyMatch(status -> status.broker().brokerId() == 2 && !status.broker().isRunning()));
+    }
+    runCommand(1, "scale", 2, "--timeout", 1).assertErrorContains("brokers [2] have drained");
     objectService.resumeProcess();
   }
 

@@ -51,6 +51,7 @@ class MixedVersionTest {
       for (Role role : List.of(Role.VOLUME_SERVICE, Role.OBJECT_SERVICE, Role.BROKER)) {
         next.runCommand(0, "restart", role, "--all", target);
       }
+      assertRefusalsWithUncheckedNodes(next, target, classDirectory.resolve("partial.properties"));
       next.runCommand(0, "finish-upgrade", target);
       createPartition();
 
@@ -62,6 +63,27 @@ class MixedVersionTest {
       topic.waitForAcknowledgements(200);
     }
     topic.verifyRecords();
+  }
+
+  private void assertRefusalsWithUncheckedNodes(NextRelease next, String target, Path configFile)
+      throws IOException {
+    Map<String, String> entries = cluster.getCluster().getClientEntries();
+    String addresses = entries.get("controller.addresses");
+    Files.write(
+        configFile,
+        List.of(
+            "cluster.secret=" + entries.get("cluster.secret"),
+            "controller.addresses=" + addresses.substring(0, addresses.lastIndexOf(','))));
+    next.runCommand(1, "finish-upgrade", "--config", configFile)
+        .assertErrorContains("each of the 3 controllers");
+
+    try (var admin = cluster.createClusterAdmin()) {
+      cluster.getBroker(2).pauseProcess();
+      TestCluster.waitUntil("broker 2 is fenced", () -> !admin.listActiveBrokerIds().contains(2));
+      next.runCommand(1, "finish-upgrade", target).assertErrorContains("Broker 2");
+      cluster.getBroker(2).resumeProcess();
+      TestCluster.waitUntil("broker 2 returns", () -> admin.listActiveBrokerIds().contains(2));
+    }
   }
 
   private void createPartition() {
