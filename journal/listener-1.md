@@ -4,7 +4,7 @@
 
 **Cause.** The broker resumed the drain from the last phase that it had seen.
 
-**Fix.** That command carries the version of the broker's last view, and the leader refuses it after a later cancellation. A leader that cannot tell,
-because it has restarted from a newer snapshot, also refuses it, so the broker stays.
+**Fix.** That command carries the version of the broker's last view, and the leader refuses it after a later cancellation.
+[recheck-3](recheck-3.md) covers a leader that has restarted from a newer snapshot.
 
 **Test.** `CommandAdmissionTest.resumesADrainInANewRegistrationUnlessItWasCancelled`.

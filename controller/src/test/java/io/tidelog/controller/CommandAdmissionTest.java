@@ -169,6 +169,26 @@ final class CommandAdmissionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, OK", "true, STALE_EPOCH"})
+  void resumesADrainAfterASnapshotIsLoadedUnlessItWasCancelled(boolean cancelled, Status expected)
+      throws IOException {
+    registerBroker(0, SHORT_RETENTION);
+    registerBroker(1, SHORT_RETENTION);
+    applyCommand(new OperatorCommand.DrainBrokers(List.of(1)));
+    long version = state.getVersion();
+    if (cancelled) {
+      applyCommand(new OperatorCommand.CancelDrains(List.of(1)));
+    }
+    applyCommand(new SupervisorCommand.FenceBroker(1, state.getFleet().findBroker(1).brokerEpoch()));
+    state.loadSnapshot(new ByteArrayInputStream(state.encodeSnapshot()));
+
+    var precondition = new Precondition(version, registerBroker(1, SHORT_RETENTION));
+
+    assertEquals(
+        expected, submitCommand(new OperatorCommand.DrainBrokers(List.of(1), precondition)).status());
+  }
+
   @Test
   void resumesADrainWhoseCancellationWasRefused() {
     registerBroker(0, SHORT_RETENTION);

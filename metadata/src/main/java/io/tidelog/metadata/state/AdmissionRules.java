@@ -126,7 +126,7 @@ public final class AdmissionRules {
 
   private void checkPrecondition(Command command) {
     long baseVersion = getPrecondition(command).baseVersion();
-    if (baseVersion > 0) {
+    if (baseVersion > 0 && !tables.drains.isResumedBy(command)) {
       // Not a CONFLICT, after which the submitter would apply its request a second time.
       requireCondition(
           baseVersion >= tables.changes.getInitialVersion()

@@ -238,10 +238,14 @@ public final class ClusterState {
 
   private CommandResult applyOperatorCommand(OperatorCommand command) {
     switch (command) {
-      case OperatorCommand.DrainBrokers(List<Integer> brokerIds, _) ->
-          new BrokerTransitions(tables).drainBrokers(brokerIds);
-      case OperatorCommand.CancelDrains(List<Integer> brokerIds, _) ->
-          new BrokerTransitions(tables).cancelDrains(brokerIds);
+      case OperatorCommand.DrainBrokers(List<Integer> brokerIds, _) -> {
+        new BrokerTransitions(tables).drainBrokers(brokerIds);
+        tables.drains.recordDrains(brokerIds, getVersion());
+      }
+      case OperatorCommand.CancelDrains(List<Integer> brokerIds, _) -> {
+        new BrokerTransitions(tables).cancelDrains(brokerIds);
+        tables.drains.recordCancellations(brokerIds);
+      }
       case OperatorCommand.AbandonWal(long walEpoch, _) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }

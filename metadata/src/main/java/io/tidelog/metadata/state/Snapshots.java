@@ -27,7 +27,8 @@ final class Snapshots {
       FleetTable.Snapshot fleet,
       TopicTable.Snapshot topics,
       Map<Long, Integer> pinnedBrokerIds,
-      CoordinatorState coordinatorState) {}
+      CoordinatorState coordinatorState,
+      Map<Integer, Long> drainVersionsByBrokerId) {}
 
   @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
@@ -51,7 +52,7 @@ final class Snapshots {
                 tables.fleet.createSnapshot(),
                 tables.topics.createSnapshot(),
                 tables.partitions.getPinnedBrokerIds(),
-                tables.partitions.getCoordinatorState())));
+                tables.partitions.getCoordinatorState(), tables.drains.createSnapshot())));
     for (Topic topic : tables.topics.getTopics()) {
       writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
     }
@@ -76,6 +77,7 @@ final class Snapshots {
     tables.topics.loadSnapshot(header.topics());
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
     tables.partitions.setCoordinatorState(header.coordinatorState());
+    tables.drains.loadSnapshot(header.drainVersionsByBrokerId());
     for (int index = 0; index < header.topics().topics().size(); index++) {
       ROWS_CODEC.decodeValue(readRecord(input)).rows().forEach(tables.partitions::loadRow);
     }

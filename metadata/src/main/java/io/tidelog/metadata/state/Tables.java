@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Tables implements HistoryHost {
   final ChangeTracker changes = new ChangeTracker();
   final ConflictTracker conflicts = new ConflictTracker();
+  final UncancelledDrains drains = new UncancelledDrains();
   final FleetTable fleet = new FleetTable(changes);
   final TopicTable topics = new TopicTable(changes);
   final PartitionTable partitions = new PartitionTable(changes, fleet);
