@@ -22,7 +22,7 @@ test of wrong clocks, and brokers of the previous release do not send one.
 
 **Cost.** With default ids, a controller on a machine of its own adds no vote while it agrees with a broker. One controller and two brokers
 have the guarantees of two clocks, and one controller and one broker have no references. A wrong clock can then delay expiry or set
-stored times ahead. A configured `host.id` avoids this.
+stored times ahead. [tools-3](tools-3.md) removed this cost for nodes on different kernels.
 
 **Limit.** Different configured ids count as different machines, and so do two brokers with default ids.
 

@@ -46,6 +46,7 @@ final class ClockAgreement {
   private final ClockReports clockReports;
   private final Scheduler scheduler;
   private final String leaderHostId;
+  private final String leaderBootId;
   private final List<Integer> followerIds;
   private final Supplier<Collection<Broker>> brokers;
   private long warningTermAgeMs = -WARNING_INTERVAL_MS;
@@ -54,11 +55,13 @@ final class ClockAgreement {
   ClockAgreement(
       Scheduler scheduler,
       String leaderHostId,
+      String leaderBootId,
       List<Integer> followerIds,
       Supplier<Collection<Broker>> brokers) {
     clockReports = new ClockReports(scheduler);
     this.scheduler = scheduler;
     this.leaderHostId = leaderHostId;
+    this.leaderBootId = leaderBootId;
     this.followerIds = followerIds;
     this.brokers = brokers;
   }
@@ -127,10 +130,12 @@ final class ClockAgreement {
     Map<String, TimeBounds> timesByHostId = new TreeMap<>();
     long wallTimeMs = scheduler.getWallTimeMs();
     timesByHostId.put(leaderHostId, new TimeBounds(wallTimeMs, wallTimeMs));
+    Map<String, String> bootIdsByHostId = new TreeMap<>(Map.of(leaderHostId, leaderBootId));
     for (Report report : reports) {
+      bootIdsByHostId.put(report.hostId(), report.bootId());
       timesByHostId.merge(report.hostId(), report.wallTime(), TimeBounds::mergeBounds);
     }
-    var votes = new ClockVotes(timesByHostId);
+    var votes = new ClockVotes(timesByHostId, bootIdsByHostId);
     if (votes.hasMajority()) {
       return new Agreement(timesByHostId, votes, votes.computeMedians(), true);
     }

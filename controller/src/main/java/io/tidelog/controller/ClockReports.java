@@ -22,6 +22,7 @@ final class ClockReports {
   record Report(
       int reporterId,
       String hostId,
+      String bootId,
       TimeBounds wallTime,
       long steadyTimeMs,
       @Nullable TimeBounds reference,
@@ -31,6 +32,7 @@ final class ClockReports {
       return new Report(
           reporterId,
           hostId,
+          bootId,
           wallTime.addElapsedTime(elapsedMs),
           steadyTimeMs == 0 ? 0 : steadyTimeMs + elapsedMs,
           reference == null ? null : reference.addElapsedTime(elapsedMs),
@@ -72,6 +74,7 @@ final class ClockReports {
         new Report(
             request.reporterId(),
             hostId,
+            request.bootId(),
             addDelay(
                 new TimeBounds(request.wallTimeMs(), request.wallTimeMs()),
                 delayMs,

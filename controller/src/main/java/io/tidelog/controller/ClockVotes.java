@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import io.tidelog.common.BootId;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 /**
  * The reported wall times, with one vote for each host. A default host.id identifies a node, not
  * its host, and a host may run a controller and a broker. Such a pair therefore shares a vote
- * unless its times differ.
+ * unless its times or its boot ids differ.
  */
 final class ClockVotes {
   /** This many clocks outvote a wrong one in either direction. */
@@ -23,13 +24,18 @@ final class ClockVotes {
   private final List<TimeBounds> votes = new ArrayList<>();
   private final int minHostCount;
 
-  ClockVotes(Map<String, TimeBounds> timesByHostId) {
+  ClockVotes(Map<String, TimeBounds> timesByHostId, Map<String, String> bootIdsByHostId) {
+    List<String> controllerBootIds = listBootIds(bootIdsByHostId, DEFAULT_CONTROLLER_HOST_ID);
+    List<String> brokerBootIds = listBootIds(bootIdsByHostId, DEFAULT_BROKER_HOST_ID);
     List<TimeBounds> controllerTimes = new ArrayList<>();
     List<TimeBounds> brokerTimes = new ArrayList<>();
     for (Map.Entry<String, TimeBounds> entry : timesByHostId.entrySet()) {
-      if (DEFAULT_CONTROLLER_HOST_ID.matcher(entry.getKey()).matches()) {
+      String bootId = bootIdsByHostId.getOrDefault(entry.getKey(), BootId.UNKNOWN);
+      if (DEFAULT_CONTROLLER_HOST_ID.matcher(entry.getKey()).matches()
+          && mayShareHost(bootId, brokerBootIds)) {
         controllerTimes.add(entry.getValue());
-      } else if (DEFAULT_BROKER_HOST_ID.matcher(entry.getKey()).matches()) {
+      } else if (DEFAULT_BROKER_HOST_ID.matcher(entry.getKey()).matches()
+          && mayShareHost(bootId, controllerBootIds)) {
         brokerTimes.add(entry.getValue());
       } else {
         votes.add(entry.getValue());
@@ -79,6 +85,18 @@ final class ClockVotes {
 
   TimeBounds computeRange() {
     return votes.stream().reduce(TimeBounds::mergeBounds).orElseThrow();
+  }
+
+  private static List<String> listBootIds(
+      Map<String, String> bootIdsByHostId, Pattern hostIdPattern) {
+    return bootIdsByHostId.entrySet().stream()
+        .filter(entry -> hostIdPattern.matcher(entry.getKey()).matches())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private static boolean mayShareHost(String bootId, List<String> otherBootIds) {
+    return otherBootIds.stream().anyMatch(other -> BootId.mayBeSameKernel(bootId, other));
   }
 
   /** Returns whether the delay of a report can explain the difference. */

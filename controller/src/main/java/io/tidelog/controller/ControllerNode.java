@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.BootId;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.Scheduler;
@@ -128,6 +129,7 @@ public final class ControllerNode implements Node {
         SynchronizedClock.startClock(
             ClockQuery.getControllerReporterId(settings.getValue(NodeSettings.NODE_ID)),
             hostId,
+            BootId.readBootId(),
             new EventLoopScheduler(eventLoop, new Object()),
             client);
   }
@@ -158,6 +160,7 @@ public final class ControllerNode implements Node {
         new Leadership(
             scheduler,
             context.volumeHost().getHostId(),
+            BootId.readBootId(),
             followerIds,
             state,
             new Supervisor(

@@ -34,6 +34,7 @@ public final class Leadership implements AutoCloseable {
   public Leadership(
       Scheduler scheduler,
       String hostId,
+      String bootId,
       List<Integer> followerIds,
       ClusterState state,
       Supervisor supervisor,
@@ -42,7 +43,8 @@ public final class Leadership implements AutoCloseable {
     trimFailures = new TrimFailures(state);
     polls = new UpdatePolls(scheduler, state);
     clocks =
-        new ClockAgreement(scheduler, hostId, followerIds, () -> state.getFleet().getBrokers());
+        new ClockAgreement(
+            scheduler, hostId, bootId, followerIds, () -> state.getFleet().getBrokers());
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
     this.supervisor = supervisor;
     supervisor.startSupervision(backups::mayRecoverLostWal);

@@ -38,6 +38,27 @@ final class ClockAgreementTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 8", "0, -8", "2, 8", "2, -8"})
+  void ignoresOneWrongClockOfThreeHostsWithDefaultHostIds(int wrongIndex, long skewDays) {
+    fixture = ClockFixture.createWithBootIds(1, 1, 2);
+    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
+    fixture.scheduler.runFor(300);
+    for (int term = 0; term < 2; term++) {
+      fixture.electLeader(0);
+      assertErrorsFor(15_000, 0, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void countsNodesWithOneBootIdOnce(long skewDays) {
+    fixture = ClockFixture.createWithBootIds(1, 0, 1);
+    fixture.skewsMs[0] = skewDays * DAY_MS;
+
+    assertSafeBoundsFor(900_000, 0);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, h1", "-1, h0"})
   void boundsTheTimeByTwoClocksAndRecoversOnceOneIsCorrected(long skewDays, String laterHostId) {
     fixture = new ClockFixture(1, 1);
@@ -325,6 +346,12 @@ final class ClockAgreementTest {
     assertSafeBoundsUnderFaults(seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1));
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void containsTheTrueTimeThroughFaultsWithBootIds(int seed) {
+    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithBootIds, List.of(1));
+  }
+
   private void assertSafeBoundsUnderFaults(
       int seed,
       BiFunction<Integer, int[], ClockFixture> fixtureFactory,
@@ -373,7 +400,8 @@ final class ClockAgreementTest {
   private ClockQuery.AgreedTime sendLegacyReport(int brokerId, long wallTimeMs) {
     return fixture
         .getLeader()
-        .answerQuery(new ClockQuery.ExchangeTime(brokerId, wallTimeMs, wallTimeMs, "", null, null));
+        .answerQuery(
+            new ClockQuery.ExchangeTime(brokerId, wallTimeMs, wallTimeMs, "", null, null, ""));
   }
 
   /** Runs for {@code durationMs}, and checks each bound's difference from the true time. */

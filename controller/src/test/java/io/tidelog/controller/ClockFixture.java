@@ -1,6 +1,7 @@
 package io.tidelog.controller;
 
 import io.tidelog.common.Address;
+import io.tidelog.common.BootId;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.client.SynchronizedClock;
@@ -36,6 +37,7 @@ final class ClockFixture {
   private final Map<Integer, Node> nodesByReporterId = new TreeMap<>();
   private final List<Runnable> waitingRequests = new ArrayList<>();
   private final boolean usesDefaultHostIds;
+  private final boolean reportsBootIds;
   private final int controllerCount;
   private ClockAgreement leader;
   private int leaderId;
@@ -43,16 +45,26 @@ final class ClockFixture {
 
   /** Starts the controllers, of which the first leads, and broker N on the Nth given host. */
   ClockFixture(int controllerCount, int... brokerHostIndexes) {
-    this(false, controllerCount, brokerHostIndexes);
+    this(false, false, controllerCount, brokerHostIndexes);
   }
 
   /** Like the constructor, but no node's host.id identifies its host. */
   static ClockFixture createWithDefaultHostIds(int controllerCount, int... brokerHostIndexes) {
-    return new ClockFixture(true, controllerCount, brokerHostIndexes);
+    return new ClockFixture(true, false, controllerCount, brokerHostIndexes);
   }
 
-  private ClockFixture(boolean usesDefaultHostIds, int controllerCount, int[] brokerHostIndexes) {
+  /** Like {@link #createWithDefaultHostIds}, but each host has its own boot id. */
+  static ClockFixture createWithBootIds(int controllerCount, int... brokerHostIndexes) {
+    return new ClockFixture(true, true, controllerCount, brokerHostIndexes);
+  }
+
+  private ClockFixture(
+      boolean usesDefaultHostIds,
+      boolean reportsBootIds,
+      int controllerCount,
+      int[] brokerHostIndexes) {
     this.usesDefaultHostIds = usesDefaultHostIds;
+    this.reportsBootIds = reportsBootIds;
     this.controllerCount = controllerCount;
     IntStream.range(0, controllerCount).forEach(this::startController);
     for (int brokerId = 0; brokerId < brokerHostIndexes.length; brokerId++) {
@@ -80,6 +92,7 @@ final class ClockFixture {
         new ClockAgreement(
             new Node(nodeId),
             getHostId(ClockQuery.getControllerReporterId(nodeId), nodeId),
+            getBootId(nodeId),
             IntStream.range(0, controllerCount).filter(id -> id != nodeId).boxed().toList(),
             () -> state.getFleet().getBrokers());
     waitingRequests.forEach(scheduler::execute);
@@ -128,7 +141,8 @@ final class ClockFixture {
     stopNode(reporterId);
     var node = new Node(hostIndex);
     node.clock =
-        SynchronizedClock.startClock(reporterId, getHostId(reporterId, hostIndex), node, node);
+        SynchronizedClock.startClock(
+            reporterId, getHostId(reporterId, hostIndex), getBootId(hostIndex), node, node);
     nodesByReporterId.put(reporterId, node);
   }
 
@@ -144,6 +158,10 @@ final class ClockFixture {
       return "h" + hostIndex;
     }
     return reporterId < 0 ? "controller-" + (-1 - reporterId) : "broker-" + reporterId;
+  }
+
+  private String getBootId(int hostIndex) {
+    return reportsBootIds ? "boot-" + hostIndex : BootId.UNKNOWN;
   }
 
   private long getBrokerEpoch(int brokerId) {

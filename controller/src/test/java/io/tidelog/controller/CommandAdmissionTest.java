@@ -180,13 +180,15 @@ final class CommandAdmissionTest {
     if (cancelled) {
       applyCommand(new OperatorCommand.CancelDrains(List.of(1)));
     }
-    applyCommand(new SupervisorCommand.FenceBroker(1, state.getFleet().findBroker(1).brokerEpoch()));
+    applyCommand(
+        new SupervisorCommand.FenceBroker(1, state.getFleet().findBroker(1).brokerEpoch()));
     state.loadSnapshot(new ByteArrayInputStream(state.encodeSnapshot()));
 
     var precondition = new Precondition(version, registerBroker(1, SHORT_RETENTION));
 
     assertEquals(
-        expected, submitCommand(new OperatorCommand.DrainBrokers(List.of(1), precondition)).status());
+        expected,
+        submitCommand(new OperatorCommand.DrainBrokers(List.of(1), precondition)).status());
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.BootId;
 import io.tidelog.controller.CommandAdmission;
 import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.Leadership;
@@ -113,7 +114,13 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
             _ -> {});
     leadership =
         new Leadership(
-            process, SimulatedController.NODE_NAME, List.of(), state, supervisor, backups);
+            process,
+            SimulatedController.NODE_NAME,
+            BootId.UNKNOWN,
+            List.of(),
+            state,
+            supervisor,
+            backups);
   }
 
   @Override

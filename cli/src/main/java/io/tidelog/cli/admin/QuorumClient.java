@@ -1,6 +1,5 @@
 package io.tidelog.cli.admin;
 
-import java.util.Objects;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
@@ -10,6 +9,7 @@ import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +39,15 @@ public final class QuorumClient implements AutoCloseable {
 
   /** Throws OperationException if the answers show that {@code members} omits a controller. */
   public static void requireAllMembers(List<Member> members) {
-    List<MemberStatus> statuses = members.stream().map(Member::status).filter(Objects::nonNull).toList();
-    long duplicateCount = statuses.size() - statuses.stream().map(MemberStatus::nodeId).distinct().count();
+    List<MemberStatus> statuses =
+        members.stream().map(Member::status).filter(Objects::nonNull).toList();
+    long duplicateCount =
+        statuses.size() - statuses.stream().map(MemberStatus::nodeId).distinct().count();
     for (MemberStatus status : statuses) {
       if (status.memberCount() > members.size() - duplicateCount) {
         throw new OperationException(
-            "controller.addresses must list each of the %d controllers.".formatted(status.memberCount()));
+            "controller.addresses must list each of the %d controllers."
+                .formatted(status.memberCount()));
       }
     }
   }

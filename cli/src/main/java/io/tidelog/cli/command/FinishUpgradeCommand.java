@@ -1,9 +1,9 @@
 package io.tidelog.cli.command;
 
-import io.tidelog.cli.admin.QuorumClient;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Address;
@@ -60,7 +60,8 @@ public final class FinishUpgradeCommand implements Runnable {
           .getValue(VolumeSettings.SERVICE_ADDRESSES)
           .forEach(address -> namesByAddress.put(address, "The volume service"));
     }
-    admin.listPossiblyRunningBrokers()
+    admin
+        .listPossiblyRunningBrokers()
         .forEach(broker -> namesByAddress.put(broker.rpcAddress(), "Broker " + broker.brokerId()));
     return namesByAddress;
   }

@@ -58,7 +58,9 @@ public final class ScaleCommand implements Runnable {
                 + " would remain, but are fenced. Repeat the command once they have returned or been removed, or use `tidelog drain`.");
       }
       admin.drainBrokers(
-          admin.listRegisteredBrokerIds().stream().filter(id -> !remainingIds.contains(id)).toList(),
+          admin.listRegisteredBrokerIds().stream()
+              .filter(id -> !remainingIds.contains(id))
+              .toList(),
           timeoutOption.getTimeout(),
           System.err::println,
           true,

@@ -31,6 +31,7 @@ public final class SynchronizedClock implements ClusterClock {
 
   private final int reporterId;
   private final String hostId;
+  private final String bootId;
   private final Scheduler scheduler;
   private final ControllerClient controller;
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
@@ -45,17 +46,26 @@ public final class SynchronizedClock implements ClusterClock {
   private @Nullable Sample<TimeBounds> reference;
 
   private SynchronizedClock(
-      int reporterId, String hostId, Scheduler scheduler, ControllerClient controller) {
+      int reporterId,
+      String hostId,
+      String bootId,
+      Scheduler scheduler,
+      ControllerClient controller) {
     this.reporterId = reporterId;
     this.hostId = hostId;
+    this.bootId = bootId;
     this.scheduler = scheduler;
     this.controller = controller;
   }
 
   /** See {@link ClockQuery.ExchangeTime} for {@code reporterId}. */
   public static SynchronizedClock startClock(
-      int reporterId, String hostId, Scheduler scheduler, ControllerClient controller) {
-    var clock = new SynchronizedClock(reporterId, hostId, scheduler, controller);
+      int reporterId,
+      String hostId,
+      String bootId,
+      Scheduler scheduler,
+      ControllerClient controller) {
+    var clock = new SynchronizedClock(reporterId, hostId, bootId, scheduler, controller);
     scheduler.execute(clock::exchangeTime);
     return clock;
   }
@@ -119,7 +129,8 @@ public final class SynchronizedClock implements ClusterClock {
                 steadyClock == null ? 0 : steadyClock.readTimeMs(),
                 hostId,
                 sentLeaderTime,
-                reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)))),
+                reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)),
+                bootId)),
         answer -> {
           long delayMs = applyAnswer(answer, sendTimeNs) ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS;
           LeaderTime answered = answer.leaderTime();

@@ -51,6 +51,7 @@ public sealed interface ClockQuery<R> extends Query<R> {
    * @param leaderTime that of the previous answer, advanced by the monotonic clock. It limits the
    *     age of this report
    * @param reference the last confirmed bounds, advanced by the monotonic clock
+   * @param bootId that of the node's kernel, or empty if unknown
    */
   @Tag(301)
   record ExchangeTime(
@@ -59,7 +60,8 @@ public sealed interface ClockQuery<R> extends Query<R> {
       long steadyTimeMs,
       String hostId,
       @Nullable LeaderTime leaderTime,
-      @Nullable TimeBounds reference)
+      @Nullable TimeBounds reference,
+      String bootId)
       implements ClockQuery<AgreedTime> {
     @Override
     public Class<AgreedTime> getResultType() {

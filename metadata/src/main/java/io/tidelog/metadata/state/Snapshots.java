@@ -52,7 +52,8 @@ final class Snapshots {
                 tables.fleet.createSnapshot(),
                 tables.topics.createSnapshot(),
                 tables.partitions.getPinnedBrokerIds(),
-                tables.partitions.getCoordinatorState(), tables.drains.createSnapshot())));
+                tables.partitions.getCoordinatorState(),
+                tables.drains.createSnapshot())));
     for (Topic topic : tables.topics.getTopics()) {
       writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
     }

@@ -90,7 +90,10 @@ class RemoteClusterTest {
     try (var admin = cluster.createClusterAdmin()) {
       TestCluster.waitUntil(
           "broker 2 is fenced",
-          () -> admin.describeCluster().brokers().stream().anyMatch(status -> status.broker().brokerId() == 2 && !status.broker().isRunning()));
+          () ->
+              admin.describeCluster().brokers().stream()
+                  .anyMatch(
+                      status -> status.broker().brokerId() == 2 && !status.broker().isRunning()));
     }
     runCommand(1, "scale", 2, "--timeout", 1).assertErrorContains("brokers [2] have drained");
     objectService.resumeProcess();
