@@ -5,10 +5,10 @@
 
 **Cause.** The probe of [bucket-2](bucket-2.md) trusted the leader's bucket.
 
-**Fix.** All controllers read the probe, and most answers decide (`ProbeVotes`). A leader probes its own bucket in the same way before its first backup, so it deletes nothing either.
+**Fix.** All controllers read the probe, and a majority decides (`ProbeVotes`). A leader probes its own bucket in the same way before its first backup, so it deletes nothing either.
 
-**Cost.** One PUT and DELETE for each endpoint and term, and one GET for each controller and probe. At a tie, first uploads and backups wait.
+**Cost.** One PUT and DELETE for each endpoint and term, and one GET for each controller and probe. Without a majority, first uploads and backups wait.
 
-**What remains.** The leader decides alone if no other controller can answer, as in a rolling upgrade.
+**What remains.** The leader answers for controllers of the previous release. See also [ordering-1](ordering-1.md).
 
 **Tests.** `ProbeVotesTest` and `BucketOwnershipTest.aLeaderStoresNoBackupInABucketThatMostControllersDoNotRead`.

@@ -25,6 +25,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.rpc.RpcConnection;
+import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -221,8 +222,14 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   }
 
   private CompletableFuture<Boolean> isProbeMissing(RaftMember raftMember, String key) {
-    List<CompletableFuture<Boolean>> answers = new ArrayList<>(raftMember.sendBucketProbe(key));
-    answers.add(backups.isProbeMissing(clusterId, key));
+    CompletableFuture<Boolean> ownAnswer = backups.isProbeMissing(clusterId, key);
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>(List.of(ownAnswer));
+    for (CompletableFuture<Boolean> answer : raftMember.sendBucketProbe(key)) {
+      // The leader answers for a peer of the previous release.
+      answers.add(
+          answer.exceptionallyCompose(
+              error -> RpcException.isUnknownMethod(error) ? ownAnswer : answer));
+    }
     return ProbeVotes.combineAnswers(answers);
   }
 

@@ -20,6 +20,9 @@ public final class RpcException extends RuntimeException {
     REMOTE_ERROR
   }
 
+  /** Part of the protocol: every release answers an unknown method with this text. */
+  static final String UNKNOWN_METHOD = "this node does not serve the method";
+
   private final Kind kind;
 
   public RpcException(Kind kind, String message) {
@@ -29,5 +32,12 @@ public final class RpcException extends RuntimeException {
 
   public Kind getKind() {
     return kind;
+  }
+
+  /** Returns whether {@code error} tells that the peer's release lacks the called method. */
+  public static boolean isUnknownMethod(Throwable error) {
+    return error instanceof RpcException rpcError
+        && rpcError.kind == Kind.REMOTE_ERROR
+        && String.valueOf(error.getMessage()).endsWith(UNKNOWN_METHOD);
   }
 }

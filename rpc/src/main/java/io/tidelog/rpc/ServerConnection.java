@@ -62,8 +62,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
     unansweredBytes += chargedBytes;
     updateAutoRead();
     if (endpoint == null) {
-      sendResponse(
-          encodeError(request.callId(), "this node does not serve the method"), chargedBytes);
+      sendResponse(encodeError(request.callId(), RpcException.UNKNOWN_METHOD), chargedBytes);
     } else {
       dispatchRequest(endpoint, request, chargedBytes);
     }

@@ -180,10 +180,15 @@ class RpcTest {
         assertFails(Kind.REMOTE_ERROR, client.callMethod(address, BLOCK, "", TIMEOUT_MS))
             .getMessage()
             .contains("handler failure"));
-    assertFails(
-        Kind.REMOTE_ERROR,
-        client.callMethod(
-            address, new RpcMethod<>("unknown", Void.class, Void.class), null, TIMEOUT_MS));
+    assertTrue(
+        RpcException.isUnknownMethod(
+            assertFails(
+                Kind.REMOTE_ERROR,
+                client.callMethod(
+                    address,
+                    new RpcMethod<>("unknown", Void.class, Void.class),
+                    null,
+                    TIMEOUT_MS))));
   }
 
   @Test

@@ -46,6 +46,7 @@ final class DeleteRecordsHandler implements ApiHandler {
   @Override
   public CompletableFuture<DeleteRecordsResponseData> handleRequest(KafkaRequest request) {
     DeleteRecordsRequestData data = request.getBody(DeleteRecordsRequest.class).data();
+    boolean delayed = controller.mayBeAbandoned(request);
     var response = new DeleteRecordsResponseData();
     List<Supplier<CompletableFuture<Optional<Deletion>>>> checks = new ArrayList<>();
     for (DeleteRecordsTopic topic : data.topics()) {
@@ -58,7 +59,7 @@ final class DeleteRecordsHandler implements ApiHandler {
         checks.add(
             () ->
                 Futures.captureApiException(
-                        () -> checkDeletion(topic.name(), partition.offset(), result))
+                        () -> checkDeletion(topic.name(), partition.offset(), delayed, result))
                     .exceptionally(
                         failure -> {
                           setError(result, failure);
@@ -81,7 +82,10 @@ final class DeleteRecordsHandler implements ApiHandler {
    * Returns the deletion, or nothing if the log already starts at or after {@code requestedOffset}.
    */
   private CompletableFuture<Optional<Deletion>> checkDeletion(
-      String topicName, long requestedOffset, DeleteRecordsPartitionResult result) {
+      String topicName,
+      long requestedOffset,
+      boolean delayed,
+      DeleteRecordsPartitionResult result) {
     ClusterView view = logAccess.getView();
     long partitionId = TopicLookup.getPartitionId(view, topicName, result.partitionIndex());
     Topic topic = TopicLookup.getTopic(view, topicName);
@@ -93,6 +97,10 @@ final class DeleteRecordsHandler implements ApiHandler {
     if (config.compact && !config.delete) {
       throw new PolicyViolationException(
           "The cleanup.policy of " + topicName + " does not allow deleting records.");
+    }
+    if (delayed && requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
+      // The high watermark may now include records that were written after the client's timeout.
+      throw Errors.REQUEST_TIMED_OUT.exception();
     }
     return logAccess.callWhenActive(
         partitionId,

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * leaves the connection open after a timeout, so an old request does not adopt a newer version.
  */
 public final class ChangeSubmitter {
-  private static final int MAX_REBASE_AGE_MS = 1000;
+  static final int MAX_REBASE_AGE_MS = 1000;
 
   private final ControllerAccess controller;
   private final @Nullable Broker registration;

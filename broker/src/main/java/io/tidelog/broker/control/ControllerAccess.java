@@ -94,6 +94,12 @@ public final class ControllerAccess {
         this, logAccess, brokerId, scheduler.getTimeNs(), () -> false, executor);
   }
 
+  /** Returns whether the request is so old that its client may have given up on it. */
+  public boolean mayBeAbandoned(KafkaRequest request) {
+    return scheduler.getTimeNs() - request.arrivalTimeNs()
+        > TimeUnit.MILLISECONDS.toNanos(ChangeSubmitter.MAX_REBASE_AGE_MS);
+  }
+
   public <R> CompletableFuture<R> runQuery(Query<R> query, int timeoutMs) {
     return startCall(() -> client.runQuery(query), computeDeadlineNs(timeoutMs));
   }

@@ -190,15 +190,30 @@ class StaleAdminRequestTest {
   void confirmsDeleteRecordsOnlyAtAnOwnerThatHasAppliedIt(
       long startOffset, boolean moved, Errors expected) {
     fixture.ownedPartition = createPartition(0);
-    var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(5);
+    var errors = fixture.startRequest(deleteRecords(5));
+    fixture.ownedPartition = moved ? null : createPartition(startOffset);
+    fixture.deliverAllCalls();
+    assertEquals(Set.of(expected), errors.resultNow());
+  }
+
+  @Test
+  void refusesADelayedDeleteRecordsUpToTheHighWatermark() {
+    fixture.ownedPartition = createPartition(0);
+    long version = fixture.state.getVersion();
+    long arrivalTimeNs = fixture.scheduler.getTimeNs();
+    fixture.scheduler.runFor(2000);
+    var errors = fixture.startRequest(deleteRecords(-1), arrivalTimeNs);
+    assertEquals(Set.of(Errors.REQUEST_TIMED_OUT), errors.resultNow());
+    assertEquals(version, fixture.state.getVersion());
+  }
+
+  private static ApiMessage deleteRecords(long offset) {
+    var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(offset);
     var topic =
         new DeleteRecordsRequestData.DeleteRecordsTopic()
             .setName("topic")
             .setPartitions(List.of(partition));
-    var errors = fixture.startRequest(new DeleteRecordsRequestData().setTopics(List.of(topic)));
-    fixture.ownedPartition = moved ? null : createPartition(startOffset);
-    fixture.deliverAllCalls();
-    assertEquals(Set.of(expected), errors.resultNow());
+    return new DeleteRecordsRequestData().setTopics(List.of(topic));
   }
 
   private static LeaderPartition createPartition(long logStartOffset) {

@@ -106,6 +106,13 @@ class TransactionTransitionsTest {
   }
 
   @Test
+  void refusesACommitAfterTheProducersOwnAbort() {
+    TransactionRecord aborted = rules.endWithNewEpoch(ongoing, FIRST, false).completeTransaction(0);
+
+    assertError(Errors.INVALID_TXN_STATE, () -> rules.endWithNewEpoch(aborted, FIRST, true));
+  }
+
+  @Test
   void replacesProducerIdWhenEpochsAreExhausted() {
     TransactionRecord record = empty;
     ProducerIdentity last = FIRST;

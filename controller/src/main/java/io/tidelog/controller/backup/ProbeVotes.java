@@ -9,10 +9,7 @@ import java.util.concurrent.Future;
 public final class ProbeVotes {
   private ProbeVotes() {}
 
-  /**
-   * Completes with the answer of a majority, or else with that of most controllers that have
-   * answered. Fails at a tie.
-   */
+  /** Completes with the answer of a majority, and fails if there is none. */
   public static CompletableFuture<Boolean> combineAnswers(
       List<CompletableFuture<Boolean>> answers) {
     var result = new CompletableFuture<Boolean>();
@@ -27,14 +24,13 @@ public final class ProbeVotes {
     boolean allDone = answers.stream().allMatch(CompletableFuture::isDone);
     long missingCount = countAnswers(answers, true);
     long foundCount = countAnswers(answers, false);
-    if (Math.max(missingCount, foundCount) > answers.size() / 2
-        || (allDone && missingCount != foundCount)) {
+    if (Math.max(missingCount, foundCount) > answers.size() / 2) {
       result.complete(missingCount > foundCount);
     } else if (allDone) {
       result.completeExceptionally(
           new IOException(
-              "%d controllers found the bucket probe, and %d did not. Check their object.bucket and object.endpoints"
-                  .formatted(foundCount, missingCount)));
+              "Of %d controllers, %d found the bucket probe and %d found it missing. Check their object.bucket and object.endpoints"
+                  .formatted(answers.size(), foundCount, missingCount)));
     }
   }
 

@@ -15,11 +15,12 @@ class ProbeVotesTest {
     "true false false, false",
     "false false pending, false",
     "false failed pending, pending",
-    "false failed failed, false",
+    "false failed failed, failed",
+    "false false failed, false",
     "false true failed, failed",
     "failed, failed"
   })
-  void followsMostAnswers(String answers, String expected) {
+  void followsOnlyAMajority(String answers, String expected) {
     var result =
         ProbeVotes.combineAnswers(
             Arrays.stream(answers.split(" ", -1)).map(ProbeVotesTest::createAnswer).toList());
