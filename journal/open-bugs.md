@@ -12,16 +12,14 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J2 | See [J2.md](J2.md) | `KafkaJsMoveTest.storesRecordsOfIdempotentProducer` |
 | J3 | See [J3.md](J3.md) | `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce` |
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
+| audit-5 | See the proof in [audit-5.md](audit-5.md) | `findings/audit/close_commits_undelivered_records.py` |
+| pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne` |
+| pipelines-2, pipelines-3 | Partly fixed: see [pipelines-2.md](pipelines-2.md) | None for the rest, which was found by reading |
+| audit-4 | Not tried | `findings/audit/takeover_resets_last_timestamp.py` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
-| recheck-1 | Not tried | `findings/recheck/queued_change_undoes_later_one.py` |
-| recheck-2 | Not tried | `findings/recheck/recovering-broker-downgrades-client` |
 | recheck-3 | Not tried | `findings/recheck/drain-through-controller-restart` |
-| recheck-4 | Not tried | `findings/recheck/refused-cancellation-ends-drain` |
 | recheck-5 | Not tried | `findings/recheck/scale-ignores-killed-broker` |
-| recheck-6 | Not tried | `findings/recheck/registration_refuses_change.py` |
-| libraries-4 | Not tried | `findings/libraries/producers-during-freeze` |
-| libraries-5 | Not tried | `findings/libraries/kafkajs-refresh` |
 | operator-1 | One case remains: see [control-4.md](control-4.md) | None: it equals a deliberate change after a scale-in |
 | control-1 | Fixed for one broker per machine: see [control-1.md](control-1.md) | None for the remaining cases |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
@@ -34,54 +32,25 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | None: the rest needs a build of `8f42828f` |
-| listener-2 | Not tried | `findings/listener/listings-during-takeover` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
 | J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
-| history-7 | Not tried | `findings/history/merge_extends_retention.py` |
-| history-8 | Not tried | `findings/history/merge_postpones_compaction.py` |
 | control-3 | See [control-3.md](control-3.md) | `findings/control/fast_clock_blocks_retention.py` |
 | operator-17 | Not tried | `findings/operator/upgrade_never_erases.py` |
-| history-13 | Not tried | `findings/history/stale_prefetched_lookup.py` |
 | J44 | Not tried | `DeletedUserTest.refusesWritesOnAnOpenConnection`, for the deleted user only |
 | J43 | Not tried | None: it needs a Kubernetes cluster |
 | J54 | Not tried | `DuplicateTimestampTest.answersARetryWithTheStoredAppendTime`, for the append time only |
 | J37 | Not tried | None: it needs a later release that fixes such a command |
-| guards-7 | Not tried | `findings/coordinators/groups-exhaust-heap.py` |
-| guards-8 | Not tried | `findings/guards/consumer-assignments-exhaust-heap.py --min-memory` |
-| guards-9 | Not tried | `findings/guards/streams-topology-exhausts-heap.py` |
-| guards-10 | Not tried | `findings/guards/metadata-burst-exhausts-heap.py` |
-| core-6 | Not tried | `findings/core/large-batch-heap` |
-| storage-5 | Not tried | `findings/storage/small_fetches_retain_extents.py` |
-| core-10 | Not tried | `findings/core/retired-wal-memory` |
-| fleet-10 | Not tried | `findings/fleet/large-wal-exhausts-recoverer-heap` |
 | guards-3 | See [guards-3.md](guards-3.md) | None for what remains, which needs over 128 MiB of topics from `8f42828f` |
-| record-10 | Not tried | `findings/record/shutdown-halts` |
-| J18 | Not tried | Those of record-10 and core-10, which end in that halt |
-| J17 | Not tried | None: no input is known that makes a job end its broker |
-| record-11 | Not tried | `findings/record/cut-between-requests` |
-| record-9 | Not tried | `findings/record/unreachable-broker-refilled` |
-| J25 | Not tried | `findings/limits/peer_cut_stalls_transaction.py`, for the cut between two brokers only |
-| fleet-1 | Not tried | `findings/fleet/blocklisted-writer-stays-offline` |
-| fleet-5 | Not tried | `findings/operator/wal_waits_for_dead_volume_service.py` |
-| operator-9 | Not tried | `findings/operator/mirror_not_replaced.py` |
-| fleet-3 | Not tried | `findings/fleet/small-wal-restart-leaves-partitions-offline` |
-| trace-4 | Not tried | `findings/trace/transactional-ids-exceed-wal.py` |
-| J36 | Not tried | `findings/limits/restart_beside_dead_controller.py`, for the missing leader only |
+| J18 | Partly fixed: see [J18.md](J18.md) | None: no input is known for the rest |
+| J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
+| J25 | Partly fixed: see [J25.md](J25.md) | `PartialNetworkFaultTest.keepsABrokerEmptyThroughALongCutOfAMinority` |
+| J24 | Partly fixed: see [J24.md](J24.md) | `PartialNetworkFaultTest.endsAFailedTrialWithinFiveSeconds` |
+| J36 | See the proof in [J36.md](J36.md) | `findings/limits/restart_beside_dead_controller.py` |
 | core-7 | Not tried | `findings/core/move-without-controllers` |
-| fleet-4 | Not tried | `findings/fleet/stalled-takeover-blocks-drain` |
-| fleet-6 | Not tried | `findings/fleet/kill-during-scale-out` |
-| J51 | Not tried | `findings/limits/full_wal_blocks_producer.py`, for the full WAL only |
-| fleet-11 | Not tried | `findings/fleet/takeovers-stop-at-attachment-limit` |
-| fleet-9 | Not tried | `findings/fleet/autoscaler-shrinks-in-store-outage` |
-| fleet-2 | Not tried | `findings/fleet/interrupted-rbd-create` |
-| operator-5 | Not tried | `findings/operator/shared_host_id_blocks_restart.py` |
-| admin-8 | Not tried | `findings/admin/successor_unreachable_by_brokers.py` |
-| operator-22 | Not tried | `findings/operator/foreign_disk_blocks_quorum.py` |
-| fleet-12 | Not tried | `findings/fleet/coordinators-offline-beyond-capacity` |
-| fleet-13 | Not tried | `findings/fleet/healthy-broker-evacuated-after-burst` |
-| J16 | Not tried | That of fleet-13, which has the same symptom. The common cause is not proven |
+| J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
+| fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | None for what remains. One run of its script with a power loss of the partition's owner did not show it |
 | bucket-6 | Fixed, except directly before a lost range: see [bucket-6.md](bucket-6.md) | None for the remaining case, which was found by reading |
 | J5 | Not tried | `findings/limits/send_offsets_hangs.py` |
@@ -89,23 +58,12 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | clients-6 | Not tried | `findings/clients/admin-after-scale-in` |
 | J9 | Not tried | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
-| J27 | Not tried | `findings/limits/moves_postpone_session_timeout.py` |
 | J19 | Not tried | None: it needs a stall inside librdkafka at a second point, for which there was no time |
 | J20 | Not tried | `findings/limits/timeout_after_purge_is_fatal.py` |
 | J10 | Not tried | None: the defect is in a client that CI does not install |
 | J28 | Not tried | None: it occurred only sometimes, and its trigger is unknown |
 | J11 | Not tried | None: CI does not install the Go clients |
 | J33 | Not tried | None: CI does not install franz-go, and the part about librdkafka was found by reading |
-| core-8 | Not tried | `findings/history/large_limit_blocks_tail_reads.py` |
-| history-9 | Not tried | `findings/history/waiting_partitions_block_others.py` |
-| coordinators-14 | Not tried | `findings/coordinators/large-group-locks-out-others.py` |
-| trace-3 | Not tried | `findings/trace/large-transactions-evict-ids.py` |
-| storage-8 | Not tried | `findings/storage/slow_read_of_many_partitions.py` |
-| history-17 | Not tried | `findings/history/cold_response_exceeds_limit.py` |
-| history-19 | Not tried | `ColdFetchTest.waitsForMinBytesOfColdRecords` |
-| clients-9 | Not tried | `findings/clients/find-hanging` |
-| storage-3 | Not tried | `findings/storage/key_compaction_starves_shards.py` |
-| history-18 | Not tried | `findings/history/merge_result_too_large.py` |
 | operator-18 | Not tried | `findings/operator/certificate_not_reloaded.py` |
 | guards-5 | Not tried | `findings/guards/user-name-breaks-status.py` |
 | guards-16 | Not tried | `findings/guards/lag-scrapes-block-console.py` |
@@ -116,11 +74,10 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | history-16 | Not tried | `findings/history/late_object_deletion.py` |
 | J52 | Not tried | None: found by reading, and the window lies between two consecutive system calls |
 | console-1 | Not tried | `ConsoleAccuracyTest.showsNoLatencyWhileNoBrokerAnswers` |
-| console-2 | Not tried | `findings/console/failing_volume_service_available.py` |
 | console-3 | Not tried | `ConsoleAccuracyTest.stopsReportingTheDrainOfAFencedBroker` |
 | console-4 | Not tried | `ConsoleAccuracyTest.dropsNoGroupWithoutMarkingTheListAsIncomplete`, for the groups only |
 | console-5 | Not tried | `ConsoleAccuracyTest.showsTheFirstMatchesOfANewFilter`, `ConsoleAccuracyTest.rejectsAWrongTokenInALink` |
-| J4, J6, J7, J8, J21, J22, J24, J26, J39, J45, J46, J47, J48, J49, J50, J53, J55 | Not tried | None: speed figures, or not reproduced. The README names their commands |
+| J4, J6, J7, J8, J21, J22, J26, J39, J45, J46, J47, J48, J49, J50, J53, J55 | Not tried | None: speed figures, or not reproduced. The README names their commands |
 
 ## Gaps in the tests
 
