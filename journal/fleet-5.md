@@ -13,3 +13,5 @@
 - **Cost:** even a short outage moves a service's WALs to the others, across zones if necessary, and they stay there until they are replaced.
 - **Tests:** `VolumeProvisioningTest.replacesEveryWalOfAnUnavailableService` and `replacesAFailedWalOnAnotherService`, and `NodeSelectorTest`.
   Its `leavesTheZoneOnlyIfItHasNoUsableNode` expected half of the volumes on avoided nodes, which was the bug; it now expects none there.
+
+`VolumeServiceNodeTest` required a listing to fail while one node is down. It now requires that the node is reported, and that its volumes are not taken for missing.

@@ -140,7 +140,7 @@ class VolumeServiceNodeTest extends VolumeContractTest {
   }
 
   @Test
-  void spreadsVolumesOverNodesAndNeverListsOnlySome() {
+  void spreadsVolumesOverNodesAndReportsANodeThatAListingOmits() {
     setUpVolume();
     // The hash of this token differs from that of the first volume's by one.
     String otherVolumeId = awaitResult(manager.createVolume("tokem", CAPACITY_BYTES));
@@ -148,6 +148,11 @@ class VolumeServiceNodeTest extends VolumeContractTest {
         Set.of("vol-0-", "vol-1-"),
         Set.of(volumeId.substring(0, 6), otherVolumeId.substring(0, 6)));
     assertEquals(2, awaitResult(manager.listVolumes()).size());
+    nodes.removeLast().close();
+    assertEquals(1, awaitResult(manager.listVolumes()).size());
+    String omittedId = volumeId.startsWith("vol-1-") ? volumeId : otherVolumeId;
+    assertEquals(false, manager.getAvailabilityByServiceId().get(manager.getServiceId(omittedId)));
+    assertFails(Kind.UNAVAILABLE, manager.hasVolume(omittedId));
     nodes.removeLast().close();
     assertFails(Kind.UNAVAILABLE, manager.listVolumes());
   }
