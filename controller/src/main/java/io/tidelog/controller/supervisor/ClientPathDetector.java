@@ -129,10 +129,14 @@ final class ClientPathDetector {
         servedCount += slow ? 0 : 1;
       }
     }
+    if (comparedCount == 0 && isWholeSampleCut(brokerId, health)) {
+      affectedCount = hashes.size();
+    }
     boolean hostOverdue = isAwaitedHostOverdue(sample);
     if (2 * affectedCount > comparedCount) {
       boolean partial =
           servedCount > 0
+              || comparedCount == 0
               || (hashes.size() >= BrokerHealth.MAX_CLIENT_HOST_COUNT
                   && health.requestsPerSecond() > 0);
       int maxBrokerCount = Math.max(1, context.getFleet().getActiveBrokers().size() / 3);
@@ -185,6 +189,28 @@ final class ClientPathDetector {
             && getHost(hash).contactTimeMs >= failureTimeMs
         ? failureTimeMs
         : null;
+  }
+
+  /**
+   * Returns whether a full sample is unreachable, and another broker has had contact with any host
+   * since. Hosts that no other broker reports can displace all others from a sample.
+   */
+  private boolean isWholeSampleCut(int brokerId, BrokerHealth health) {
+    Set<Integer> hashes = listClientHashes(health);
+    if (hashes.size() < BrokerHealth.MAX_CLIENT_HOST_COUNT
+        || !areAllHostsUnreachable(health)
+        || hashes.stream().anyMatch(hash -> getHost(hash).reporterCount > 1)) {
+      return false;
+    }
+    long failureTimeMs =
+        hashes.stream()
+            .mapToLong(
+                hash ->
+                    failureTimeMsByPath.getOrDefault(
+                        new ClientPath(brokerId, hash), Long.MAX_VALUE))
+            .max()
+            .orElseThrow();
+    return hostsByHash.values().stream().anyMatch(host -> host.contactTimeMs >= failureTimeMs);
   }
 
   /** A host that has traffic with most other brokers is expected on a refilled one too. */

@@ -89,6 +89,30 @@ class PartialNetworkFaultTest {
   }
 
   @Test
+  void evacuatesABrokerThatReachesNoHostOfASampleThatOnlyItKnows() {
+    startFleet(3);
+    fleet.clientHostCount = BrokerHealth.MAX_CLIENT_HOST_COUNT;
+    fleet.getBroker(1).firstClientHash = 1_000;
+    runForSeconds(5);
+
+    fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+
+    assertTrue(runUntilEvacuated(1) < 5_000);
+  }
+
+  /** One of two machines behind an address has lost power, and only broker 1 had its traffic. */
+  @Test
+  @ExpectedFailure(bug = "detection-2")
+  void keepsABrokerWhoseClientBehindNatHasFailed() {
+    startFleet(3);
+    fleet.getBroker(1).blockedClientHashes.add(2);
+
+    runForSeconds(10);
+
+    assertEquals(Set.of(), evacuatedIds);
+  }
+
+  @Test
   @ExpectedFailure(bug = "J25")
   void keepsABrokerEmptyThroughALongCutOfAMinority() {
     startFleet(3);

@@ -50,6 +50,8 @@ final class SimulatedBroker {
   /** The round-trip times that a delayed report carries instead of the current ones, or null. */
   Map<Integer, Integer> staleRoundTripMsByPeerId;
 
+  int firstClientHash = 1;
+
   /** The client hosts whose packets it does not receive. */
   final Set<Integer> blockedClientHashes = new HashSet<>();
 
@@ -204,7 +206,7 @@ final class SimulatedBroker {
 
   private Map<Integer, Integer> measureClientRoundTrips() {
     Map<Integer, Integer> timesMs = new HashMap<>();
-    for (int hash = 1; hash <= fleet.clientHostCount; hash++) {
+    for (int hash = firstClientHash; hash < firstClientHash + fleet.clientHostCount; hash++) {
       if (!blockedClientHashes.contains(hash)) {
         connectedEpochByClientHash.put(hash, brokerEpoch);
         timesMs.put(hash, clientRoundTripMs);
