@@ -35,6 +35,15 @@ final class MoveQueue {
    */
   private static final int MAX_ROUND_TARGET_COUNT = 3;
 
+  /**
+   * The moves in progress from one broker, and to one. Their partitions stay paused for as long as
+   * the controllers have no leader, because a source cannot withdraw a commit.
+   */
+  private static final int ROUND_MOVE_COUNT = 32;
+
+  /** A round may move 1/64 of its source's partitions, which bounds the rounds of a drain. */
+  private static final int ROUND_SHARE_DIVISOR = 64;
+
   private static final long MIN_RETRY_DELAY_MS = 2_000;
   private static final long MAX_RETRY_DELAY_MS = 30_000;
 
@@ -118,6 +127,17 @@ final class MoveQueue {
     }
   }
 
+  /** An evacuated broker already fails its clients, and each of its rounds is slow. */
+  private int computeMoveLimit(long sourceWalEpoch) {
+    Wal source = requireNonNull(context.getFleet().findWal(sourceWalEpoch));
+    if (context.getFleet().getHolder(source).isEvacuated()) {
+      return movesPerBroker;
+    }
+    int partitionCount = context.getPartitions().getOwnedIds(sourceWalEpoch).size();
+    return Math.min(
+        movesPerBroker, Math.max(ROUND_MOVE_COUNT, partitionCount / ROUND_SHARE_DIVISOR));
+  }
+
   private void delayRetry(Move move) {
     Retry previous = retriesByManualMove.get(move);
     long delayMs =
@@ -158,15 +178,15 @@ final class MoveQueue {
                 && !attempts.isSourceBackedOff(source)
                 && attemptCount + moves.size() < MAX_FLEET_MOVE_COUNT
                 && usedSources.add(source)) {
-              takeSourceMoves(queue, planned);
+              takeSourceMoves(queue, computeMoveLimit(source), planned);
             }
           });
       queues.values().removeIf(Deque::isEmpty);
     }
 
     /** Examines a bounded number of moves, and rotates those whose target is busy to the end. */
-    private void takeSourceMoves(Deque<Move> queue, boolean planned) {
-      int maxMoveCount = moves.size() + movesPerBroker;
+    private void takeSourceMoves(Deque<Move> queue, int moveLimit, boolean planned) {
+      int maxMoveCount = moves.size() + moveLimit;
       Set<Long> targets = new HashSet<>();
       for (int count = Math.min(queue.size(), 4 * movesPerBroker);
           count > 0 && moves.size() < maxMoveCount;
@@ -180,7 +200,7 @@ final class MoveQueue {
                   walEpoch ->
                       context.getPartitions().getIncomingIds(walEpoch).size()
                           - stalledCounts.getOrDefault(walEpoch, 0));
-          if (incomingCount < movesPerBroker
+          if (incomingCount < moveLimit
               && !attempts.isTargetBackedOff(target)
               && (targets.size() < MAX_ROUND_TARGET_COUNT || targets.contains(target))) {
             targets.add(target);

@@ -60,7 +60,7 @@ public final class SupervisorSettings {
           256,
           1,
           10_000,
-          "The most planned moves in progress from one broker, and to one broker. More means fewer commits and fewer metadata refreshes by clients.");
+          "The most planned moves in progress from one broker, and to one broker. Within that, a healthy broker moves 32 partitions at a time, or 1/64 of its partitions if that is more.");
   public static final Setting<Integer> AUTOSCALE_MIN_BROKERS =
       Setting.ofInt(
           "autoscale.min.brokers", 3, 1, 5_000, "The lower bound of the desired broker count.");

@@ -273,9 +273,9 @@ class BalancerTest {
 
   @Test
   void limitsTheMovesInProgressWhileManyBrokersDrain() {
-    var fleet = new SimulatedFleet(1, 60, Map.of());
-    fleet.createTopic(18_000);
-    List<Integer> brokerIds = IntStream.range(20, 60).boxed().toList();
+    var fleet = new SimulatedFleet(1, 80, Map.of());
+    fleet.createTopic(24_000);
+    List<Integer> brokerIds = IntStream.range(40, 80).boxed().toList();
     List<Long> walEpochs = brokerIds.stream().map(id -> fleet.getWal(id).walEpoch()).toList();
     fleet.drainBrokers(brokerIds);
 
@@ -291,7 +291,18 @@ class BalancerTest {
     }
     // The last source's round may exceed the limit.
     assertTrue(
-        maxAttemptCount >= 1_024 && maxAttemptCount < 1_024 + 256, "count=" + maxAttemptCount);
+        maxAttemptCount >= 1_024 && maxAttemptCount < 1_024 + 32, "count=" + maxAttemptCount);
+  }
+
+  @ParameterizedTest(name = "partitionsPerBroker={0}")
+  @CsvSource({"500, 32", "6400, 100", "20000, 256"})
+  void sizesARoundByThePartitionsOfItsSource(int partitionsPerBroker, int expectedMoveCount) {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    fleet.createTopic(partitionsPerBroker, 2);
+    long walEpoch = fleet.getWal(2).walEpoch();
+    fleet.drainBrokers(List.of(2));
+    fleet.runUntil(() -> !fleet.getAttemptedPartitions(walEpoch).isEmpty());
+    assertEquals(expectedMoveCount, fleet.getAttemptedPartitions(walEpoch).size());
   }
 
   @Test
