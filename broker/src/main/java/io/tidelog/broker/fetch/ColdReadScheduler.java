@@ -2,12 +2,14 @@ package io.tidelog.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.Partition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +43,9 @@ final class ColdReadScheduler {
   private boolean readRunning;
   private boolean readBlocked;
 
+  /** The entries of the latest evaluation whose read of a tail had no memory, in their order. */
+  private final ArrayDeque<FetchEntry> deferredEntries = new ArrayDeque<>();
+
   ColdReadScheduler(PartitionDirectory directory, Connection connection, FetchRequest request) {
     this.directory = directory;
     this.connection = connection;
@@ -55,6 +60,27 @@ final class ColdReadScheduler {
   void beginEvaluation() {
     readRunning = false;
     readBlocked = false;
+    clearDeferredReads();
+  }
+
+  /**
+   * Uses the memory that finished reads have returned since the last response. A running read of a
+   * tail is charged its maximum, so a consumer would otherwise need one request for every 16 moved
+   * partitions.
+   */
+  void startDeferredReads() {
+    while (!deferredEntries.isEmpty()) {
+      FetchEntry entry = deferredEntries.getFirst();
+      if (entry.partition != null && !startFirstRead(entry)) {
+        return;
+      }
+      deferredEntries.removeFirst();
+    }
+  }
+
+  /** Must precede a change of the request or of the entries' offsets. */
+  void clearDeferredReads() {
+    deferredEntries.clear();
   }
 
   /** Starts a read unless one is running, the last one has failed, or memory is short. */
@@ -66,8 +92,8 @@ final class ColdReadScheduler {
       readRunning = true;
     } else if (entry.coldReadFailed) {
       failedEntries.add(entry);
-    } else {
-      startFirstRead(entry);
+    } else if (!startFirstRead(entry) && isInTail(entry, entry.fetchOffset)) {
+      deferredEntries.add(entry);
     }
   }
 
@@ -122,7 +148,9 @@ final class ColdReadScheduler {
     return Math.clamp(Math.min(entry.maxBytes, request.maxBytes), 1, MAX_COLD_BYTES);
   }
 
-  private void startFirstRead(FetchEntry entry) {
+  /** Returns false if memory is short. */
+  @CanIgnoreReturnValue
+  private boolean startFirstRead(FetchEntry entry) {
     int maxBytes = getMaxBytes(entry);
     // The margin avoids most repetitions of a read that needs more than its predecessor.
     int expectedBytes =
@@ -131,6 +159,7 @@ final class ColdReadScheduler {
     if (entry.coldRead != null) {
       entry.coldRetryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
     }
+    return entry.coldRead != null;
   }
 
   private @Nullable ColdRead startRead(

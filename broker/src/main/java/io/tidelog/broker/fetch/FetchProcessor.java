@@ -46,6 +46,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final TrafficCounters principalCounters;
   private final FetchSession session;
   private final FetchRequest request = new FetchRequest();
+  private final ColdReadScheduler coldReads;
   private final FetchPlan plan;
 
   private Phase phase = Phase.IDLE;
@@ -65,12 +66,13 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     this.service = service;
     this.connection = connection;
     session = new FetchSession(service, connection, guard, this::onSessionChanged);
+    coldReads = new ColdReadScheduler(service.directory, connection, request);
     plan =
         new FetchPlan(
             request,
             connection,
             new FetchEvaluator(service.directory, connection, guard, request),
-            new ColdReadScheduler(service.directory, connection, request));
+            coldReads);
 
     lastResponseNs = connection.getTimeNs();
     lastUnthrottledResponseNs = lastResponseNs;
@@ -79,6 +81,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
+    coldReads.clearDeferredReads();
     reader.checkElementCount(
         Math.max(reader.getSizeBytes() / MIN_PARTITION_BYTES, session.getCandidates().size()));
     guard.beginRequest(version, reader);
@@ -170,10 +173,18 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   }
 
   @Override
+  public void onWakeUp() {
+    if (phase == Phase.IDLE) {
+      coldReads.startDeferredReads();
+    }
+  }
+
+  @Override
   public void onPeriodicCheck(long nowNs) {
     session.removeForgottenEntries();
     if (nowNs - lastUnthrottledResponseNs > COLD_RESULT_LIFETIME_NS
         && (phase == Phase.IDLE || nowNs - deadlineNs > 0)) {
+      coldReads.clearDeferredReads();
       session.discardColdReads();
     }
   }
@@ -191,6 +202,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public void onConnectionClosed() {
+    coldReads.clearDeferredReads();
     session.removeAllEntries();
   }
 

@@ -201,6 +201,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (latest != null) {
         latest.resumeRequest();
       }
+      if (lastProcessor != null) {
+        lastProcessor.onWakeUp();
+      }
       processEvents(input.getPendingInput());
     } catch (RuntimeException | Error e) {
       if (finishing) {
