@@ -71,7 +71,7 @@ public final class StaleViewGuard implements EncodingHandler {
     if (fenceCheck.checkView(startNs, nowNs)) {
       return handler.handleRequest(request, client);
     }
-    if (nowNs - startNs >= FenceCheck.TIMEOUT_NS || fenceCheck.isIsolated(nowNs)) {
+    if (nowNs - startNs >= fenceCheck.getViewTimeoutNs() || fenceCheck.isIsolated(nowNs)) {
       fenceCheck.recordRefusal(nowNs);
       return refuseRequest(request, "this broker has neither a controller nor a confirmed WAL");
     }

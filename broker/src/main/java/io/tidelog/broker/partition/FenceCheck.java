@@ -18,6 +18,9 @@ public final class FenceCheck {
   /** How often a waiting request repeats its check. */
   public static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Exceeds the time for which Ceph blocks all volumes after the loss of a zone. */
+  private static final long COMMON_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
   private static final long MAX_READ_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Supplier<ViewFreshness> viewFreshness;
@@ -50,10 +53,19 @@ public final class FenceCheck {
     return viewFreshness.get().isRecent(nowNs) || checkFence(startNs, nowNs);
   }
 
+  /**
+   * Returns how long a request for the view waits for a fence read. A broker that reaches a
+   * controller probably shares the stall with all others. If they all closed their connections,
+   * clients would send Metadata to a frozen broker, whose connection is the only one left.
+   */
+  public long getViewTimeoutNs() {
+    return viewFreshness.get().hasControllerContact() ? COMMON_STALL_TIMEOUT_NS : TIMEOUT_NS;
+  }
+
   /** Returns whether the view is old, and the fence read has just failed or is overdue. */
   public synchronized boolean isIsolated(long nowNs) {
     return !viewFreshness.get().isRecent(nowNs)
-        && ((readPending && nowNs - pendingTimeNs >= TIMEOUT_NS)
+        && ((readPending && nowNs - pendingTimeNs >= getViewTimeoutNs())
             || (hasFailed && nowNs - readTimeNs < TIMEOUT_NS));
   }
 

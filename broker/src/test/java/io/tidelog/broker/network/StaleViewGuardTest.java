@@ -20,7 +20,7 @@ class StaleViewGuardTest {
   private final AbstractRequest handshake = new ApiVersionsRequest.Builder().build();
   private final AbstractRequest versionProbe =
       new ListGroupsRequest(new ListGroupsRequestData(), (short) 0);
-  private final ViewFreshness freshness = new ViewFreshness();
+  private final ViewFreshness freshness = new ViewFreshness(() -> false);
   private boolean walConfirmed;
   private final FenceCheck fenceCheck =
       new FenceCheck(() -> freshness, () -> CompletableFuture.completedFuture(walConfirmed));

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FenceCheckTest {
-  private final ViewFreshness freshness = new ViewFreshness();
+  private boolean hasControllerContact;
+  private final ViewFreshness freshness = new ViewFreshness(() -> hasControllerContact);
   private CompletableFuture<Boolean> fenceRead;
   private final FenceCheck check =
       new FenceCheck(() -> freshness, () -> fenceRead = new CompletableFuture<>());
@@ -62,6 +63,19 @@ class FenceCheckTest {
     fenceRead.complete(false);
     assertTrue(check.isIsolated(toNs(8010)));
     assertFalse(check.isIsolated(toNs(60_000)));
+  }
+
+  @Test
+  void waitsLongerForAStalledFenceReadWhileAControllerIsReachable() {
+    hasControllerContact = true;
+    assertFalse(checkOwnership(5000));
+    assertFalse(check.isIsolated(toNs(19_000)));
+    assertFalse(check.checkView(toNs(19_000), toNs(19_000)));
+    assertTrue(check.isIsolated(toNs(20_000)));
+    fenceRead.complete(true);
+    assertFalse(checkOwnership(21_000));
+    fenceRead.complete(false);
+    assertTrue(check.isIsolated(toNs(21_010)));
   }
 
   private boolean checkOwnership(long timeMs) {

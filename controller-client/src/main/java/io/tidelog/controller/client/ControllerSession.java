@@ -82,7 +82,7 @@ public final class ControllerSession implements AutoCloseable {
   private final SessionClient client;
   private final Supplier<BrokerLoad> measureLoad;
   private final Listener listener;
-  private final ViewFreshness viewFreshness = new ViewFreshness();
+  private final ViewFreshness viewFreshness;
   private volatile long brokerEpoch = NO_EPOCH;
 
   /** Confined to heartbeatScheduler. */
@@ -114,6 +114,7 @@ public final class ControllerSession implements AutoCloseable {
     this.isProgressing = isProgressing;
     this.random = random;
     this.client = client;
+    viewFreshness = new ViewFreshness(client::hasControllerContact);
     this.measureLoad = measureLoad;
     this.listener = listener;
   }

@@ -50,6 +50,10 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private static final long CALL_TIMEOUT_MS = 15_000;
   private static final long RETRY_DELAY_MS = 100;
 
+  /** A controller that is reachable answers each poll of its term within this time. */
+  private static final long CONTACT_TIMEOUT_NS =
+      TimeUnit.MILLISECONDS.toNanos(ControllerProtocol.LEADER_TERM_POLL_MS + 1_000);
+
   /** How long one leader must keep rejecting a call before that counts as permanent. */
   private static final long REJECTION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -66,6 +70,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private long leaderTerm = NOT_LEADER;
   private String clusterId = "";
   private volatile @Nullable String lastError;
+  private volatile long contactDeadlineNs;
 
   /** When a leader was last known, or its absence last logged. */
   private long lastWarningResetNs;
@@ -82,6 +87,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     rpcClient = new RpcClient(eventLoop, settings);
     scheduler = new EventLoopScheduler(eventLoop, new Object());
     lastWarningResetNs = scheduler.getTimeNs();
+    contactDeadlineNs = scheduler.getTimeNs();
     leaderTerms = new long[addresses.size()];
     scheduler.execute(
         () ->
@@ -124,6 +130,11 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
                         address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
             Function.identity(),
             false));
+  }
+
+  @Override
+  public boolean hasControllerContact() {
+    return scheduler.getTimeNs() - contactDeadlineNs < 0;
   }
 
   /** Returns the latest failure to reach a controller, to explain a call that does not complete. */
@@ -183,6 +194,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
             knownTerm,
             2 * ControllerProtocol.LEADER_TERM_POLL_MS),
         response -> {
+          contactDeadlineNs = scheduler.getTimeNs() + CONTACT_TIMEOUT_NS;
           successors.recordList(index, response.controllerAddresses());
           if (response.term() == NOT_LEADER || response.servesBucketProbes()) {
             addressesWithoutBucketProbes.remove(addresses.get(index));

@@ -12,6 +12,11 @@ public interface SessionClient extends ControllerClient, AutoCloseable {
 
   CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll);
 
+  /** Returns whether any controller, leader or not, is known to have answered recently. */
+  default boolean hasControllerContact() {
+    return false;
+  }
+
   @Override
   default void close() {}
 }

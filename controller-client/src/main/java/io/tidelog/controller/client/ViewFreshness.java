@@ -1,6 +1,7 @@
 package io.tidelog.controller.client;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Whether a broker's view still follows the controller's state. Times are those at which requests
@@ -13,12 +14,22 @@ public final class ViewFreshness {
 
   private static final long MAX_HEARTBEAT_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private final BooleanSupplier hasControllerContact;
   private volatile boolean hasPolled;
   private volatile long pollTimeNs;
   private volatile long heartbeatTimeNs;
 
   /** When the heartbeats last resumed. The controller may have fenced the broker before that. */
   private volatile long resumeTimeNs;
+
+  public ViewFreshness(BooleanSupplier hasControllerContact) {
+    this.hasControllerContact = hasControllerContact;
+  }
+
+  /** See {@link SessionClient#hasControllerContact}. It is no evidence for the view's age. */
+  public boolean hasControllerContact() {
+    return hasControllerContact.getAsBoolean();
+  }
 
   /** Records a new registration, whose first poll follows. */
   public void recordRegistration(long nowNs) {

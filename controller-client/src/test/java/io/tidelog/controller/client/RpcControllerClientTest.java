@@ -1,5 +1,7 @@
 package io.tidelog.controller.client;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -82,6 +84,15 @@ class RpcControllerClientTest {
     second.leaderTerm.complete(new LeaderTerm(2, "cluster", false));
     assertEquals(RESULT, result.get());
     assertNull(client.getLastError());
+  }
+
+  @Test
+  void hasContactOnlyAfterAControllerHasAnswered() throws Exception {
+    assertFalse(client.hasControllerContact());
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.result.complete(RESULT);
+    assertEquals(RESULT, client.submitCommand(COMMAND).get());
+    assertTrue(client.hasControllerContact());
   }
 
   @Test
