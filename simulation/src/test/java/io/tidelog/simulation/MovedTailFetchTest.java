@@ -3,25 +3,25 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
-import java.util.Map;
-import java.util.List;
 import java.util.Collections;
-import java.util.SplittableRandom;
-import io.tidelog.metadata.model.PartitionIds;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,10 @@ class MovedTailFetchTest {
         .getScheduler()
         .awaitResult(
             cluster.createTopic(
-                "events", PARTITION_COUNT, Map.of(), Collections.nCopies(PARTITION_COUNT, SOURCE_ID)));
+                "events",
+                PARTITION_COUNT,
+                Map.of(),
+                Collections.nCopies(PARTITION_COUNT, SOURCE_ID)));
     Topic topic = cluster.listTopics().getFirst();
     List<Long> partitionIds =
         IntStream.range(0, PARTITION_COUNT)
@@ -63,7 +66,8 @@ class MovedTailFetchTest {
             partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> TARGET_ID))));
     runUntilServed(partitionIds, TARGET_ID);
 
-    Set<Integer> unreadIndexes = new TreeSet<>(IntStream.range(0, PARTITION_COUNT).boxed().toList());
+    Set<Integer> unreadIndexes =
+        new TreeSet<>(IntStream.range(0, PARTITION_COUNT).boxed().toList());
     fetchPartitions(topic, unreadIndexes);
     cluster.getScheduler().runFor(100);
     fetchPartitions(topic, unreadIndexes);
@@ -85,7 +89,8 @@ class MovedTailFetchTest {
               new ProduceRequestData.PartitionProduceData()
                   .setIndex(index)
                   .setRecords(
-                      MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]))));
+                      MemoryRecords.withRecords(
+                          Compression.NONE, new SimpleRecord(new byte[1000]))));
     }
     var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(10_000);
     request.topicData().add(data);
@@ -115,9 +120,10 @@ class MovedTailFetchTest {
     }
     var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1);
     request.topics().add(fetchTopic);
-    ((FetchResponseData) callBroker(TARGET_ID, request, FETCH_VERSION)).responses().stream()
-        .flatMap(response -> response.partitions().stream())
-        .filter(partition -> FetchResponse.recordsSize(partition) > 0)
-        .forEach(partition -> unreadIndexes.remove(partition.partitionIndex()));
+    ((FetchResponseData) callBroker(TARGET_ID, request, FETCH_VERSION))
+        .responses().stream()
+            .flatMap(response -> response.partitions().stream())
+            .filter(partition -> FetchResponse.recordsSize(partition) > 0)
+            .forEach(partition -> unreadIndexes.remove(partition.partitionIndex()));
   }
 }

@@ -21,7 +21,9 @@ public interface RequestProcessor {
     return 0;
   }
 
-  /** Follows {@link Connection#wakeUp} if no other processor has started a request since this one. */
+  /**
+   * Follows {@link Connection#wakeUp} if no other processor has started a request since this one.
+   */
   default void onWakeUp() {}
 
   /** Lets the processor release what an inactive client holds. Called about once a second. */
