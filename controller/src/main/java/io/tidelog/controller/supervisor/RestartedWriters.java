@@ -16,17 +16,27 @@ final class RestartedWriters {
   /** The source of each takeover since the last time that none was in progress. */
   private final Map<Long, String> writerHostIdByWalEpoch = new HashMap<>();
 
+  /** Whether every partition was in a REVOKED WAL at some time during those takeovers. */
+  private boolean allOwnersRevoked;
+
   void trackTakeovers(LeaderContext context) {
     FleetTable fleet = context.getFleet();
-    List<Wal> sources =
-        fleet.getWals().stream()
-            .filter(wal -> !wal.isWritable() && context.getOwnedCount(wal) > 0)
-            .toList();
+    List<Wal> owners =
+        fleet.getWals().stream().filter(wal -> context.getOwnedCount(wal) > 0).toList();
+    List<Wal> sources = owners.stream().filter(wal -> !wal.isWritable()).toList();
     if (sources.isEmpty()) {
       writerHostIdByWalEpoch.clear();
+      allOwnersRevoked = false;
+    } else {
+      allOwnersRevoked |= owners.stream().allMatch(wal -> wal.phase() == Wal.Phase.REVOKED);
     }
     sources.forEach(
         wal -> writerHostIdByWalEpoch.put(wal.walEpoch(), fleet.getVolume(wal).writerHostId()));
+  }
+
+  /** The count alone misses a graceful stop, whose drains leave all partitions with one writer. */
+  boolean isFleetRestarting(FleetTable fleet, List<Wal> targetWals) {
+    return allOwnersRevoked || countWithoutTarget(fleet, targetWals) > targetWals.size();
   }
 
   /**
@@ -34,7 +44,7 @@ final class RestartedWriters {
    * targetWals}. A host without a registration counts, since its broker may have restarted on
    * another host.
    */
-  int countWithoutTarget(FleetTable fleet, List<Wal> targetWals) {
+  private int countWithoutTarget(FleetTable fleet, List<Wal> targetWals) {
     List<String> hostIds = new ArrayList<>();
     for (String hostId : writerHostIdByWalEpoch.values()) {
       // A broker that has restarted repeatedly has written several sources.

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,9 @@ final class TakeoverPlanner {
 
   private final Map<Long, Long> lastPlanTimeMsByHolderEpoch = new HashMap<>();
 
+  /** The moves of each source's pending command, which the state may not show yet. */
+  private final Map<SourceKey, List<Move>> pendingMovesBySource = new LinkedHashMap<>();
+
   TakeoverPlanner(
       LeaderContext context,
       FailureDetector detector,
@@ -98,6 +102,7 @@ final class TakeoverPlanner {
     unplacedTimeMsByWalEpoch
         .keySet()
         .removeIf(walEpoch -> context.getPartitions().getOwnedIds(walEpoch).isEmpty());
+    pendingMovesBySource.keySet().removeIf(key -> !context.isPending(key));
     restartedWriters.trackTakeovers(context);
     List<Wal> sources = context.getFleet().getWals().stream().filter(this::needsAttempts).toList();
     if (sources.isEmpty()) {
@@ -110,10 +115,14 @@ final class TakeoverPlanner {
     Load unit = loads.computeUnit(Math.max(1, targetWals.size()));
     List<WalLoad> targets = capacities.createTargets(targetWals);
     long partitionLimit = computeStartupLimit(targetWals, nowMs);
+    Map<Long, List<Move>> pendingMovesByTarget = groupPendingMovesByTarget();
     for (WalLoad target : targets) {
       Load load = getExpectedLoad(target.walEpoch);
       target.load = load.divideByUnit(unit);
       target.freeCount = Math.min(target.freeCount, partitionLimit - (long) load.partitions());
+      for (Move move : pendingMovesByTarget.getOrDefault(target.walEpoch, List.of())) {
+        target.addPartition(loads.getPartitionLoad(move.partitionId()).divideByUnit(unit));
+      }
     }
     for (Wal source : sources) {
       List<Move> moves = planMoves(source, targets, unit);
@@ -121,10 +130,20 @@ final class TakeoverPlanner {
         lastPlanTimeMsByHolderEpoch.put(source.holderEpoch(), nowMs);
       }
       if (!moves.isEmpty()) {
-        context.submitCommand(
-            new SourceKey(source.walEpoch()), new SupervisorCommand.BeginHandoffs(moves));
+        var key = new SourceKey(source.walEpoch());
+        pendingMovesBySource.put(key, moves);
+        context.submitCommand(key, new SupervisorCommand.BeginHandoffs(moves));
       }
     }
+  }
+
+  private Map<Long, List<Move>> groupPendingMovesByTarget() {
+    PartitionTable partitions = context.getPartitions();
+    return pendingMovesBySource.values().stream()
+        .flatMap(List::stream)
+        .filter(move -> partitions.getOwnedIds(move.sourceWalEpoch()).contains(move.partitionId()))
+        .filter(move -> partitions.getPartition(move.partitionId()).attempt() == null)
+        .collect(Collectors.groupingBy(Move::targetWalEpoch));
   }
 
   private boolean needsAttempts(Wal wal) {
@@ -145,7 +164,7 @@ final class TakeoverPlanner {
             .anyMatch(timeMs -> nowMs - timeMs > STARTUP_TIMEOUT_MS);
     return timedOut
             || 2 * targetCount >= brokerCount
-            || targetCount >= restartedWriters.countWithoutTarget(context.getFleet(), targetWals)
+            || !restartedWriters.isFleetRestarting(context.getFleet(), targetWals)
         ? Long.MAX_VALUE
         : Math.max(
             MIN_STARTUP_PARTITION_LIMIT,

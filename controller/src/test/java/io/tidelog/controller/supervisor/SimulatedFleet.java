@@ -46,10 +46,10 @@ import java.util.stream.IntStream;
  * {@link SimulatedBroker}s. Deterministic for a given seed.
  */
 final class SimulatedFleet {
-  private static final long COMMIT_DELAY_MS = 2;
   private static final long PROBE_TIMEOUT_MS = 300;
   private static final long TIMEOUT_MS = 300_000;
 
+  long commitDelayMs = 2;
   boolean walLossStored = true;
   final ManualScheduler scheduler = new ManualScheduler();
   final ClusterState state = new ClusterState();
@@ -177,7 +177,7 @@ final class SimulatedFleet {
 
   CompletableFuture<CommandResult> submitAsync(Command command) {
     var result = new CompletableFuture<CommandResult>();
-    scheduler.scheduleMs(COMMIT_DELAY_MS, () -> result.complete(applyCommand(command)));
+    scheduler.scheduleMs(commitDelayMs, () -> result.complete(applyCommand(command)));
     return result;
   }
 

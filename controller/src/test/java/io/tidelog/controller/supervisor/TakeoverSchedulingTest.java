@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takeovers that coincide with a scale-out, a restart or a drain. Durations are simulated time. */
 class TakeoverSchedulingTest {
@@ -43,6 +45,27 @@ class TakeoverSchedulingTest {
 
     assertEquals(2 * PARTITIONS_PER_BROKER, fleet.describeCluster().unavailablePartitionCount());
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 20_000);
+  }
+
+  /** The drains of a graceful stop leave all partitions in the WALs of the last brokers. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void limitsARestartedFleetWhosePartitionsWereInFewWals(int sourceCount) {
+    var fleet = new SimulatedFleet(1, sourceCount, SLOW_CREATION);
+    fleet.createTopic(8 * PARTITIONS_PER_BROKER);
+    fleet.scheduler.runFor(60_000);
+
+    assertRestartKeepsLimit(fleet);
+  }
+
+  @Test
+  void limitsARestartedFleetWhileCommitsAreSlow() {
+    var fleet = new SimulatedFleet(1, 8, SLOW_CREATION);
+    fleet.createTopic(8 * PARTITIONS_PER_BROKER);
+    fleet.scheduler.runFor(60_000);
+    fleet.commitDelayMs = 350;
+
+    assertRestartKeepsLimit(fleet);
   }
 
   @Test
@@ -80,6 +103,28 @@ class TakeoverSchedulingTest {
     fleet.drainBrokers(List.of(recovererId));
 
     assertTrue(fleet.runUntil(() -> !fleet.getBroker(recovererId).isRunning()) <= 20_000);
+  }
+
+  private static void assertRestartKeepsLimit(SimulatedFleet fleet) {
+    List<Long> oldWalEpochs = fleet.state.getFleet().getWals().stream().map(Wal::walEpoch).toList();
+    fleet.getRunningBrokers().forEach(SimulatedBroker::killProcess);
+    fleet.scheduler.runFor(20_000);
+    fleet.replaceLeader();
+    IntStream.range(0, 8).forEach(fleet::startBroker);
+
+    fleet.runUntil(
+        () -> {
+          int maxCount =
+              fleet.state.getFleet().getTargetWals().stream()
+                  .filter(wal -> !oldWalEpochs.contains(wal.walEpoch()))
+                  .mapToInt(wal -> fleet.state.getPartitions().getOwnedIds(wal.walEpoch()).size())
+                  .max()
+                  .orElse(0);
+          assertTrue(maxCount <= 2 * PARTITIONS_PER_BROKER, "maxCount=" + maxCount);
+          return fleet.isSettled()
+              && oldWalEpochs.stream()
+                  .allMatch(epoch -> fleet.state.getFleet().findWal(epoch) == null);
+        });
   }
 
   private static void assertDrainCompletes(SimulatedFleet fleet) {
