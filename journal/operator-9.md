@@ -12,5 +12,6 @@
   duplicates, and deletions that wrongly answered `NOT_FOUND`. Unknown volumes of other generations are kept: after a lossy restore they may
   hold entries that the state lacks.
 - **Cost:** one listing every 30 s. With one of two services down, both volumes share a service; the alternative was a single volume.
+  If that service fails next, the return of the other does not help ([services-2](services-2.md)).
 - **Tests:** `VolumeProvisioningTest.replacesTheMirrorWithoutAnUnavailableService`, `racesAMirrorVolumeWhoseCreationKeepsFailing` and
   `deletesOnlyMirrorVolumesThatNoLeaderCanAdopt`.

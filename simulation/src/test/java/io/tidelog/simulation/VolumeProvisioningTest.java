@@ -3,8 +3,10 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.service.DeviceCommand;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.Collections;
@@ -81,6 +83,54 @@ class VolumeProvisioningTest {
   }
 
   @ParameterizedTest
+  @ValueSource(classes = {DeviceCommand.Read.class, DeviceCommand.Write.class})
+  void keepsTheMirrorOffAServiceThatAnswersListingsButFailsIo(Class<?> commandType) {
+    startCluster(1, 2);
+
+    volumes.failCommands(0, commandType);
+    cluster.getScheduler().runFor(45_000);
+
+    for (int second = 0; second < 300; second++) {
+      assertEquals(List.of("1"), listMirrorServiceIds());
+      cluster.getScheduler().runFor(1_000);
+    }
+    volumes.startNode(0);
+    cluster.runUntil(
+        "the mirror has two services and no other volume",
+        () -> listMirrorServiceIds().size() == 2 && countMirrorVolumes() == 2);
+  }
+
+  @Test
+  void restoresWithoutAServiceThatTheMirrorHasLeft() {
+    moveMirrorToSecondService();
+    cluster.getController().loseDisks(0);
+    // All simulated processes share one manager. That of a real restore has seen no failure.
+    volumes.startNode(0);
+    cluster.getScheduler().awaitResult(volumes.listVolumes());
+    volumes.stopNode(0, false);
+
+    var restore =
+        cluster
+            .getController()
+            .restoreDisks(cluster.createProcess("restore"), volumes.createHost("restore"));
+
+    cluster.getScheduler().runUntil(restore::isDone, 40_000);
+    restore.join();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "services-2")
+  void servesWithAReturnedServiceAfterTheOnlyServiceOfTheMirrorFails() {
+    moveMirrorToSecondService();
+
+    volumes.stopNode(1, false);
+    volumes.startNode(0);
+    cluster.getScheduler().runFor(60_000);
+
+    assertEquals(List.of("0"), listWalServiceIds());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void racesAWalVolumeWhoseCreationKeepsFailing(int failingTokenCount) {
     scenario = new Scenario(2, 1, 1 << 20, Map.of("volume.spare.count", "0"));
@@ -144,6 +194,12 @@ class VolumeProvisioningTest {
             Map.of(FakeVolumeService.NODE_COUNT_KEY, String.valueOf(nodeCount)));
     cluster = scenario.cluster;
     volumes = cluster.getVolumes();
+  }
+
+  private void moveMirrorToSecondService() {
+    startCluster(1, 2);
+    volumes.stopNode(0, false);
+    cluster.getScheduler().runFor(60_000);
   }
 
   private void failNextTokens(int tokenCount) {

@@ -4,6 +4,7 @@ import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupStore;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -24,7 +25,7 @@ public record MirrorContext(
   CompletableFuture<MirrorPair> createPair(
       TaskScope scope, String clusterId, long generationNumber, long pairNumber) {
     return new PairCreation(this, scope, getClientTokenPrefix(clusterId, generationNumber), false)
-        .createPair(pairNumber);
+        .createPair(pairNumber, Set.of());
   }
 
   /** A volume's client token is this prefix and a number, which is unique in the generation. */

@@ -153,8 +153,10 @@ public final class MirrorRestore {
             .filter(candidate -> !skippedGenerationNumbers.contains(candidate))
             .findFirst()
             .orElseThrow();
-    return context
-        .createPair(scope, state.getClusterId(), number, 0)
+    // The listing tells the manager which services are unavailable for the new pair.
+    return scope
+        .retryCall("list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes)
+        .thenCompose(_ -> context.createPair(scope, state.getClusterId(), number, 0))
         .thenCompose(
             pair -> {
               var entry =

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,8 +109,13 @@ final class MirrorRotation implements BackupSource {
     String tokenPrefix =
         MirrorContext.getClientTokenPrefix(
             state.getClusterId(), requireNonNull(state.getGeneration()).number());
+    Set<String> avoidedServiceIds =
+        pair.getVolumes().stream()
+            .filter(volume -> volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT)
+            .map(volume -> context.volumeManager().getServiceId(volume.getVolumeId()))
+            .collect(Collectors.toSet());
     return new PairCreation(context, scope, tokenPrefix, true)
-        .createPair(cursor.pair().number() + 1)
+        .createPair(cursor.pair().number() + 1, avoidedServiceIds)
         .thenCompose(next -> proposer.submitAction(new LogEntry.SwitchMirror(next)));
   }
 

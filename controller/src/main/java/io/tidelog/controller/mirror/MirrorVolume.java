@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.volume.BlockVolume;
@@ -68,6 +69,31 @@ final class MirrorVolume implements AutoCloseable {
     return pair.volumeIds().stream()
         .map(volumeId -> new MirrorVolume(context, pair, volumeId))
         .toList();
+  }
+
+  /** Reads and rewrites the heartbeat block of an attached volume once, without retries. */
+  static CompletableFuture<Void> probeVolume(MirrorContext context, String volumeId) {
+    byte[] block = createRandomBlock(context);
+    CompletableFuture<BlockVolume> opened = context.volumeHost().openVolume(volumeId);
+    CompletableFuture<Void> probe =
+        opened.thenCompose(
+            volume ->
+                volume
+                    .readBlocks(HEARTBEAT_POSITION, block.length)
+                    .thenAccept(ByteBuf::release)
+                    .thenCompose(
+                        _ ->
+                            volume.writeBlocks(HEARTBEAT_POSITION, Unpooled.wrappedBuffer(block))));
+    // Stalled I/O must not keep the volume's lock, which the next attempt or CurrentPair needs.
+    context
+        .scheduler()
+        .scheduleMs(
+            OPERATION_TIMEOUT_MS,
+            () -> probe.completeExceptionally(new TimeoutException("The probe timed out")));
+    return probe.whenComplete(
+        (_, _) -> {
+          var _ = opened.thenAccept(BlockVolume::close);
+        });
   }
 
   String getVolumeId() {
@@ -175,11 +201,13 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   private CompletableFuture<Void> writeRandomValue(long position) {
-    return writeBytes(
-        position,
-        ByteBuffer.allocate(BlockVolume.BLOCK_SIZE_BYTES)
-            .putLong(context.random().nextLong())
-            .array());
+    return writeBytes(position, createRandomBlock(context));
+  }
+
+  private static byte[] createRandomBlock(MirrorContext context) {
+    return ByteBuffer.allocate(BlockVolume.BLOCK_SIZE_BYTES)
+        .putLong(context.random().nextLong())
+        .array();
   }
 
   private CompletableFuture<Long> readValue(long position) {

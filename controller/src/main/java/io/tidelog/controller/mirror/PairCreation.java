@@ -4,12 +4,13 @@ import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumePlacement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Provides the volumes of one new pair. A creation or an attachment may fail permanently, so after
- * each timeout another volume races the earlier ones, and the first two form the pair. {@link
+ * Provides the volumes of one new pair. A creation, an attachment or I/O may fail permanently, so
+ * after each timeout another volume races the earlier ones, and the first two form the pair. {@link
  * MirrorAuditor} deletes the others. Confined to the scheduler.
  */
 final class PairCreation {
@@ -32,11 +33,12 @@ final class PairCreation {
     this.attachesVolumes = attachesVolumes;
   }
 
-  CompletableFuture<MirrorPair> createPair(long minPairNumber) {
+  /** The racing volumes ignore {@code avoidedServiceIds}, since the other services may fail too. */
+  CompletableFuture<MirrorPair> createPair(long minPairNumber, Set<String> avoidedServiceIds) {
     // Tokens that end in consecutive numbers select different nodes of the volume service.
     nextTokenNumber = minPairNumber * MirrorPair.VOLUME_COUNT;
     for (int index = 0; index < MirrorPair.VOLUME_COUNT; index++) {
-      startVolume();
+      startVolume(avoidedServiceIds);
     }
     scheduleRace(INITIAL_TIMEOUT_MS);
     return result;
@@ -47,23 +49,26 @@ final class PairCreation {
         timeoutMs,
         () -> {
           if (!result.isDone()) {
-            startVolume();
+            startVolume(Set.of());
             scheduleRace(2 * timeoutMs);
           }
         });
   }
 
-  private void startVolume() {
+  private void startVolume(Set<String> avoidedServiceIds) {
     long tokenNumber = nextTokenNumber++;
-    CompletableFuture<String> created = createVolume(tokenPrefix + tokenNumber);
+    CompletableFuture<String> created = createVolume(tokenPrefix + tokenNumber, avoidedServiceIds);
     var _ =
-        (attachesVolumes ? created.thenCompose(this::attachVolume) : created)
+        (attachesVolumes
+                ? created.thenCompose(this::attachVolume).thenCompose(this::probeVolume)
+                : created)
             .thenAccept(volumeId -> addVolume(tokenNumber, volumeId));
   }
 
   /** Like {@link #attachVolume}, stops its retries once the pair is complete. */
-  private CompletableFuture<String> createVolume(String clientToken) {
-    var placement = new VolumePlacement(context.volumeHost().getHostId());
+  private CompletableFuture<String> createVolume(
+      String clientToken, Set<String> avoidedServiceIds) {
+    var placement = new VolumePlacement(context.volumeHost().getHostId(), "", avoidedServiceIds);
     return scope.retryCall(
         "create a mirror volume",
         TaskScope.CLOUD_TIMEOUT_MS,
@@ -86,6 +91,17 @@ final class PairCreation {
                 : manager
                     .attachVolume(volumeId, context.volumeHost().getHostId())
                     .thenApply(_ -> volumeId));
+  }
+
+  /** A service may create and attach volumes although their I/O fails. */
+  private CompletableFuture<String> probeVolume(String volumeId) {
+    return scope.retryCall(
+        "access the mirror's new volumeId=" + volumeId,
+        MirrorVolume.OPERATION_TIMEOUT_MS,
+        () ->
+            result.isDone()
+                ? CompletableFuture.completedFuture(volumeId)
+                : MirrorVolume.probeVolume(context, volumeId).thenApply(_ -> volumeId));
   }
 
   /** The pair's number covers every token that was used, so the next pair shares none of them. */

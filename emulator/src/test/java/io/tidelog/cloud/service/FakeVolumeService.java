@@ -74,11 +74,17 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   public void startNode(int nodeIndex) {
     node.frozenByStoppedIndex.remove(nodeIndex);
+    node.failingTypeByNodeIndex.remove(nodeIndex);
   }
 
   /** Fails each creation whose clientToken matches, as for an incomplete RBD image. */
   public void failCreations(Predicate<String> isFailingToken) {
     node.isFailingToken = isFailingToken;
+  }
+
+  /** Fails a node's device commands of one type. The node answers all other requests. */
+  public void failCommands(int nodeIndex, Class<?> commandType) {
+    node.failingTypeByNodeIndex.put(nodeIndex, commandType);
   }
 
   public FaultInjector getFaults() {
@@ -105,6 +111,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
   private static final class Node {
     final MemoryVolumeStorage storage;
     final Map<Integer, Boolean> frozenByStoppedIndex = new HashMap<>();
+    final Map<Integer, Class<?>> failingTypeByNodeIndex = new HashMap<>();
     Predicate<String> isFailingToken = _ -> false;
     VolumeService service;
     private final Scheduler scheduler;
@@ -139,6 +146,8 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
     CompletableFuture<VolumeResponse> handleRequest(int nodeIndex, VolumeRequest request) {
       if (!frozenByStoppedIndex.containsKey(nodeIndex)
+          && !(request instanceof VolumeRequest.SubmitCommand submission
+              && submission.command().getClass().equals(failingTypeByNodeIndex.get(nodeIndex)))
           && !(request instanceof VolumeRequest.CreateVolume creation
               && isFailingToken.test(creation.clientToken()))) {
         return service.handleRequest(request);
