@@ -32,6 +32,7 @@ import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogDependencies;
 import io.tidelog.log.LogStatistics;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
@@ -280,14 +281,16 @@ public final class BrokerNode implements Node {
 
   private BrokerLoad measureLoad() {
     LogStatistics statistics = log.getRecentStatistics();
+    StateUsage stateUsage = log.getStateUsage();
     return new BrokerLoad(
         log.getPartitionLoads(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
         warmUp.isRunning() ? BrokerHealth.WARMING_UP : monitor.getHealth(),
         controlPlane.getCoordinatorState(),
-        log.getStateUsage().computeMeanPartitionBytes(),
-        statistics.unloadedHolderEpochs());
+        stateUsage.computeMeanPartitionBytes(),
+        statistics.unloadedHolderEpochs(),
+        stateUsage.partitionCount());
   }
 
   private ViewFreshness getViewFreshness() {

@@ -18,6 +18,7 @@ import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogDependencies;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.LogStatistics;
+import io.tidelog.log.api.StateUsage;
 import io.tidelog.log.PeerRequest;
 import io.tidelog.log.PeerResponse;
 import io.tidelog.log.api.LeaderPartition;
@@ -229,14 +230,16 @@ final class SimulatedBroker {
 
   private BrokerLoad measureLoad() {
     LogStatistics statistics = log.getStatistics();
+    StateUsage stateUsage = log.getStateUsage();
     return new BrokerLoad(
         List.of(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
         BrokerHealth.UNMEASURED,
         CoordinatorState.EMPTY,
-        log.getStateUsage().computeMeanPartitionBytes(),
-        statistics.unloadedHolderEpochs());
+        stateUsage.computeMeanPartitionBytes(),
+        statistics.unloadedHolderEpochs(),
+        stateUsage.partitionCount());
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */

@@ -65,11 +65,14 @@ final class LoadTracker {
       BrokerHealth health,
       List<Long> unloadedHolderEpochs) {}
 
+  /** The mean size of the state of the {@code partitionCount} partitions that a WAL had. */
+  record StateReport(long meanBytes, int partitionCount) {}
+
   private final LeaderContext context;
   private final Load brokerCapacity;
   private final Long2ObjectHashMap<Estimate> estimates = new Long2ObjectHashMap<>();
   private final Map<Long, Load> loadsByWalEpoch = new HashMap<>();
-  private final Map<Long, Long> meanStateBytesByWalEpoch = new HashMap<>();
+  private final Map<Long, StateReport> stateReportsByWalEpoch = new HashMap<>();
   private final Map<Long, Report> reportsByBrokerEpoch = new HashMap<>();
 
   /** The sum of the WALs' loads would count a moved partition twice until its source reports. */
@@ -112,14 +115,14 @@ final class LoadTracker {
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         updateEstimates(wal.walEpoch(), samples);
-        meanStateBytesByWalEpoch.put(wal.walEpoch(), report.meanStateBytes());
+        stateReportsByWalEpoch.put(wal.walEpoch(), new StateReport(report.meanStateBytes(), report.statePartitionCount()));
       }
     }
   }
 
-  /** Returns the last report of the WAL's writer for each of its partitions, or 0. */
-  long getMeanStateBytes(long walEpoch) {
-    return meanStateBytesByWalEpoch.getOrDefault(walEpoch, 0L);
+  /** Returns the last report of the WAL's writer, or an empty one. */
+  StateReport getStateReport(long walEpoch) {
+    return stateReportsByWalEpoch.getOrDefault(walEpoch, new StateReport(0, 0));
   }
 
   /** Returns whether {@code holder} has dropped the state of a recovered WAL from its memory. */
@@ -219,7 +222,7 @@ final class LoadTracker {
   /** Drops what belongs to deleted partitions, removed WALs and earlier registrations. */
   void removeObsoleteEntries() {
     FleetTable fleet = context.getFleet();
-    meanStateBytesByWalEpoch
+    stateReportsByWalEpoch
         .keySet()
         .removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     loadsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);

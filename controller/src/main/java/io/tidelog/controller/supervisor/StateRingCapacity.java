@@ -89,7 +89,8 @@ final class StateRingCapacity {
     if (partitionCount <= 0 || context.getFleet().getActiveBrokers().isEmpty()) {
       return null;
     }
-    long freeBytes = sumCapacityBytes(context.getFleet().getActiveBrokers()) - computeTotalBytes();
+    // The last 1/16 holds the reserves for transactions and small offset commits.
+    long freeBytes = sumCapacityBytes(context.getFleet().getActiveBrokers()) * 15 / 16 - computeTotalBytes();
     long creatableCount =
         Math.min(
             freeBytes / MIN_PARTITION_BYTES,
@@ -119,12 +120,15 @@ final class StateRingCapacity {
   }
 
   private long computeTotalBytes() {
-    return context.getFleet().getWals().stream()
-        .mapToLong(
-            wal ->
-                context.getOwnedCount(wal)
-                    * Math.max(MIN_PARTITION_BYTES, loads.getMeanStateBytes(wal.walEpoch())))
-        .sum();
+    return context.getFleet().getWals().stream().mapToLong(this::estimateStateBytes).sum();
+  }
+
+  /** Partitions that the WAL has gained since its last report count as empty. */
+  private long estimateStateBytes(Wal wal) {
+    LoadTracker.StateReport report = loads.getStateReport(wal.walEpoch());
+    long ownedCount = context.getOwnedCount(wal);
+    long reportedCount = Math.min(ownedCount, report.partitionCount());
+    return reportedCount * report.meanBytes() + (ownedCount - reportedCount) * MIN_PARTITION_BYTES;
   }
 
   private long computeCapacityAfterFailure() {

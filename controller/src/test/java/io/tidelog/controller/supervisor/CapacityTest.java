@@ -199,10 +199,22 @@ class CapacityTest {
         Status.INSUFFICIENT_CAPACITY, fleet.getSupervisor().findRefusal(extension).status());
   }
 
+  @Test
+  void countsPartitionsCreatedSinceTheLastReportAsEmpty() {
+    SimulatedFleet fleet = createFleet(2, 200_000);
+    fleet.createTopic(200);
+    reportMeanStateBytes(fleet, 1 << 20);
+
+    assertEquals(Status.OK, createTopic(fleet, "first", 4_000));
+
+    var extension = new TopicCommand.CreatePartitions(getTopicId("first"), 8_000, List.of());
+    assertNull(fleet.getSupervisor().findRefusal(extension));
+  }
+
   private static void reportMeanStateBytes(SimulatedFleet fleet, long sizeBytes) {
     var load =
         new BrokerLoad(
-            List.of(), 0, 0, BrokerHealth.UNMEASURED, CoordinatorState.EMPTY, sizeBytes, List.of());
+            List.of(), 0, 0, BrokerHealth.UNMEASURED, CoordinatorState.EMPTY, sizeBytes, List.of(), 100);
     fleet
         .state
         .getFleet()

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param meanStateBytes the state that a handoff transfers, for each partition of its WAL
  * @param unloadedHolderEpochs of the recovered WALs whose state it has dropped from memory
+ * @param statePartitionCount the partitions over which {@code meanStateBytes} was measured
  */
 public record BrokerLoad(
     List<PartitionLoad> partitions,
@@ -15,14 +16,15 @@ public record BrokerLoad(
     BrokerHealth health,
     CoordinatorState coordinatorState,
     long meanStateBytes,
-    List<Long> unloadedHolderEpochs) {
+    List<Long> unloadedHolderEpochs,
+    int statePartitionCount) {
   public BrokerLoad(
       List<PartitionLoad> partitions,
       long unuploadedBytes,
       long walUsedBytes,
       BrokerHealth health,
       CoordinatorState coordinatorState) {
-    this(partitions, unuploadedBytes, walUsedBytes, health, coordinatorState, 0, List.of());
+    this(partitions, unuploadedBytes, walUsedBytes, health, coordinatorState, 0, List.of(), 0);
   }
 
   public BrokerLoad(
