@@ -470,7 +470,7 @@ public final class PartitionState {
     return transactions == null ? -1 : transactions.getOpenStartOffset(producerId);
   }
 
-  private long getTransactionSizeBytes() {
+  long getTransactionSizeBytes() {
     return transactions == null ? 0 : transactions.getSizeBytes();
   }
 

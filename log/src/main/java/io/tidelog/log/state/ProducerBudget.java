@@ -27,11 +27,17 @@ public final class ProducerBudget {
 
   private final int expirationSeconds;
   private final int retryWindowSeconds;
+  private final long maxLimitBytes;
   private long limitBytes;
   private long usedBytes;
+
+  /** The transactions as of the last second, and those that known producers have begun since. */
+  private long transactionBytes;
+
   private long remainingScanBytes;
 
   public ProducerBudget(long limitBytes, int expirationMs, int retryWindowMs) {
+    maxLimitBytes = limitBytes;
     this.limitBytes = limitBytes;
     // An entry's first second may be almost over when it is written.
     expirationSeconds = Math.ceilDiv(expirationMs, 1000) + 1;
@@ -46,6 +52,7 @@ public final class ProducerBudget {
   public boolean advanceSecond(Collection<PartitionState> states) {
     remainingScanBytes = MAX_SCAN_BYTES;
     usedBytes = 0;
+    transactionBytes = 0;
     boolean evicted = false;
     // The delay lets one scan remove many producers.
     int scanSeconds = expirationSeconds + Math.min(MAX_EXPIRY_DELAY_SECONDS, expirationSeconds / 8);
@@ -58,6 +65,7 @@ public final class ProducerBudget {
         evicted |= evictOldestProducers(state) > 0;
       }
       usedBytes += state.getProducerSizeBytes();
+      transactionBytes += state.getTransactionSizeBytes();
     }
     long previousBytes = usedBytes;
     if (isNearLimit(usedBytes, limitBytes)) {
@@ -73,15 +81,18 @@ public final class ProducerBudget {
 
   /**
    * Charges {@code addedBytes} to a partition that has {@code partitionBytes}, if they fit. The
-   * last 1/32 of each limit is reserved for the transactions of known producers.
+   * last 1/32 of each limit is reserved for the transactions of known producers. They keep 1/32 of
+   * the initial limit after {@link #setLimitBytes} has lowered it.
    */
   boolean tryReserve(long partitionBytes, int addedBytes, boolean newProducer) {
     int usableCount = newProducer ? 31 : 32;
-    if (usedBytes + addedBytes > limitBytes / 32 * usableCount
+    boolean fitsReserve = !newProducer && transactionBytes + addedBytes <= maxLimitBytes / 32;
+    if (usedBytes + addedBytes > (fitsReserve ? maxLimitBytes : limitBytes) / 32 * usableCount
         || partitionBytes + addedBytes > MAX_PARTITION_BYTES / 32 * usableCount) {
       return false;
     }
     usedBytes += addedBytes;
+    transactionBytes += newProducer ? 0 : addedBytes;
     return true;
   }
 

@@ -94,6 +94,19 @@ class ProducerBudgetTest {
   }
 
   @Test
+  void keepsTheTransactionReserveWhenTheLimitFallsBelowTheUsage() {
+    addProducers(first, 0, 100);
+    budget.setLimitBytes(64L * ProducerEntries.ENTRY_SIZE_BYTES);
+
+    assertEquals(PRODUCER_STATE_FULL, first.appendIdempotent(100, 0));
+    for (int producerId = 0; producerId < 4; producerId++) {
+      advanceSeconds(1);
+      assertEquals(APPENDED, first.appendTransactional(producerId, 1));
+    }
+    assertEquals(PRODUCER_STATE_FULL, first.appendTransactional(4, 1));
+  }
+
+  @Test
   void limitsTheSnapshotAndMemoryOfOnePartition() {
     budget = createBudget(1L << 30);
     first = new StateFixture(budget, 0);
