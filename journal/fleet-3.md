@@ -19,8 +19,7 @@ partitions took twice their counted size and could exhaust the ring below the li
 default. Producers get less than 1/16 of the WAL once the other state exceeds 1/96 of it.
 
 **Limits.** As with memory, too few survivors serve what fits. A cluster that already exceeds the limit needs a larger
-`wal.capacity.bytes`, which `status` names. Groups keep their own limit, because one that shrinks would stop existing groups. If they
-grow after the producers have filled theirs, the state exceeds the third until idle producers are evicted. Concurrent topic creations
+`wal.capacity.bytes`, which `status` names. For groups, see [capacity-4](capacity-4.md). Concurrent topic creations
 are each checked against the applied state. A new leader knows only the partition count of a broker that has already failed.
 
 **Tests.** `CapacityTest.refusesADrainAndWarnsBeyondTheCapacityOfTheStateRings` and `refusesMorePartitionsThanTheStateRingHoldsButNotARepeatedCommand`,

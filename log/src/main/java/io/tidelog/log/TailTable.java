@@ -167,6 +167,7 @@ final class TailTable {
     long totalBytes = 0;
     long producerBytes = 0;
     long transactionalIdBytes = 0;
+    long groupBytes = 0;
     for (WalTail tail : getAllTails()) {
       if (tail.getPhase() == WalTail.Phase.SEALED) {
         continue;
@@ -179,6 +180,8 @@ final class TailTable {
               == transactionTopic.topicNumber()) {
         transactionPartitionCount++;
         transactionalIdBytes += tail.state.getKeyedSizeBytes();
+      } else {
+        groupBytes += tail.state.getKeyedSizeBytes();
       }
     }
     return new StateUsage(
@@ -187,6 +190,7 @@ final class TailTable {
         totalBytes,
         producerBytes,
         transactionalIdBytes,
-        transactionPartitionCount);
+        transactionPartitionCount,
+        groupBytes);
   }
 }

@@ -100,6 +100,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     stateLimit =
         new GroupStateLimit(
             () -> Math.min(settings.getMaxStateBytes(), log.getMaxKeyedSizeBytes()),
+            () -> log.getStateUsage().computeOffsetLimitBytes(),
             heapCapacityBytes);
     shards =
         new ShardTable<>(

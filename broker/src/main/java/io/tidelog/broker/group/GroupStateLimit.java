@@ -47,19 +47,24 @@ final class GroupStateLimit implements GroupBudget {
 
   /** {@code initialUsage} is a fraction of the broker's limit. */
   private record OwnedShards(
-      List<GroupShard> shards, double initialUsage, SmallGroupReserve smallGroups) {}
+      List<GroupShard> shards, double initialUsage, long initialStoredBytes, SmallGroupReserve smallGroups) {}
 
   private final LongSupplier maxBrokerBytes;
+
+  /** What the WAL's other state leaves. It can shrink, so it does not apply to membership. */
+  private final LongSupplier offsetLimitBytes;
+
   private final long heapCapacityBytes;
   private final long maxHeapBytes;
   private final Map<Integer, LoadedShard> loadedByIndex = new ConcurrentHashMap<>();
   private volatile OwnedShards owned =
-      new OwnedShards(List.of(), 0, new SmallGroupReserve(MAX_RESERVE));
+      new OwnedShards(List.of(), 0, 0, new SmallGroupReserve(MAX_RESERVE));
 
   private record LoadedShard(Usage usage, SmallGroupReserve smallGroups) {}
 
   /** {@code heapCapacityBytes} holds the groups of two brokers that have used their reserves. */
-  GroupStateLimit(LongSupplier maxBrokerBytes, long heapCapacityBytes) {
+  GroupStateLimit(LongSupplier maxBrokerBytes, LongSupplier offsetLimitBytes, long heapCapacityBytes) {
+    this.offsetLimitBytes = offsetLimitBytes;
     this.maxBrokerBytes = maxBrokerBytes;
     this.heapCapacityBytes = heapCapacityBytes;
     maxHeapBytes = (long) ((double) heapCapacityBytes / (2 * (1 + MAX_RESERVE)));
@@ -116,12 +121,14 @@ final class GroupStateLimit implements GroupBudget {
     double usage = 0;
     double smallUsage = 0;
     long heapBytes = size.heapBytes();
+    long storedBytes = size.storedBytes();
     for (GroupShard shard : current.shards()) {
       LoadedShard loaded = loadedByIndex.get(shard.getPartitionIndex());
       StateSize smallSize = loaded == null ? StateSize.ZERO : loaded.usage().getSmallGroupsSize();
       StateSize reserved = shard.reservedSize.get();
       StateSize total = getSize(shard).addSize(reserved);
       heapBytes += total.heapBytes();
+      storedBytes += total.storedBytes();
       usage += computeBrokerUsage(total);
       smallUsage += computeBrokerUsage(smallSize);
       if (shard.getPartitionIndex() == index) {
@@ -143,6 +150,11 @@ final class GroupStateLimit implements GroupBudget {
             || usage + added <= base + reserve;
     // Every restart renews the reserves, which must not add up to the whole heap.
     fits &= (double) heapBytes <= (double) heapCapacityBytes * (1 + reserve);
+    if (growth != Growth.MEMBERSHIP) {
+      long baseBytes =
+          Math.max(offsetLimitBytes.getAsLong(), reserve == 0 ? 0 : current.initialStoredBytes());
+      fits &= (double) (storedBytes - baseBytes) <= reserve * (double) maxBrokerBytes.getAsLong();
+    }
     if (!fits) {
       LOG.logEvent(growth, () -> describeRefusal(groupId, growth, size));
     }
@@ -150,9 +162,10 @@ final class GroupStateLimit implements GroupBudget {
   }
 
   private String describeRefusal(String groupId, Growth growth, StateSize size) {
-    return ("Group %s may not add %s of %s, with maxStoredBytes=%d and maxHeapBytes=%d for the broker."
-            + " Delete unused groups, or give the brokers more memory; see offsets.state.max.bytes")
-        .formatted(groupId, size, growth, maxBrokerBytes.getAsLong(), maxHeapBytes);
+    return ("Group %s may not add %s of %s, with maxStoredBytes=%d, offsetLimitBytes=%d and"
+            + " maxHeapBytes=%d for the broker. Delete unused groups, or give the brokers more"
+            + " memory; see offsets.state.max.bytes and wal.capacity.bytes")
+        .formatted(groupId, size, growth, maxBrokerBytes.getAsLong(), offsetLimitBytes.getAsLong(), maxHeapBytes);
   }
 
   private void resetReserves(List<GroupShard> shards) {
@@ -160,6 +173,7 @@ final class GroupStateLimit implements GroupBudget {
         new OwnedShards(
             shards,
             shards.stream().map(this::getSize).mapToDouble(this::computeBrokerUsage).sum(),
+            shards.stream().mapToLong(GroupShard::getStoredBytes).sum(),
             new SmallGroupReserve(MAX_RESERVE));
   }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A log with one ACTIVE partition, whose commits the test confirms. Stores no records. */
 final class FakeLog implements Log {
-  StateUsage stateUsage = new StateUsage(1L << 40, 0, 0, 0, 0, 0);
+  StateUsage stateUsage = new StateUsage(1L << 40, 0, 0, 0, 0, 0, 0);
   private final List<CompletableFuture<Boolean>> commitWaiters = new ArrayList<>();
   private final LeaderPartition partition;
   private long pendingCommitSequence;

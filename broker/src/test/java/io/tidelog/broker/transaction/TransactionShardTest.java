@@ -155,7 +155,7 @@ class TransactionShardTest {
   void refusesNewIdsBeyondTheRoomInTheStateRingButServesKnownOnes() {
     loadShard(empty);
     // Producers leave 100 bytes of the 7,000 up to which the state may grow.
-    log.stateUsage = new StateUsage(24_000, 2, 6_900, 6_900, 0, 2);
+    log.stateUsage = new StateUsage(24_000, 2, 6_900, 6_900, 0, 2, 0);
 
     assertRefused(initializeId("a"));
     beginTransaction();

@@ -15,9 +15,10 @@ public record StateUsage(
     long totalBytes,
     long producerBytes,
     long transactionalIdBytes,
-    int transactionPartitionCount) {
+    int transactionPartitionCount,
+    long groupBytes) {
   /** The usage of a broker that has not written a WAL. */
-  public static final StateUsage EMPTY = new StateUsage(0, 0, 0, 0, 0, 0);
+  public static final StateUsage EMPTY = new StateUsage(0, 0, 0, 0, 0, 0, 0);
 
   public long computeProducerLimitBytes() {
     return Math.clamp(computeRoomBytes(producerBytes), ringBytes / 32, ringBytes / 4);
@@ -27,6 +28,12 @@ public record StateUsage(
   public long computeTransactionalIdLimitBytes() {
     return Math.clamp(computeRoomBytes(transactionalIdBytes), ringBytes / 128, ringBytes / 6)
         / Math.max(1, transactionPartitionCount);
+  }
+
+  /** Returns the size of the groups at which all state takes 5/16 of the ring. */
+  public long computeOffsetLimitBytes() {
+    // A refused offset is not retried, so a broker between two WALs must not refuse one.
+    return ringBytes == 0 ? Long.MAX_VALUE : Math.max(ringBytes * 5 / 16 - (totalBytes - groupBytes), ringBytes / 128);
   }
 
   public long computeMeanPartitionBytes() {
