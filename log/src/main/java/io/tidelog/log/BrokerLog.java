@@ -444,7 +444,8 @@ public final class BrokerLog implements Log {
 
   /**
    * A full broker unloads the recovered WALs whose partitions fit nowhere, so that it can recover
-   * one with coordinators. It reloads them one at a time.
+   * one with coordinators. It reloads them one at a time, beside at most one reload that is
+   * overdue.
    */
   private void limitRecoveredState() {
     List<RecoveredWal> wals = listRecoveredWals();
@@ -455,7 +456,11 @@ public final class BrokerLog implements Log {
         || (broker != null && partitions.getPartitionCount() >= broker.getMaxPartitionCount())) {
       wals.forEach(RecoveredWal::unloadTailsIfIdle);
     }
-    if (requested != null && wals.stream().noneMatch(RecoveredWal::hasReloadedPartitions)) {
+    List<RecoveredWal> reloaded =
+        wals.stream().filter(RecoveredWal::hasReloadedPartitions).toList();
+    if (requested != null
+        && reloaded.size() < 2
+        && reloaded.stream().allMatch(RecoveredWal::isReloadOverdue)) {
       requested.reloadTails();
     }
   }

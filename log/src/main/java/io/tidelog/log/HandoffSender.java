@@ -90,14 +90,21 @@ final class HandoffSender {
       ArrayDeque<Move> queue =
           movesByTargetWalEpoch.computeIfAbsent(attempt.targetWalEpoch(), _ -> new ArrayDeque<>());
       var move = new Move(tail, attempt.leaderEpoch());
-      Topic topic = context.getView().findTopic(tail.key.partitionId());
-      // In a takeover the coordinators go first, since the target's state ring may fill up.
-      if (!source.isWritable() && topic != null && topic.isInternal()) {
+      if (hasPriority(move)) {
         queue.addFirst(move);
       } else {
         queue.addLast(move);
       }
     }
+  }
+
+  /**
+   * In a takeover the coordinators go first and in transfers of their own, since the target refuses
+   * a whole transfer that exceeds its state ring.
+   */
+  private boolean hasPriority(Move move) {
+    Topic topic = context.getView().findTopic(move.tail().key.partitionId());
+    return !source.isWritable() && topic != null && topic.isInternal();
   }
 
   /** Starts transfers up to the limit, taking the targets in turn. */
@@ -125,7 +132,8 @@ final class HandoffSender {
     long sizeBytes = 0;
     while (!queue.isEmpty()
         && sizeBytes < MAX_TRANSFER_BYTES
-        && moves.size() < MAX_TRANSFER_TAIL_COUNT) {
+        && moves.size() < MAX_TRANSFER_TAIL_COUNT
+        && (moves.isEmpty() || hasPriority(moves.getFirst()) == hasPriority(queue.getFirst()))) {
       Move move = queue.removeFirst();
       Partition partition = context.getView().findPartition(move.tail().key.partitionId());
       Attempt attempt = partition == null ? null : partition.attempt();

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class RecoveredWal extends HeldWal {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
 
   private static final long UNLOAD_DELAY_TICK_COUNT = 2_000 / TICK_MS;
+  private static final long RELOAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   /** Whether the tails are in memory. Only an idle WAL leaves the first phase. */
   private enum LoadPhase {
@@ -47,6 +49,7 @@ final class RecoveredWal extends HeldWal {
   private final Set<Long> attemptedPartitionIds = new HashSet<>();
 
   private long idleTickCount;
+  private long reloadStartNs;
   private boolean recovering;
 
   private SegmentSource segments = new LostTails();
@@ -163,7 +166,12 @@ final class RecoveredWal extends HeldWal {
     return loadPhase == LoadPhase.RELOADED && (!isReady() || tails.hasOpenTail());
   }
 
+  boolean isReloadOverdue() {
+    return recovering && context.scheduler.getTimeNs() - reloadStartNs > RELOAD_TIMEOUT_NS;
+  }
+
   void reloadTails() {
+    reloadStartNs = context.scheduler.getTimeNs();
     loadPhase = LoadPhase.RELOADED;
     onReserved(requireNonNull(reservedVolume));
   }

@@ -4,9 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takeovers at the limits of a broker's memory and of its state ring. */
 class StateCapacityTest {
@@ -42,6 +47,53 @@ class StateCapacityTest {
     List.of(1, 2, 3).forEach(cluster::restartBroker);
     cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void reloadsAWalWhileTheVolumeOfAnotherIsStalled(int stalledIndex) {
+    var scenario =
+        new Scenario(3, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
+    SimulatedCluster cluster = scenario.cluster;
+    createTopic(scenario, "filler", Collections.nCopies(118, 0));
+    createTopic(scenario, "topic-1", Collections.nCopies(10, 1));
+    createTopic(scenario, "topic-2", Collections.nCopies(10, 2));
+    List.of(1, 2).forEach(brokerId -> cluster.getBroker(brokerId).killProcess(false));
+    cluster.runUntil(
+        "both WALs are unloaded",
+        () -> cluster.getBroker(0).getLog().getStatistics().unloadedHolderEpochs().size() == 2);
+    List<Long> holderEpochs = cluster.getBroker(0).getLog().getStatistics().unloadedHolderEpochs();
+    List<Wal> wals =
+        cluster.getState().getFleet().getWals().stream()
+            .filter(wal -> holderEpochs.contains(wal.holderEpoch()))
+            .toList();
+    cluster
+        .getVolumes()
+        .getFaults()
+        .setProbability(VolumeFault.STALL, wals.get(stalledIndex).volumeId(), 1);
+
+    cluster.submitCommand(
+        new TopicCommand.DeleteTopics(
+            List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
+
+    long healthyWalEpoch = wals.get(1 - stalledIndex).walEpoch();
+    cluster.runUntil(
+        "the healthy WAL owns no partition",
+        () -> cluster.getState().getPartitions().getOwnedIds(healthyWalEpoch).isEmpty());
+  }
+
+  @Test
+  void servesTheCoordinatorsOnASurvivorWhoseStateRingHoldsLittleElse() {
+    var scenario = new Scenario(2, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> coordinators = createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(1, 1));
+    createTopic(scenario, "excess", Collections.nCopies(200, 1));
+    cluster.getReferences().removeAll(createTopic(scenario, "idle", Collections.nCopies(5_400, 0)));
+    cluster.getScheduler().runFor(1_500);
+
+    cluster.getBroker(1).killProcess(false);
+
+    cluster.runUntil("broker 0 serves all coordinators", () -> areServed(cluster, coordinators));
   }
 
   @Test

@@ -47,7 +47,10 @@ final class GroupStateLimit implements GroupBudget {
 
   /** {@code initialUsage} is a fraction of the broker's limit. */
   private record OwnedShards(
-      List<GroupShard> shards, double initialUsage, long initialStoredBytes, SmallGroupReserve smallGroups) {}
+      List<GroupShard> shards,
+      double initialUsage,
+      long initialStoredBytes,
+      SmallGroupReserve smallGroups) {}
 
   private final LongSupplier maxBrokerBytes;
 
@@ -63,7 +66,8 @@ final class GroupStateLimit implements GroupBudget {
   private record LoadedShard(Usage usage, SmallGroupReserve smallGroups) {}
 
   /** {@code heapCapacityBytes} holds the groups of two brokers that have used their reserves. */
-  GroupStateLimit(LongSupplier maxBrokerBytes, LongSupplier offsetLimitBytes, long heapCapacityBytes) {
+  GroupStateLimit(
+      LongSupplier maxBrokerBytes, LongSupplier offsetLimitBytes, long heapCapacityBytes) {
     this.offsetLimitBytes = offsetLimitBytes;
     this.maxBrokerBytes = maxBrokerBytes;
     this.heapCapacityBytes = heapCapacityBytes;
@@ -165,7 +169,13 @@ final class GroupStateLimit implements GroupBudget {
     return ("Group %s may not add %s of %s, with maxStoredBytes=%d, offsetLimitBytes=%d and"
             + " maxHeapBytes=%d for the broker. Delete unused groups, or give the brokers more"
             + " memory; see offsets.state.max.bytes and wal.capacity.bytes")
-        .formatted(groupId, size, growth, maxBrokerBytes.getAsLong(), offsetLimitBytes.getAsLong(), maxHeapBytes);
+        .formatted(
+            groupId,
+            size,
+            growth,
+            maxBrokerBytes.getAsLong(),
+            offsetLimitBytes.getAsLong(),
+            maxHeapBytes);
   }
 
   private void resetReserves(List<GroupShard> shards) {

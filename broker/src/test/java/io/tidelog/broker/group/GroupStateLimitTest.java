@@ -44,21 +44,39 @@ class GroupStateLimitTest {
   }
 
   private static StateUsage createUsage(long producerBytes) {
-    return new StateUsage(RING_BYTES, 1, producerBytes + GROUP_BYTES, producerBytes, 0, 0, GROUP_BYTES);
+    return new StateUsage(
+        RING_BYTES, 1, producerBytes + GROUP_BYTES, producerBytes, 0, 0, GROUP_BYTES);
   }
 
   private static GroupStateLimit createLimit(StateUsage usage) {
     int index = CoordinatorTopic.getPartitionIndex(GROUP_ID);
     LeaderPartition partition =
-        createStub(LeaderPartition.class, Map.of("getKeyedSizeBytes", GROUP_BYTES, "getPartitionId", (long) index, "getLeaderEpoch", 0));
+        createStub(
+            LeaderPartition.class,
+            Map.of(
+                "getKeyedSizeBytes",
+                GROUP_BYTES,
+                "getPartitionId",
+                (long) index,
+                "getLeaderEpoch",
+                0));
     var limit = new GroupStateLimit(() -> RING_BYTES / 6, usage::computeOffsetLimitBytes, 1L << 30);
-    limit.setShards(List.of(new GroupShard(partition, createStub(GroupCoordinator.class, Map.of()))));
-    limit.setUsage(index, createStub(GroupBudget.Usage.class, Map.of("getHeapBytes", 0L, "getSmallGroupsSize", StateSize.ZERO, "isSmallGroup", false)));
+    limit.setShards(
+        List.of(new GroupShard(partition, createStub(GroupCoordinator.class, Map.of()))));
+    limit.setUsage(
+        index,
+        createStub(
+            GroupBudget.Usage.class,
+            Map.of(
+                "getHeapBytes", 0L, "getSmallGroupsSize", StateSize.ZERO, "isSmallGroup", false)));
     return limit;
   }
 
   private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethodName) {
     return type.cast(
-        Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> resultsByMethodName.get(method.getName())));
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> resultsByMethodName.get(method.getName())));
   }
 }

@@ -115,7 +115,8 @@ final class LoadTracker {
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         updateEstimates(wal.walEpoch(), samples);
-        stateReportsByWalEpoch.put(wal.walEpoch(), new StateReport(report.meanStateBytes(), report.statePartitionCount()));
+        stateReportsByWalEpoch.put(
+            wal.walEpoch(), new StateReport(report.meanStateBytes(), report.statePartitionCount()));
       }
     }
   }

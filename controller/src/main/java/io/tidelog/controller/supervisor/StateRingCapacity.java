@@ -90,7 +90,8 @@ final class StateRingCapacity {
       return null;
     }
     // The last 1/16 holds the reserves for transactions and small offset commits.
-    long freeBytes = sumCapacityBytes(context.getFleet().getActiveBrokers()) * 15 / 16 - computeTotalBytes();
+    long freeBytes =
+        sumCapacityBytes(context.getFleet().getActiveBrokers()) * 15 / 16 - computeTotalBytes();
     long creatableCount =
         Math.min(
             freeBytes / MIN_PARTITION_BYTES,

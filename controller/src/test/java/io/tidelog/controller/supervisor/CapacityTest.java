@@ -214,7 +214,14 @@ class CapacityTest {
   private static void reportMeanStateBytes(SimulatedFleet fleet, long sizeBytes) {
     var load =
         new BrokerLoad(
-            List.of(), 0, 0, BrokerHealth.UNMEASURED, CoordinatorState.EMPTY, sizeBytes, List.of(), 100);
+            List.of(),
+            0,
+            0,
+            BrokerHealth.UNMEASURED,
+            CoordinatorState.EMPTY,
+            sizeBytes,
+            List.of(),
+            100);
     fleet
         .state
         .getFleet()

@@ -33,7 +33,9 @@ public record StateUsage(
   /** Returns the size of the groups at which all state takes 5/16 of the ring. */
   public long computeOffsetLimitBytes() {
     // A refused offset is not retried, so a broker between two WALs must not refuse one.
-    return ringBytes == 0 ? Long.MAX_VALUE : Math.max(ringBytes * 5 / 16 - (totalBytes - groupBytes), ringBytes / 128);
+    return ringBytes == 0
+        ? Long.MAX_VALUE
+        : Math.max(ringBytes * 5 / 16 - (totalBytes - groupBytes), ringBytes / 128);
   }
 
   public long computeMeanPartitionBytes() {
