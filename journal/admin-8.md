@@ -4,7 +4,7 @@
 
 **Cause.** A client polled only its configured addresses.
 
-**Fix.** Each controller reports its list with its leader term. Once a majority has reported the same list, a client replaces an address that fails (`SuccessorAddresses`).
+**Fix.** Each controller reports its list with its leader term. If most of its addresses are the known ones, a client replaces an address that fails (`SuccessorAddresses`).
 One wrong address therefore leads to no other cluster, and a leader's cluster id is checked as before.
 
 **Cost.** A client that has just started with the former list waits up to 5 s for the followers' answers.

@@ -9,7 +9,7 @@
 **Cost.** More producers rebootstrap after a freeze that follows moves, and so depend on their bootstrap address.
 
 **The script** still failed after the fix, and in one of two runs on the release. After the fence, the balancer moved the busy partition, and the
-producer sent its Metadata request to the frozen broker, which is J9. The script now disables the balancer and checks the same bound.
+producer sent its Metadata request to the frozen broker, which is J9. The script now disables the balancer and checks the same bound. With `--balancer` it remains an expected failure of J9.
 It then took 30.0 s before the fix and 2.0 s after it.
 
 **Test.** `UnresponsiveBrokerDetectorTest`.

@@ -172,6 +172,8 @@ class ControllerNodeTest {
     long producerId = allocateProducerId();
 
     addresses = allAddresses.subList(0, 3);
+    waitUntil(() -> nodes.values().stream().allMatch(ControllerNode::isReady));
+    nodes.remove(1).close();
 
     assertTrue(allocateProducerId() > producerId);
     assertEquals(2, findLeaderId());

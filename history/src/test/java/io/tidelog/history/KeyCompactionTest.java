@@ -85,6 +85,17 @@ class KeyCompactionTest {
   }
 
   @Test
+  void removesATombstoneAtItsHorizonWithoutAFurtherWrite() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendRecords(Compression.NONE, createRecord("b", null), createRecord("a", "1"));
+    flushAndRun(40_000);
+    assertEquals(List.of(new Visible(0, "b", null), new Visible(1, "a", "1")), readCommitted(model));
+
+    fixture.scheduler.runFor(120_000);
+    assertEquals(List.of(new Visible(1, "a", "1")), readCommitted(model));
+  }
+
+  @Test
   void keepsTheRecordOfAnExpiredMarkerAtTheEnd() {
     PartitionModel model = fixture.createPartition(EAGER);
     model.appendTransactional(7, createRecord("a", "aborted"));
@@ -449,6 +460,9 @@ class KeyCompactionTest {
             .listJobProblems()
             .getFirst()
             .startsWith("The job KEY_COMPACTION of topic-1-0 is skipped"));
+
+    fixture.scheduler.runFor(2_700_000);
+    assertEquals(4, crashedEpochs.size());
 
     fixture.controller.setCommandListener(_ -> {});
     fixture.scheduler.awaitResult(fixture.controller.submitCommand(new HistoryCommand.RetryJobs()));

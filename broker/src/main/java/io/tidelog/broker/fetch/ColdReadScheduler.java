@@ -42,6 +42,7 @@ final class ColdReadScheduler {
   private final List<FetchEntry> failedEntries = new ArrayList<>();
   private boolean readRunning;
   private boolean readBlocked;
+  private boolean resultFull;
 
   /** The entries of the latest evaluation whose read of a tail had no memory, in their order. */
   private final ArrayDeque<FetchEntry> deferredEntries = new ArrayDeque<>();
@@ -60,6 +61,7 @@ final class ColdReadScheduler {
   void beginEvaluation() {
     readRunning = false;
     readBlocked = false;
+    resultFull = false;
     clearDeferredReads();
   }
 
@@ -125,7 +127,7 @@ final class ColdReadScheduler {
     if (read.hasContinuation()) {
       readRunning = true;
     } else if (remainingBytes <= 0 || !read.isExtensible()) {
-      readBlocked = true;
+      resultFull = true;
     } else {
       ColdRead next = startRead(entry, result.nextOffset(), remainingBytes, remainingBytes);
       if (next != null) {
@@ -135,11 +137,11 @@ final class ColdReadScheduler {
   }
 
   /**
-   * Returns whether the request may keep its results while it waits for more. It may not if others
+   * Returns whether the request may keep its results while it waits for more. It may not if one is full, if others
    * need that memory, or if only sending them lets a further read start.
    */
   boolean allowsWaiting() {
-    return (readRunning || !readBlocked)
+    return !resultFull && (readRunning || !readBlocked)
         && !objectAccount.isMemoryScarce()
         && !tailAccount.isMemoryScarce();
   }

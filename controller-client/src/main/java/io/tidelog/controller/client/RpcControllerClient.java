@@ -195,7 +195,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
             2 * ControllerProtocol.LEADER_TERM_POLL_MS),
         response -> {
           contactDeadlineNs = scheduler.getTimeNs() + CONTACT_TIMEOUT_NS;
-          successors.recordList(index, response.controllerAddresses());
+          successors.recordList(response.controllerAddresses());
           if (response.term() == NOT_LEADER || response.servesBucketProbes()) {
             addressesWithoutBucketProbes.remove(addresses.get(index));
           } else {

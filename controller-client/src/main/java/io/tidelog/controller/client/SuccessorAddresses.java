@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
  * Not thread-safe.
  */
 final class SuccessorAddresses {
-  private final Map<Integer, List<Address>> listsByIndex = new HashMap<>();
   private List<Address> addresses;
 
   SuccessorAddresses(List<Address> configuredAddresses) {
@@ -23,17 +22,13 @@ final class SuccessorAddresses {
   }
 
   /**
-   * Adopts a list once a majority of the controllers has reported it, each with the address at
-   * which it was reached. A process that knows them by other names therefore keeps its own list.
+   * Adopts a controller's list if most of its addresses are the known ones. A process that knows
+   * the controllers by other names, or has one address of another cluster, keeps its own list.
    */
-  void recordList(int index, List<Address> reportedAddresses) {
-    listsByIndex.put(index, reportedAddresses);
+  void recordList(List<Address> reportedAddresses) {
     if (reportedAddresses.size() == addresses.size()
         && IntStream.range(0, addresses.size())
-                .filter(
-                    other ->
-                        reportedAddresses.equals(listsByIndex.get(other))
-                            && reportedAddresses.get(other).equals(addresses.get(other)))
+                .filter(index -> reportedAddresses.get(index).equals(addresses.get(index)))
                 .count()
             > addresses.size() / 2) {
       addresses = reportedAddresses;

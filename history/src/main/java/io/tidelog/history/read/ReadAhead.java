@@ -1,5 +1,8 @@
 package io.tidelog.history.read;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.Extent;
@@ -23,7 +26,7 @@ final class ReadAhead {
 
   private record Position(long partitionId, long offset) {}
 
-  private record Reader(int windowExtentCount, long readTimeNs) {
+  private record Reader(Position lastStart, int windowExtentCount, long readTimeNs) {
     int computeNextWindow(boolean waited) {
       return waited
           ? Math.min(MAX_WINDOW_EXTENT_COUNT, WINDOW_GROWTH_FACTOR * windowExtentCount + 2)
@@ -37,6 +40,9 @@ final class ReadAhead {
 
   /** By the offset that each is expected to read next, least recent first. */
   private final LinkedHashMap<Position, Reader> readers = new LinkedHashMap<>();
+
+  /** The keys of {@link #readers} by their lastStart, since a discarded read is repeated. */
+  private final Map<Position, Position> positionsByLastStart = new HashMap<>();
 
   ReadAhead(Scheduler scheduler, IndexReader indexReader, BlockCache extents) {
     this.scheduler = scheduler;
@@ -52,18 +58,23 @@ final class ReadAhead {
    */
   void recordRead(OffsetRange range, long nextOffset, List<IndexEntry> entries, boolean waited) {
     long timeNs = scheduler.getTimeNs();
-    Reader previous = readers.remove(new Position(range.partitionId(), range.startOffset()));
+    var start = new Position(range.partitionId(), range.startOffset());
+    Reader previous = removeReader(readers.containsKey(start) ? start : positionsByLastStart.getOrDefault(start, start));
     while (!readers.isEmpty()
         && (readers.size() >= MAX_READER_COUNT
             || timeNs - readers.firstEntry().getValue().readTimeNs() > READER_TIMEOUT_NS)) {
-      readers.pollFirstEntry();
+      var _ = removeReader(readers.firstEntry().getKey());
     }
     int windowExtentCount = previous == null ? 0 : previous.computeNextWindow(waited);
     if (nextOffset >= range.endOffset()) {
       return;
     }
-    readers.putLast(
-        new Position(range.partitionId(), nextOffset), new Reader(windowExtentCount, timeNs));
+    var next = new Position(range.partitionId(), nextOffset);
+    var _ = removeReader(next);
+    readers.putLast(next, new Reader(start, windowExtentCount, timeNs));
+    if (previous != null) {
+      positionsByLastStart.put(start, next);
+    }
     var remaining = new OffsetRange(range.partitionId(), nextOffset, range.endOffset());
     List<IndexEntry> following = IndexEntries.listEndingAfter(entries, nextOffset);
     // A failure is reported by the read that needs the same page.
@@ -75,6 +86,14 @@ final class ReadAhead {
             Requester.READ_AHEAD),
         expanded -> expectExtents(expanded, remaining, windowExtentCount),
         _ -> {});
+  }
+
+  private @Nullable Reader removeReader(Position position) {
+    Reader reader = readers.remove(position);
+    if (reader != null) {
+      positionsByLastStart.remove(reader.lastStart(), position);
+    }
+    return reader;
   }
 
   /** The share is extended to the end of a run of adjacent extents, which one request can read. */

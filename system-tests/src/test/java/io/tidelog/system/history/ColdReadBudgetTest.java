@@ -1,5 +1,7 @@
 package io.tidelog.system.history;
 
+import java.time.Duration;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -72,6 +74,24 @@ final class ColdReadBudgetTest {
     TestCluster.waitUntil(
         "the record of the sealed tail arrives",
         () -> fetchValues(request).contains(HistoryCluster.formatValue(0)));
+  }
+
+  @Test
+  void sendsAFullResultWhileAnotherPartitionWaitsForAnObject() {
+    FetchRequestData request = createColdTopic("waiting", 1, 1 << 20);
+    var moved = new TopicPartition("full", 0);
+    createTopic(new NewTopic(moved.topic(), Map.of(0, List.of(1))));
+    SERVICE.setFaultProbability(ObjectFault.TIMEOUT, 1);
+    HISTORY.produceRecords(moved, 0, 1, System.currentTimeMillis());
+    HISTORY.produceRecords(moved, 1, 2, System.currentTimeMillis());
+    HISTORY.moveToOtherBroker(moved);
+    FetchRequestData full = Batches.createFetchRequest(moved.topic(), 0, 1).setMinBytes(1).setMaxWaitMs(500);
+    full.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1);
+    TestCluster.waitUntil("broker 0 serves the tail", () -> !fetchValues(full).isEmpty());
+    request.setTopics(List.of(request.topics().getFirst(), full.topics().getFirst()));
+
+    request.setMinBytes(1 << 20).setMaxWaitMs(20_000);
+    assertEquals(List.of(HistoryCluster.formatValue(0)), assertTimeout(Duration.ofSeconds(15), () -> fetchValues(request)));
   }
 
   @Test
