@@ -17,3 +17,5 @@ An id takes an estimated 400 bytes of heap, so 343,000 are already a quarter of 
 
 **Tests**, expected to fail: `findings/limits/full_wal_blocks_producer.py` and `ProducerBudgetTest.admitsAnyNumberOfRecentProducers`.
 `TransactionShardTest.refusesNewIdUntilTheOldestHasLeftTheRetryWindow` shows the refusal of ids.
+
+An independent check confirmed the proof for the WAL. For producers, it shows only that state is needed: keeping that outside memory would be a new feature.

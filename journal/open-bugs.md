@@ -18,8 +18,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | audit-4 | Not tried | `findings/audit/takeover_resets_last_timestamp.py` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
-| recheck-3 | Not tried | `findings/recheck/drain-through-controller-restart` |
-| recheck-5 | Not tried | `findings/recheck/scale-ignores-killed-broker` |
 | operator-1 | One case remains: see [control-4.md](control-4.md) | None: it equals a deliberate change after a scale-in |
 | control-1 | Fixed for one broker per machine: see [control-1.md](control-1.md) | None for the remaining cases |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
@@ -44,11 +42,12 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J37 | Not tried | None: it needs a later release that fixes such a command |
 | guards-3 | See [guards-3.md](guards-3.md) | None for what remains, which needs over 128 MiB of topics from `8f42828f` |
 | J18 | Partly fixed: see [J18.md](J18.md) | None: no input is known for the rest |
+| listener-2, fleet-12, guards-7, tools-4 | Fixed as reported. The README names what remains | None |
 | J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
 | J25 | Partly fixed: see [J25.md](J25.md) | `PartialNetworkFaultTest.keepsABrokerEmptyThroughALongCutOfAMinority` |
 | J24 | Partly fixed: see [J24.md](J24.md) | `PartialNetworkFaultTest.endsAFailedTrialWithinFiveSeconds` |
 | J36 | See the proof in [J36.md](J36.md) | `findings/limits/restart_beside_dead_controller.py` |
-| core-7 | Not tried | `findings/core/move-without-controllers` |
+| core-7 | Reduced: see [core-7.md](core-7.md) | `LeaderlessHandoffTest.servesEveryPartitionWithoutALeader` |
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | None for what remains. One run of its script with a power loss of the partition's owner did not show it |
@@ -77,7 +76,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | console-3 | Not tried | `ConsoleAccuracyTest.stopsReportingTheDrainOfAFencedBroker` |
 | console-4 | Not tried | `ConsoleAccuracyTest.dropsNoGroupWithoutMarkingTheListAsIncomplete`, for the groups only |
 | console-5 | Not tried | `ConsoleAccuracyTest.showsTheFirstMatchesOfANewFilter`, `ConsoleAccuracyTest.rejectsAWrongTokenInALink` |
-| J4, J6, J7, J8, J21, J22, J26, J39, J45, J46, J47, J48, J49, J50, J53, J55 | Not tried | None: speed figures, or not reproduced. The README names their commands |
+| J7, J8, J21, J22, J26, J47, J48, J49 | Tried; each has a file in this directory | None: speed figures, or not reproduced. The README names their commands |
+| J4, J6, J39, J45, J46, J50, J53, J55 | Not tried | The same |
 
 ## Gaps in the tests
 

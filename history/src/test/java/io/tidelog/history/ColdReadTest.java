@@ -150,13 +150,19 @@ class ColdReadTest {
     long startTimeNs = fixture.scheduler.getTimeNs();
     long sizeBytes = 0;
     for (long offset = 0; offset < model.endOffset; ) {
-      fixture.scheduler.awaitResult(fixture.startRead(reader, model, offset, 1)).batches().release();
-      ReadResult result = fixture.scheduler.awaitResult(fixture.startRead(reader, model, offset, 2048));
+      fixture
+          .scheduler
+          .awaitResult(fixture.startRead(reader, model, offset, 1))
+          .batches()
+          .release();
+      ReadResult result =
+          fixture.scheduler.awaitResult(fixture.startRead(reader, model, offset, 2048));
       sizeBytes += result.batches().readableBytes();
       result.batches().release();
       offset = result.nextOffset();
     }
-    double bytesPerSecond = sizeBytes * 1e9 / (double) (fixture.scheduler.getTimeNs() - startTimeNs);
+    double bytesPerSecond =
+        sizeBytes * 1e9 / (double) (fixture.scheduler.getTimeNs() - startTimeNs);
     // A reader that loses its window gets 300,000.
     assertTrue(bytesPerSecond > 600_000, "simulated bytesPerSecond=" + bytesPerSecond);
   }

@@ -89,7 +89,8 @@ class KeyCompactionTest {
     PartitionModel model = fixture.createPartition(EAGER);
     model.appendRecords(Compression.NONE, createRecord("b", null), createRecord("a", "1"));
     flushAndRun(40_000);
-    assertEquals(List.of(new Visible(0, "b", null), new Visible(1, "a", "1")), readCommitted(model));
+    assertEquals(
+        List.of(new Visible(0, "b", null), new Visible(1, "a", "1")), readCommitted(model));
 
     fixture.scheduler.runFor(120_000);
     assertEquals(List.of(new Visible(1, "a", "1")), readCommitted(model));

@@ -137,11 +137,12 @@ final class ColdReadScheduler {
   }
 
   /**
-   * Returns whether the request may keep its results while it waits for more. It may not if one is full, if others
-   * need that memory, or if only sending them lets a further read start.
+   * Returns whether the request may keep its results while it waits for more. It may not if one is
+   * full, if others need that memory, or if only sending them lets a further read start.
    */
   boolean allowsWaiting() {
-    return !resultFull && (readRunning || !readBlocked)
+    return !resultFull
+        && (readRunning || !readBlocked)
         && !objectAccount.isMemoryScarce()
         && !tailAccount.isMemoryScarce();
   }

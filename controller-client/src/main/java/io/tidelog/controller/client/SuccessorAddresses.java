@@ -1,9 +1,7 @@
 package io.tidelog.controller.client;
 
 import io.tidelog.common.Address;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**

@@ -1,16 +1,16 @@
 package io.tidelog.history.read;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexEntries;
 import io.tidelog.metadata.history.IndexEntry;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects sequential readers and prefetches for them. A reader's window grows whenever it has to
@@ -59,7 +59,9 @@ final class ReadAhead {
   void recordRead(OffsetRange range, long nextOffset, List<IndexEntry> entries, boolean waited) {
     long timeNs = scheduler.getTimeNs();
     var start = new Position(range.partitionId(), range.startOffset());
-    Reader previous = removeReader(readers.containsKey(start) ? start : positionsByLastStart.getOrDefault(start, start));
+    Reader previous =
+        removeReader(
+            readers.containsKey(start) ? start : positionsByLastStart.getOrDefault(start, start));
     while (!readers.isEmpty()
         && (readers.size() >= MAX_READER_COUNT
             || timeNs - readers.firstEntry().getValue().readTimeNs() > READER_TIMEOUT_NS)) {

@@ -1,8 +1,7 @@
 package io.tidelog.system.history;
 
-import java.time.Duration;
-import static org.junit.jupiter.api.Assertions.assertTimeout;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.s3.ObjectFault;
@@ -11,6 +10,7 @@ import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -85,13 +85,16 @@ final class ColdReadBudgetTest {
     HISTORY.produceRecords(moved, 0, 1, System.currentTimeMillis());
     HISTORY.produceRecords(moved, 1, 2, System.currentTimeMillis());
     HISTORY.moveToOtherBroker(moved);
-    FetchRequestData full = Batches.createFetchRequest(moved.topic(), 0, 1).setMinBytes(1).setMaxWaitMs(500);
+    FetchRequestData full =
+        Batches.createFetchRequest(moved.topic(), 0, 1).setMinBytes(1).setMaxWaitMs(500);
     full.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1);
     TestCluster.waitUntil("broker 0 serves the tail", () -> !fetchValues(full).isEmpty());
     request.setTopics(List.of(request.topics().getFirst(), full.topics().getFirst()));
 
     request.setMinBytes(1 << 20).setMaxWaitMs(20_000);
-    assertEquals(List.of(HistoryCluster.formatValue(0)), assertTimeout(Duration.ofSeconds(15), () -> fetchValues(request)));
+    assertEquals(
+        List.of(HistoryCluster.formatValue(0)),
+        assertTimeout(Duration.ofSeconds(15), () -> fetchValues(request)));
   }
 
   @Test
