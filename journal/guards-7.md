@@ -18,7 +18,7 @@ The constants come from the live heap of one shard after a full collection, with
 | Group with 10,000 offsets | 1.66 million | 1.70 million |
 | KIP-848 group with one partition | 5,261 | 6,300 |
 | The same with 1,500 topics of 27 partitions | 10.2 million | 11.7 million |
-| Further member that subscribes to 1,500 topics | 153,000 | 171,000 |
+| Further member that subscribes to 1,500 topics, before [membership-2](membership-2.md) | 153,000 | 171,000 |
 | Streams group with 5,000 tasks | 0.84 million | 1.21 million |
 
 **Cost.** A broker with 2 GiB of heap accepts about 340,000 groups of one offset. The estimates themselves take about 200 bytes for such a group, which the table includes, and one more lookup for each committed offset.

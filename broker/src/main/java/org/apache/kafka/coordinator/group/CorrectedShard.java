@@ -29,6 +29,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
@@ -206,6 +207,11 @@ final class CorrectedShard extends GroupCoordinatorShard {
           record.value() == null ? null : (OffsetCommitValue) record.value().message());
       super.replay(offset, producerId, producerEpoch, record);
       return;
+    }
+    if (record.value() != null
+        && record.value().message() instanceof ConsumerGroupMemberMetadataValue member) {
+      // Kafka would keep a copy of each name for each member. SizeEstimates relies on this.
+      member.setSubscribedTopicNames(member.subscribedTopicNames().stream().map(String::intern).toList());
     }
     super.replay(offset, producerId, producerEpoch, record);
     sizes.countRecord(record);

@@ -232,7 +232,7 @@ final class GroupSizes implements GroupBudget.Usage {
   }
 
   /**
-   * Covers the indexes of a group's topics. A regular expression is resolved later without a
+   * Covers the names and indexes of a group's topics. A regular expression is resolved later without a
    * request, so until then it counts as if it matched every topic.
    */
   private StateSize estimateSubscriptions(String groupId) {
@@ -243,7 +243,7 @@ final class GroupSizes implements GroupBudget.Usage {
     long unresolvedCount =
         group.subscribedRegularExpressions().size() - (long) group.numResolvedRegularExpressions();
     long elementCount =
-        3L * group.subscribedTopicNames().size()
+        4L * group.subscribedTopicNames().size()
             + (unresolvedCount > 0 ? unresolvedCount * groups.image().topicNames().size() : 0);
     return new StateSize(0, elementCount * SizeEstimates.ELEMENT_HEAP_BYTES);
   }

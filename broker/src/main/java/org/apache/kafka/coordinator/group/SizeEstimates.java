@@ -35,6 +35,12 @@ public final class SizeEstimates {
 
   public static final int SUBTOPOLOGY_HEAP_BYTES = 1400;
 
+  /**
+   * A member's set entry for an interned topic name, which {@link GroupSizes} counts once for the
+   * group. A longer name counts with its length instead, because it may have only one subscriber.
+   */
+  private static final int SUBSCRIPTION_HEAP_BYTES = 64;
+
   private static final int TOPIC_HEAP_BYTES = 270;
   private static final int OFFSET_HEAP_BYTES = 170;
 
@@ -131,7 +137,7 @@ public final class SizeEstimates {
     return switch (message) {
       case ConsumerGroupMetadataValue _, StreamsGroupMetadataValue _ -> MODERN_GROUP_HEAP_BYTES;
       case ConsumerGroupMemberMetadataValue value ->
-          MEMBER_HEAP_BYTES + estimateElementBytes(value.subscribedTopicNames());
+          MEMBER_HEAP_BYTES + value.subscribedTopicNames().stream().mapToLong(name -> Math.max(0, SUBSCRIPTION_HEAP_BYTES - name.length())).sum();
       case ConsumerGroupRegularExpressionValue value -> estimateElementBytes(value.topics());
       case StreamsGroupMemberMetadataValue value ->
           MEMBER_HEAP_BYTES + 2 * estimateElementBytes(value.clientTags());
