@@ -12,7 +12,7 @@ waited fails in the same way if an owner has registered since, because the clien
 
 A fixed time of errors after a fence was rejected: a restarted process does not know of the fence, and errors after every start would fail listings in each scale-out.
 
-**Cost.** A client that listed within 60 s before a broker's return gets errors for up to 3 s, even if its listing is new. Listings time out while a coordinator is offline.
+**Cost.** A client with an [unconfirmed](membership-3.md) listing within 60 s before a broker's return gets errors for up to 3 s, even if its listing is new. Listings time out while a coordinator is offline.
 
 **What remains.** Brokers of the previous release record nothing, and a listing that lasts over 60 s is not covered. The race in a planned move is in [pipelines-5](pipelines-5.md).
 

@@ -2,6 +2,7 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
@@ -9,6 +10,7 @@ import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.EmbeddedGroups;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
@@ -210,6 +212,21 @@ class GroupCoordinatorTest {
   }
 
   @Test
+  void answersAfterARestartIfThePreviousListingWasComplete() {
+    List.of(0, 1, 2).forEach(this::guardListings);
+    List.of(1, 0, 2).forEach(brokerId -> assertEquals(Errors.NONE, listGroups(brokerId)));
+    cluster.getScheduler().runFor(1100);
+
+    broker.killProcess(false);
+    cluster.getScheduler().runFor(20_000);
+    cluster.restartBroker(0);
+    guardListings(0);
+    cluster.getScheduler().runFor(20_000);
+
+    assertEquals(Errors.NONE, listGroups(0));
+  }
+
+  @Test
   void refusesAListingWhileACoordinatorPartitionHasNoLeader() {
     SimulatedBroker survivor = cluster.getBroker(1);
     long partitionId = TopicLookup.findPartitionId(broker.getView(), Topic.CONSUMER_OFFSETS, 0);
@@ -225,6 +242,22 @@ class GroupCoordinatorTest {
     assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, listGroups(1));
   }
 
+  @Test
+  @ExpectedFailure(bug = "membership-1")
+  void listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove() {
+    List.of(0, 1, 2).forEach(this::guardListings);
+    awaitHeartbeat(sendHeartbeat(0));
+    long partitionId = CoordinatorTopic.GROUPS.findPartitionId(broker.getView(), "group");
+    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
+    cluster.getScheduler().runFor(20_000);
+
+    var request = new ListGroupsRequest(new ListGroupsRequestData(), (short) 5);
+    var response =
+        (ListGroupsResponseData) cluster.getScheduler().awaitResult(groups.handleRequest(request));
+
+    assertTrue(response.errorCode() != Errors.NONE.code() || response.groups().size() == 1);
+  }
+
   private EmbeddedGroups getGroups(int brokerId) {
     return cluster.getBroker(brokerId).getListener().getGroups();
   }
@@ -233,7 +266,11 @@ class GroupCoordinatorTest {
     guards[brokerId] =
         getGroups(brokerId)
             .guardListings(
-                brokerId, (peer, query) -> guards[peer.brokerId()].hasStaleListing(query));
+                brokerId,
+                (peer, query) -> guards[peer.brokerId()].hasStaleListing(query),
+                (peer, confirmation) -> {
+                  var _ = guards[peer.brokerId()].confirmListing(confirmation);
+                });
   }
 
   private Errors listGroups(int brokerId) {

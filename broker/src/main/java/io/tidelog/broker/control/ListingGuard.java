@@ -18,6 +18,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,7 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
  * client merges the answers of all brokers, and repeats only the requests that failed. After a move
  * or a takeover, it could therefore combine the new owners' earlier answers with the former owner's
  * later one. NOT_COORDINATOR fails the whole listing instead. One instance serves one internal
- * topic. Thread-safe; its state is confined to the log's thread.
+ * topic. Thread-safe; its maps are confined to the log's thread.
  */
 public final class ListingGuard implements Log.Listener {
   /** The Java client's default.api.timeout.ms. */
@@ -38,7 +40,10 @@ public final class ListingGuard implements Log.Listener {
 
   private static final long RPC_TIMEOUT_MS = 1500;
 
-  /** Bounds the memory. Clients that share a bucket can only get additional errors. */
+  /** Lets a response leave the process before its {@link Confirmation} does. */
+  private static final long CONFIRMATION_DELAY_MS = 1000;
+
+  /** Bounds the memory. Clients that share a bucket count as one client. */
   private static final int CLIENT_BUCKET_COUNT = 509;
 
   /**
@@ -52,6 +57,9 @@ public final class ListingGuard implements Log.Listener {
       List<Integer> movedIndexes,
       long maxAgeNs) {}
 
+  /** Reports that a broker has answered a client's latest request, which needs no retry. */
+  public record Confirmation(int clientBucket, int brokerId, long brokerEpoch) {}
+
   private record Owner(int brokerId, long brokerEpoch) {}
 
   /** The client of a refused request does not ask brokers above {@code maxBrokerEpoch}. */
@@ -61,6 +69,9 @@ public final class ListingGuard implements Log.Listener {
   private final CoordinatorTopic topic;
   private final LogAccess logAccess;
   private final BiFunction<Broker, Query, CompletableFuture<Boolean>> queryPeer;
+  private final BiConsumer<Broker, Confirmation> notifyPeer;
+  private final AtomicIntegerArray requestCountsByBucket =
+      new AtomicIntegerArray(CLIENT_BUCKET_COUNT);
   private final Map<Integer, Map<Owner, Long>> ownerDeadlinesByBucket = new HashMap<>();
   private final Map<Integer, Refusal> refusalsByBucket = new HashMap<>();
 
@@ -76,11 +87,13 @@ public final class ListingGuard implements Log.Listener {
       int brokerId,
       CoordinatorTopic topic,
       LogAccess logAccess,
-      BiFunction<Broker, Query, CompletableFuture<Boolean>> queryPeer) {
+      BiFunction<Broker, Query, CompletableFuture<Boolean>> queryPeer,
+      BiConsumer<Broker, Confirmation> notifyPeer) {
     this.brokerId = brokerId;
     this.topic = topic;
     this.logAccess = logAccess;
     this.queryPeer = queryPeer;
+    this.notifyPeer = notifyPeer;
   }
 
   /** Wraps the handlers of both listings, which {@code registry} must have. */
@@ -93,12 +106,24 @@ public final class ListingGuard implements Log.Listener {
               groups ? "group.hasStaleListing.v1" : "transaction.hasStaleListing.v1",
               Query.class,
               Boolean.class);
+      var confirmationMethod =
+          new RpcMethod<>(
+              groups ? "group.confirmListing.v1" : "transaction.confirmListing.v1",
+              Confirmation.class,
+              Boolean.class);
       var guard =
           new ListingGuard(
               brokerId,
               topic,
               logAccess,
-              (peer, query) -> client.callMethod(peer.rpcAddress(), method, query, RPC_TIMEOUT_MS));
+              (peer, query) -> client.callMethod(peer.rpcAddress(), method, query, RPC_TIMEOUT_MS),
+              (peer, confirmation) -> {
+                // A lost confirmation can only cause additional errors.
+                var _ =
+                    client.callMethod(
+                        peer.rpcAddress(), confirmationMethod, confirmation, RPC_TIMEOUT_MS);
+              });
+      server.addHandler(confirmationMethod, guard::confirmListing);
       server.addHandler(method, guard::hasStaleListing);
       logAccess.getLog().addListener(guard);
       registry.wrapHandler(
@@ -113,11 +138,14 @@ public final class ListingGuard implements Log.Listener {
               Objects.hash(request.context().clientAddress, request.context().clientId()),
               CLIENT_BUCKET_COUNT);
       long arrivalNs = getTimeNs();
+      int requestCount = requestCountsByBucket.incrementAndGet(bucket);
       var answer = handler.handleRequest(request);
       return answer
           .handle((_, failure) -> failure != null)
           .thenCompose(
-              refused -> logAccess.callOnLogThread(() -> checkListing(bucket, arrivalNs, refused)))
+              refused ->
+                  logAccess.callOnLogThread(
+                      () -> checkListing(bucket, requestCount, arrivalNs, refused)))
           .thenCompose(
               incomplete -> {
                 if (incomplete) {
@@ -151,6 +179,30 @@ public final class ListingGuard implements Log.Listener {
         });
   }
 
+  /** Applies another broker's {@link Confirmation}, and returns whether it ended a listing. */
+  public CompletableFuture<Boolean> confirmListing(Confirmation confirmation) {
+    return logAccess.callOnLogThread(
+        () -> {
+          Broker sender = logAccess.getView().brokers().get(confirmation.brokerId());
+          var owner = new Owner(confirmation.brokerId(), confirmation.brokerEpoch());
+          Map<Owner, Long> deadlines = getOwnerDeadlines(confirmation.clientBucket());
+          Long deadlineNs = deadlines.get(owner);
+          // A later answer may belong to a listing that has not reached the sender.
+          long maxAnswerTimeNs =
+              getTimeNs() - TimeUnit.MILLISECONDS.toNanos(CONFIRMATION_DELAY_MS / 2);
+          boolean complete =
+              sender != null
+                  && sender.brokerEpoch() == owner.brokerEpoch()
+                  && sender.phase() != Broker.Phase.FENCED
+                  && deadlineNs != null
+                  && deadlineNs - LISTING_TIMEOUT_NS - maxAnswerTimeNs <= 0;
+          if (complete) {
+            deadlines.remove(owner);
+          }
+          return CompletableFuture.completedFuture(complete);
+        });
+  }
+
   @Override
   public void onViewChanged(ClusterView view) {
     List<Integer> previousIds = leaderIds;
@@ -168,7 +220,8 @@ public final class ListingGuard implements Log.Listener {
   }
 
   /** Records this broker's answer, and returns whether the client's result may be incomplete. */
-  private CompletableFuture<Boolean> checkListing(int bucket, long arrivalNs, boolean refused) {
+  private CompletableFuture<Boolean> checkListing(
+      int bucket, int requestCount, long arrivalNs, boolean refused) {
     long nowNs = getTimeNs();
     Refusal previous = refusalsByBucket.get(bucket);
     if (previous != null && previous.deadlineNs() - arrivalNs <= 0) {
@@ -204,10 +257,28 @@ public final class ListingGuard implements Log.Listener {
         omissionTimes.put(index, nowNs);
       }
     }
+    if (leaderIds.contains(brokerId)) {
+      var confirmation = new Confirmation(bucket, brokerId, brokerEpoch);
+      logAccess
+          .getLog()
+          .getScheduler()
+          .scheduleMs(CONFIRMATION_DELAY_MS, () -> sendConfirmation(confirmation, requestCount));
+    }
     // The client may have reached the other brokers earlier than this one.
     long maxAgeNs = nowNs - startNs + RETRY_INTERVAL_NS;
     return Futures.mapConcurrently(owners, owner -> queryOwner(owner, bucket, maxAgeNs))
         .thenApply(answers -> answers.contains(true));
+  }
+
+  private void sendConfirmation(Confirmation confirmation, int requestCount) {
+    if (requestCountsByBucket.get(confirmation.clientBucket()) != requestCount) {
+      return;
+    }
+    for (Broker peer : logAccess.getView().brokers().values()) {
+      if (peer.brokerId() != brokerId && peer.phase() != Broker.Phase.FENCED) {
+        notifyPeer.accept(peer, confirmation);
+      }
+    }
   }
 
   private CompletableFuture<Boolean> queryOwner(Broker owner, int bucket, long maxAgeNs) {

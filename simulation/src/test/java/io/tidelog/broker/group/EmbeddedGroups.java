@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.network.ClientInformation;
@@ -69,8 +70,11 @@ public final class EmbeddedGroups {
   }
 
   public ListingGuard guardListings(
-      int brokerId, BiFunction<Broker, ListingGuard.Query, CompletableFuture<Boolean>> queryPeer) {
-    var guard = new ListingGuard(brokerId, CoordinatorTopic.GROUPS, logAccess, queryPeer);
+      int brokerId,
+      BiFunction<Broker, ListingGuard.Query, CompletableFuture<Boolean>> queryPeer,
+      BiConsumer<Broker, ListingGuard.Confirmation> notifyPeer) {
+    var guard =
+        new ListingGuard(brokerId, CoordinatorTopic.GROUPS, logAccess, queryPeer, notifyPeer);
     guard.onViewChanged(logAccess.getView());
     logAccess.getLog().addListener(guard);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, guard::wrapHandler);

@@ -211,7 +211,8 @@ final class CorrectedShard extends GroupCoordinatorShard {
     if (record.value() != null
         && record.value().message() instanceof ConsumerGroupMemberMetadataValue member) {
       // Kafka would keep a copy of each name for each member. SizeEstimates relies on this.
-      member.setSubscribedTopicNames(member.subscribedTopicNames().stream().map(String::intern).toList());
+      member.setSubscribedTopicNames(
+          member.subscribedTopicNames().stream().map(String::intern).toList());
     }
     super.replay(offset, producerId, producerEpoch, record);
     sizes.countRecord(record);

@@ -232,8 +232,8 @@ final class GroupSizes implements GroupBudget.Usage {
   }
 
   /**
-   * Covers the names and indexes of a group's topics. A regular expression is resolved later without a
-   * request, so until then it counts as if it matched every topic.
+   * Covers the names and indexes of a group's topics. A regular expression is resolved later
+   * without a request, so until then it counts as if it matched every topic.
    */
   private StateSize estimateSubscriptions(String groupId) {
     if (!groups.groupIds().contains(groupId)

@@ -137,7 +137,10 @@ public final class SizeEstimates {
     return switch (message) {
       case ConsumerGroupMetadataValue _, StreamsGroupMetadataValue _ -> MODERN_GROUP_HEAP_BYTES;
       case ConsumerGroupMemberMetadataValue value ->
-          MEMBER_HEAP_BYTES + value.subscribedTopicNames().stream().mapToLong(name -> Math.max(0, SUBSCRIPTION_HEAP_BYTES - name.length())).sum();
+          MEMBER_HEAP_BYTES
+              + value.subscribedTopicNames().stream()
+                  .mapToLong(name -> Math.max(0, SUBSCRIPTION_HEAP_BYTES - name.length()))
+                  .sum();
       case ConsumerGroupRegularExpressionValue value -> estimateElementBytes(value.topics());
       case StreamsGroupMemberMetadataValue value ->
           MEMBER_HEAP_BYTES + 2 * estimateElementBytes(value.clientTags());

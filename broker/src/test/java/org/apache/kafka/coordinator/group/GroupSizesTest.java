@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.junit.jupiter.api.Test;
 
 class GroupSizesTest {
@@ -19,14 +19,28 @@ class GroupSizesTest {
     for (int index = 0; index < 100; index++) {
       var member =
           new ConsumerGroupMember.Builder("member-" + index)
-              .setSubscribedTopicNames(IntStream.range(0, 1500).mapToObj(number -> "telemetry.vehicle-" + number).toList())
+              .setSubscribedTopicNames(
+                  IntStream.range(0, 1500)
+                      .mapToObj(number -> "telemetry.vehicle-" + number)
+                      .toList())
               .build();
-      fixture.shard.replay(index, -1, (short) -1,
-          GroupCoordinatorRecordHelpers.newConsumerGroupMemberSubscriptionRecord(ShardFixture.GROUP, member));
+      fixture.shard.replay(
+          index,
+          -1,
+          (short) -1,
+          GroupCoordinatorRecordHelpers.newConsumerGroupMemberSubscriptionRecord(
+              ShardFixture.GROUP, member));
     }
 
-    var members = fixture.shard.consumerGroupDescribe(List.of(ShardFixture.GROUP), Long.MAX_VALUE).getFirst().members();
-    assertSame(members.getFirst().subscribedTopicNames().getFirst(), members.getLast().subscribedTopicNames().getFirst());
+    var members =
+        fixture
+            .shard
+            .consumerGroupDescribe(List.of(ShardFixture.GROUP), Long.MAX_VALUE)
+            .getFirst()
+            .members();
+    assertSame(
+        members.getFirst().subscribedTopicNames().getFirst(),
+        members.getLast().subscribedTopicNames().getFirst());
     assertEquals(100_000, fixture.budget.usage.getHeapBytes() / 100.0, 10_000);
   }
 
