@@ -23,6 +23,9 @@ final class ClientPathDetector {
   /** Delays the confirmation for a minority, since single hosts often lose a few packets. */
   private static final long MINORITY_DELAY_MS = 500;
 
+  /** The duration from which the failure of a path counts although its host has packet loss. */
+  private static final long LOSSY_HOST_DELAY_MS = 15_000;
+
   /** Ends the wait for a host that has no reason to connect to the broker. */
   private static final long AWAITED_HOST_EXPIRY_MS = 900_000;
 
@@ -53,6 +56,8 @@ final class ClientPathDetector {
   private final Map<Integer, CommonOutage> outagesByHash = new HashMap<>();
   private final Map<ClientPath, Long> failureTimeMsByPath = new HashMap<>();
   private final Map<Integer, AwaitedHosts> awaitedHostsByBrokerId = new HashMap<>();
+  private final Set<ClientPath> unconfirmedPaths = new HashSet<>();
+  private final ClientLossHistory lossHistory = new ClientLossHistory();
   private final EvacuationBudget majorityBudget = new EvacuationBudget();
   private final EvacuationBudget minorityBudget = new EvacuationBudget();
 
@@ -66,19 +71,31 @@ final class ClientPathDetector {
     majorityBudget.releaseReservations(nowMs);
     minorityBudget.releaseReservations(nowMs);
     awaitedHostsByBrokerId.values().removeIf(awaited -> nowMs >= awaited.expiryMs);
+    lossHistory.expireRecoveries(nowMs);
     hostsByHash.clear();
+    unconfirmedPaths.clear();
     Set<ClientPath> failedPaths = new HashSet<>();
     for (Sample sample : samples) {
       BrokerHealth health = sample.report().health();
+      int brokerId = sample.broker().brokerId();
+      boolean allHostsUnreachable = areAllHostsUnreachable(health);
       for (int hash : listClientHashes(health)) {
+        var path = new ClientPath(brokerId, hash);
         Host host = getHost(hash);
         host.reporterCount++;
         if (isUnreachable(health, hash)) {
           host.unreachableCount++;
-          var path = new ClientPath(sample.broker().brokerId(), hash);
           failedPaths.add(path);
-          failureTimeMsByPath.putIfAbsent(path, sample.report().timeMs());
+          long failureTimeMs =
+              failureTimeMsByPath.computeIfAbsent(path, _ -> sample.report().timeMs());
+          if (nowMs - failureTimeMs < LOSSY_HOST_DELAY_MS
+              && lossHistory.hasLossOnOtherPaths(brokerId, hash, allHostsUnreachable)) {
+            unconfirmedPaths.add(path);
+          }
         } else {
+          if (failureTimeMsByPath.containsKey(path)) {
+            lossHistory.recordRecovery(brokerId, hash, outagesByHash.containsKey(hash), nowMs);
+          }
           long contactTimeMs =
               sample.report().timeMs() - health.contactAgeMsByClientHash().getOrDefault(hash, 0);
           host.contactTimeMs = Math.max(host.contactTimeMs, contactTimeMs);
@@ -107,6 +124,7 @@ final class ClientPathDetector {
     int affectedCount = 0;
     int comparedCount = 0;
     int servedCount = 0;
+    int unmeasuredCount = 0;
     long failureTimeMs = Long.MAX_VALUE;
     Set<Integer> hashes = listClientHashes(health);
     for (int hash : hashes) {
@@ -117,9 +135,11 @@ final class ClientPathDetector {
         affectedCount++;
         comparedCount++;
         failureTimeMs = Math.min(failureTimeMs, cutTimeMs);
+      } else if (timeMs == null) {
+        unmeasuredCount++;
       } else if (!isUnreachable(health, hash)) {
         boolean slow = false;
-        if (timeMs != null && timesMs.size() > 1) {
+        if (timesMs.size() > 1) {
           comparedCount++;
           slow =
               DegradationDetector.isSlowPath(
@@ -134,8 +154,10 @@ final class ClientPathDetector {
     }
     boolean hostOverdue = isAwaitedHostOverdue(sample);
     if (2 * affectedCount > comparedCount) {
+      // An answer to a probe rules out a cut from all hosts, but not a congested link.
       boolean partial =
           servedCount > 0
+              || (unmeasuredCount > 0 && failureTimeMs != Long.MAX_VALUE)
               || comparedCount == 0
               || (hashes.size() >= BrokerHealth.MAX_CLIENT_HOST_COUNT
                   && health.requestsPerSecond() > 0);
@@ -172,6 +194,10 @@ final class ClientPathDetector {
     }
   }
 
+  boolean hasAwaitedHosts(int brokerId) {
+    return awaitedHostsByBrokerId.containsKey(brokerId);
+  }
+
   /** Returns whether the broker reports client hosts, and reaches none of them. */
   static boolean areAllHostsUnreachable(BrokerHealth health) {
     Set<Integer> hashes = listClientHashes(health);
@@ -183,8 +209,10 @@ final class ClientPathDetector {
    * broker has had contact since. Brokers notice the failure of the host itself at different times.
    */
   private @Nullable Long findCutTimeMs(int brokerId, int hash) {
-    Long failureTimeMs = failureTimeMsByPath.get(new ClientPath(brokerId, hash));
+    var path = new ClientPath(brokerId, hash);
+    Long failureTimeMs = failureTimeMsByPath.get(path);
     return failureTimeMs != null
+            && !unconfirmedPaths.contains(path)
             && !outagesByHash.containsKey(hash)
             && getHost(hash).contactTimeMs >= failureTimeMs
         ? failureTimeMs
@@ -228,8 +256,7 @@ final class ClientPathDetector {
       return false;
     }
     List<Host> hosts = awaited.clientHashes.stream().map(this::getHost).toList();
-    if (!sample.isOnTrial()
-        || sample.wal() == null
+    if (sample.wal() == null
         || context.getOwnedCount(sample.wal()) == 0
         || hosts.stream().allMatch(host -> host.reporterCount == host.unreachableCount)) {
       awaited.arrivalDeadlineMs = Long.MAX_VALUE;

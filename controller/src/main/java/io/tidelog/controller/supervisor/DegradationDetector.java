@@ -115,6 +115,11 @@ final class DegradationDetector {
     }
   }
 
+  /** Returns whether the client hosts that were cut off have yet to reach the broker. */
+  boolean hasAwaitedHosts(int brokerId) {
+    return clientPaths.hasAwaitedHosts(brokerId);
+  }
+
   /** Returns whether the broker's threads are busy enough to cause writes of {@code latencyMs}. */
   boolean isCpuBound(Broker broker, long latencyMs) {
     LoadTracker.Report report = loads.findReport(broker);

@@ -69,7 +69,7 @@ final class DegradationManager {
     /** The time of the last increase, or null if a latency symptom has followed it. */
     @Nullable Long increaseTimeMs;
 
-    /** Doubles with each evacuation until the broker has its full weight again. */
+    /** Doubles with each evacuation until the broker has its full weight and awaits no host. */
     long evacuationMs;
 
     /** Whether the symptom of the last evacuation was partial. */
@@ -136,6 +136,9 @@ final class DegradationManager {
         continue;
       }
       Timers timers = getTimers(broker);
+      if (broker.degradation() == null && !detector.hasAwaitedHosts(broker.brokerId())) {
+        timers.evacuationMs = 0;
+      }
       Symptom symptom = detector.findSymptom(broker.brokerId());
       if (symptom == null) {
         timers.symptomStartMs = null;
@@ -323,7 +326,6 @@ final class DegradationManager {
   private void setWeight(Broker broker, Cause cause, int weightPercent) {
     Timers timers = getTimers(broker);
     timers.stepStartMs = context.getTimeMs();
-    timers.evacuationMs = weightPercent == 100 ? 0 : timers.evacuationMs;
     Degradation degradation = weightPercent == 100 ? null : new Degradation(cause, weightPercent);
     if (!Objects.equals(degradation, broker.degradation())) {
       LOG.atLevel(weightPercent < 100 * broker.getWeight() ? Level.WARN : Level.INFO)

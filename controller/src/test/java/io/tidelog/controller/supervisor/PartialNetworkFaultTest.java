@@ -100,6 +100,75 @@ class PartialNetworkFaultTest {
     assertTrue(runUntilEvacuated(1) < 5_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void ignoresAHostWithLossOnAllPathsUntilOneIsCut(int hostCount) {
+    startFleet(3);
+    fleet.clientHostCount = hostCount;
+    for (int lossSeconds : List.of(1, 5, 8)) {
+      for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+        broker.blockedClientHashes.add(1);
+        runForSeconds(lossSeconds);
+        broker.blockedClientHashes.clear();
+        runForSeconds(2);
+      }
+    }
+    assertEquals(Set.of(), evacuatedIds);
+
+    fleet.getBroker(1).blockedClientHashes.add(1);
+
+    assertTrue(runUntilEvacuated(1) < 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void detectsACutFromAllHostsWithoutDelayAfterAShortOutage(int affectedBrokerCount) {
+    startFleet(3);
+    for (int brokerId = 0; brokerId < affectedBrokerCount; brokerId++) {
+      fleet.getBroker(brokerId).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+    }
+    runForSeconds(1);
+    fleet.getRunningBrokers().forEach(broker -> broker.clientRoundTripMs = 0);
+    runForSeconds(10);
+
+    fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+
+    assertTrue(runUntilEvacuated(1) < 5_000);
+  }
+
+  @Test
+  void evacuatesEachCongestedBrokerAlthoughAnIdleHostAnswers() {
+    startFleet(3);
+    fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.add(2));
+    for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+      broker.clientRoundTripMs = 400;
+      runForSeconds(5);
+      assertTrue(evacuatedIds.contains(broker.brokerId), evacuatedIds::toString);
+      broker.clientRoundTripMs = 0;
+      runForSeconds(60);
+    }
+  }
+
+  @Test
+  void evacuatesAnUnreachableBrokerThatWasRefilledBetweenTwoWrites() {
+    startFleet(3);
+    fleet.clientHostCount = 1;
+    fleet.bytesPerSecondByPartitionId = _ -> 0;
+    fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.add(1));
+    fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
+    assertTrue(runUntilEvacuated(1) < 5_000);
+    fleet.runUntil(() -> fleet.getDegradation(1) == null);
+
+    fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.clear());
+    runForSeconds(1);
+    fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.add(1));
+    runForSeconds(9);
+
+    assertEquals(Set.of(1), evacuatedIds);
+    // The second evacuation lasts twice as long as the first.
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(1) > 0) > 15_000);
+  }
+
   /** One of two machines behind an address has lost power, and only broker 1 had its traffic. */
   @Test
   @ExpectedFailure(bug = "detection-2")

@@ -55,6 +55,9 @@ final class SimulatedBroker {
   /** The client hosts whose packets it does not receive. */
   final Set<Integer> blockedClientHashes = new HashSet<>();
 
+  /** The client hosts that answer its probes, and have no round-trip time. */
+  final Set<Integer> idleClientHashes = new HashSet<>();
+
   /** The brokers with which it exchanges no packets. */
   final Set<Integer> blockedPeerIds = new HashSet<>();
 
@@ -180,6 +183,14 @@ final class SimulatedBroker {
     int latencyMs =
         wals.stream().filter(Wal::isWritable).mapToInt(fleet.writeLatencyMsByWal).max().orElse(0);
     requestCount += requestsPerSecond;
+    Map<Integer, Integer> clientTimesMs = hasClients ? measureClientRoundTrips() : new HashMap<>();
+    Map<Integer, Integer> contactAgesMs = new HashMap<>();
+    for (int hash : idleClientHashes) {
+      if (clientRoundTripMs < BrokerHealth.MAX_ROUND_TRIP_MS
+          && clientTimesMs.remove(hash, clientRoundTripMs)) {
+        contactAgesMs.put(hash, 0);
+      }
+    }
     return new BrokerLoad(
         loads.isEmpty() ? markerLoads : loads,
         fleet.uploadsFailing ? 1_000 : 0,
@@ -194,8 +205,8 @@ final class SimulatedBroker {
             warmingUp,
             fleet.failedUploadCount,
             staleRoundTripMsByPeerId != null ? staleRoundTripMsByPeerId : measurePeerRoundTrips(),
-            hasClients ? measureClientRoundTrips() : Map.of(),
-            Map.of(),
+            clientTimesMs,
+            contactAgesMs,
             fleet.getRunningBrokers().stream()
                 .filter(this::isCutFrom)
                 .map(peer -> peer.brokerId)
