@@ -11,6 +11,7 @@ It still gets new racks, since a retry can share it.
 
 **Rejected.** Delaying only after a change of leader misses a refresh that reaches a broker before the new view does.
 
-**Cost.** The first refresh at each broker is still delayed, so 120 brokers can add 12 s in all.
+**Cost.** The first refresh at each broker is still delayed, so 120 brokers can add 12 s in all. Each refresh also still reconnects, so the script's slowest call took 6.6 s.
+Of three runs, one at a load average of 80 failed with 48 duplicates and a call of 27.6 s.
 
 **Test.** `GrowingTopicListsTest`.

@@ -46,6 +46,10 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
 | J25 | Partly fixed: see [J25.md](J25.md) | `PartialNetworkFaultTest.keepsABrokerEmptyThroughALongCutOfAMinority` |
 | J24 | Partly fixed: see [J24.md](J24.md) | `PartialNetworkFaultTest.endsAFailedTrialWithinFiveSeconds` |
+| membership-1 | Tried without success: see [membership-1.md](membership-1.md) | `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove` |
+| services-2 | See the proof in [services-2.md](services-2.md) | `VolumeProvisioningTest.servesWithAReturnedServiceAfterTheOnlyServiceOfTheMirrorFails` |
+| detection-2, detection-4 | See [detection-2.md](detection-2.md) and [detection-4.md](detection-4.md) | `PartialNetworkFaultTest.keepsABrokerWhoseClientBehindNatHasFailed` |
+| detection-5 | Partly fixed: see [detection-5.md](detection-5.md) | None for the rest, which was found by reading |
 | J36 | See the proof in [J36.md](J36.md) | `findings/limits/restart_beside_dead_controller.py` |
 | core-7 | Reduced: see [core-7.md](core-7.md) | `LeaderlessHandoffTest.servesEveryPartitionWithoutALeader` |
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
