@@ -42,7 +42,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J37 | Not tried | None: it needs a later release that fixes such a command |
 | guards-3 | See [guards-3.md](guards-3.md) | None for what remains, which needs over 128 MiB of topics from `8f42828f` |
 | J18 | Partly fixed: see [J18.md](J18.md) | None: no input is known for the rest |
-| listener-2, fleet-12, guards-7, tools-4 | Fixed as reported. The README names what remains | None |
+| listener-2, fleet-12, guards-7, tools-4, capacity-2, capacity-4, capacity-5 | Fixed as reported. The README names what remains | None |
+| evidence-1 | Partly fixed: see [evidence-1.md](evidence-1.md) | `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup` |
 | J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
 | J25 | Partly fixed: see [J25.md](J25.md) | `PartialNetworkFaultTest.keepsABrokerEmptyThroughALongCutOfAMinority` |
 | J24 | Partly fixed: see [J24.md](J24.md) | `PartialNetworkFaultTest.endsAFailedTrialWithinFiveSeconds` |

@@ -97,6 +97,34 @@ class MirrorTakeoverTest {
   }
 
   @Test
+  void aRestoreRefusesVolumesThatAreOlderThanTheBackup() {
+    assertRestoreRefusesFormerVolumes(70_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "evidence-1")
+  void aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup() {
+    assertRestoreRefusesFormerVolumes(100);
+  }
+
+  private void assertRestoreRefusesFormerVolumes(long ageMs) {
+    assertEquals(0, allocateProducerId());
+    cluster.getScheduler().runFor(100);
+    var formerBlocks = getBlocks().stream().map(Map::copyOf).toList();
+    assertEquals(1, allocateProducerId());
+    cluster.getScheduler().runFor(ageMs);
+    for (int index = 0; index < formerBlocks.size(); index++) {
+      getBlocks().get(index).clear();
+      getBlocks().get(index).putAll(formerBlocks.get(index));
+    }
+    var error =
+        assertThrows(
+            CompletionException.class,
+            () -> cluster.getScheduler().awaitResult(restoreAfterLoss()));
+    assertTrue(error.getMessage().contains("former copy"), error.getMessage());
+  }
+
+  @Test
   void aRestoreReportsAnOverwrittenFrame() {
     assertEquals(0, allocateProducerId());
     cluster.getScheduler().runFor(100);

@@ -46,7 +46,6 @@ final class DeleteRecordsHandler implements ApiHandler {
   @Override
   public CompletableFuture<DeleteRecordsResponseData> handleRequest(KafkaRequest request) {
     DeleteRecordsRequestData data = request.getBody(DeleteRecordsRequest.class).data();
-    boolean delayed = controller.mayBeAbandoned(request);
     var response = new DeleteRecordsResponseData();
     List<Supplier<CompletableFuture<Optional<Deletion>>>> checks = new ArrayList<>();
     for (DeleteRecordsTopic topic : data.topics()) {
@@ -59,7 +58,7 @@ final class DeleteRecordsHandler implements ApiHandler {
         checks.add(
             () ->
                 Futures.captureApiException(
-                        () -> checkDeletion(topic.name(), partition.offset(), delayed, result))
+                        () -> checkDeletion(topic.name(), partition.offset(), request, result))
                     .exceptionally(
                         failure -> {
                           setError(result, failure);
@@ -84,7 +83,7 @@ final class DeleteRecordsHandler implements ApiHandler {
   private CompletableFuture<Optional<Deletion>> checkDeletion(
       String topicName,
       long requestedOffset,
-      boolean delayed,
+      KafkaRequest request,
       DeleteRecordsPartitionResult result) {
     ClusterView view = logAccess.getView();
     long partitionId = TopicLookup.getPartitionId(view, topicName, result.partitionIndex());
@@ -98,13 +97,14 @@ final class DeleteRecordsHandler implements ApiHandler {
       throw new PolicyViolationException(
           "The cleanup.policy of " + topicName + " does not allow deleting records.");
     }
-    if (delayed && requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
-      // The high watermark may now include records that were written after the client's timeout.
-      throw Errors.REQUEST_TIMED_OUT.exception();
-    }
     return logAccess.callWhenActive(
         partitionId,
         partition -> {
+          if (requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK
+              && controller.mayBeAbandoned(request)) {
+            // The high watermark may now include records that followed the client's timeout.
+            throw Errors.REQUEST_TIMED_OUT.exception();
+          }
           long highWatermark = partition.getHighWatermark();
           long offset =
               requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK

@@ -44,6 +44,7 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
   final ClusterState state = new ClusterState();
   boolean connectionClosed;
   LeaderPartition ownedPartition;
+  CompletableFuture<Boolean> commit = CompletableFuture.completedFuture(true);
   final ManualScheduler scheduler = new ManualScheduler();
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
   private final ApiRegistry registry = new ApiRegistry();
@@ -62,7 +63,7 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
                     switch (method.getName()) {
                       case "findPartition" -> ownedPartition;
                       case "requestCommit" -> 1L;
-                      case "awaitCommit" -> CompletableFuture.completedFuture(true);
+                      case "awaitCommit" -> commit;
                       default -> localView;
                     });
     logAccess = new LogAccess(log, scheduler);

@@ -12,10 +12,12 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.lang.reflect.Proxy;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -205,6 +207,20 @@ class StaleAdminRequestTest {
     var errors = fixture.startRequest(deleteRecords(-1), arrivalTimeNs);
     assertEquals(Set.of(Errors.REQUEST_TIMED_OUT), errors.resultNow());
     assertEquals(version, fixture.state.getVersion());
+  }
+
+  @Test
+  void readsNoHighWatermarkLateInALargeDeleteRecords() {
+    fixture.ownedPartition = createPartition(10);
+    fixture.commit = new CompletableFuture<>();
+    var request = (DeleteRecordsRequestData) deleteRecords(-1);
+    var topic = request.topics().getFirst();
+    topic.setPartitions(Collections.nCopies(300, topic.partitions().getFirst()));
+    var errors = fixture.startRequest(request);
+    fixture.scheduler.runFor(2000);
+    fixture.commit.complete(true);
+    fixture.deliverAllCalls();
+    assertEquals(Set.of(Errors.NONE, Errors.REQUEST_TIMED_OUT), errors.resultNow());
   }
 
   private static ApiMessage deleteRecords(long offset) {

@@ -7,6 +7,7 @@ import io.tidelog.cli.admin.Polling;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
@@ -50,7 +51,7 @@ public final class AbandonWalCommand implements Runnable {
   @Option(
       names = "--force",
       description =
-          "Abandons the WAL although its writer still runs or its volume still exists, such as a corrupt one. The volume is deleted.")
+          "Abandons the WAL although a running broker has loaded it or its volume still exists, such as a corrupt one. The volume is deleted.")
   private boolean forced;
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -69,8 +70,10 @@ public final class AbandonWalCommand implements Runnable {
       }
       Wal wal = selectWal(candidates, walEpoch);
       printLostOffsets(admin, wal.walEpoch());
-      boolean hasRunningWriter = wal.phase() == Wal.Phase.RETIRED;
-      if (hasRunningWriter) {
+      boolean hasRunningHolder =
+          wal.phase() == Wal.Phase.RETIRED
+              || (wal.holderBrokerId() != Broker.NO_BROKER && wal.endPosition() >= 0);
+      if (hasRunningHolder) {
         System.out.printf(
             "Broker %d still holds this WAL, and may upload these records even without the volume.%n",
             wal.holderBrokerId());
@@ -81,7 +84,7 @@ public final class AbandonWalCommand implements Runnable {
       }
       if (!forced) {
         requireMissingVolume(settings, wal, admin.fetchView().clusterId(), cluster.volumes());
-        if (hasRunningWriter) {
+        if (hasRunningHolder) {
           throw new OperationException(
               "Broker %d may upload WAL %d from its memory once the object store is available. If it cannot, add --force."
                   .formatted(wal.holderBrokerId(), wal.walEpoch()));

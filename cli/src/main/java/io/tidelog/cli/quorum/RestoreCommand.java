@@ -49,7 +49,7 @@ final class RestoreCommand implements Runnable {
   @Option(
       names = "--force",
       description =
-          "Counts a mirror volume as lost even if its storage has no other volume of the cluster.")
+          "Counts a mirror volume as lost even if its storage has no other volume of the cluster, and accepts volumes that are older than the backup.")
   private boolean forced;
 
   @Mixin private TargetOptions target = new TargetOptions();

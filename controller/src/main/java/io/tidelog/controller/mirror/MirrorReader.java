@@ -20,6 +20,8 @@ final class MirrorReader {
     VOLUME_MISSING,
     /** Like {@link #VOLUME_MISSING}, but its storage has no volume of the cluster at all. */
     STORAGE_UNVERIFIED,
+    /** The frames end before the backup, as on a former copy of the volumes. */
+    OUTDATED,
     /** The frames end before an entry that had taken effect. */
     DAMAGED,
     /** Another process of this host has a volume open, so the mirror cannot be read. */
@@ -146,6 +148,12 @@ final class MirrorReader {
       return;
     }
     scope.onSuccess(
+        readEachVolume(volume -> volume.hasDataBefore(state.getAppliedCursor())),
+        results -> checkClaims(results.contains(true) ? Outcome.COMPLETE : Outcome.OUTDATED));
+  }
+
+  private void checkClaims(Outcome undamagedResult) {
+    scope.onSuccess(
         readEachVolume(volume -> volume.readClaim(FrameClaim.Slot.WRITE)),
         claims ->
             reportUnlessInUse(
@@ -153,7 +161,7 @@ final class MirrorReader {
                         .flatMap(Optional::stream)
                         .anyMatch(claim -> claim.confirmedIndex() > state.getAppliedIndex())
                     ? Outcome.DAMAGED
-                    : Outcome.COMPLETE));
+                    : undamagedResult));
   }
 
   /** Returns whether the service of each missing volume lists a volume of this cluster. */

@@ -191,6 +191,11 @@ public final class MirrorRestore {
 
   /** A wrong address, pool or region also reports that the mirror's volumes do not exist. */
   private void verifyStorage(Attempt attempt) {
+    if (attempt.outcome() == MirrorReader.Outcome.OUTDATED && !skipsStorageCheck) {
+      throw new MirrorConflictException(
+          "The mirror's volumes are older than the backup %s, so they may be a former copy. Check the volume.* settings. If they are right, add --force."
+              .formatted(attempt.sourceKey()));
+    }
     if (attempt.outcome() == MirrorReader.Outcome.STORAGE_UNVERIFIED && !skipsStorageCheck) {
       throw new MirrorConflictException(
           "The storage that lacks a mirror volume has no other volume of cluster %s either. Nothing was changed. Check the volume.* settings. If they are right and those volumes are lost, add --force."

@@ -8,6 +8,7 @@ import io.tidelog.cloud.volume.FenceBlock;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -157,6 +158,15 @@ final class MirrorVolume implements AutoCloseable {
     if (leaderHeartbeat.isDone()) {
       leaderHeartbeat = writeRandomValue(LEADER_HEARTBEAT_POSITION);
     }
+  }
+
+  /** Returns false if the block before {@code cursor} belongs to a frame, and has only zeros. */
+  CompletableFuture<Boolean> hasDataBefore(MirrorCursor cursor) {
+    int sizeBytes = BlockVolume.BLOCK_SIZE_BYTES;
+    return cursor.position() == FIRST_FRAME_POSITION
+        ? CompletableFuture.completedFuture(true)
+        : readBytes(cursor.position() - sizeBytes, sizeBytes)
+            .thenApply(block -> !Arrays.equals(block, new byte[sizeBytes]));
   }
 
   CompletableFuture<Long> readLeaderHeartbeat() {

@@ -198,6 +198,22 @@ class AbandonWalTest {
   }
 
   @Test
+  void refusesAWalThatARunningBrokerHasRecovered() throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of())) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+      fixture.setObjectStoreAvailable(false);
+      sendRecord(fixture, "recovered");
+      Wal wal = fixture.getWal(2).wal();
+      fixture.getBroker(2).killProcess();
+      sendRecord(fixture, "next");
+      assertTrue(fixture.volumes.destroyVolume(wal.volumeId()));
+
+      runAbandonWal(fixture, 1, wal.walEpoch(), "--confirm").assertErrorContains("from its memory");
+    }
+  }
+
+  @Test
   void needsNoForceWhileTheListingOmitsNewVolumes() {
     try (var fixture = new FailoverFixture(3, Map.of("volume.listing.delay.ms", "600000"))) {
       fixture.restoreBrokers();
