@@ -15,3 +15,5 @@ KafkaJS then stops there without the range's error. No fix was tried.
 **Cost.** One more cold read for each result without records, which other clients would have started with their next Fetch.
 
 **Test.** `EmptyBatchSkipperTest.continuesToTheFirstResultWithARecord` fails if the read does not continue.
+
+Since the fix of [pipelines-2](pipelines-2.md), the script cannot create its empty batch, so it is inconclusive and not in the index.

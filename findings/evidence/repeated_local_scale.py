@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A local `scale 2` times out during an object store outage. Its repetition succeeds before the WAL of broker 2 is uploaded.
+"""A local `scale 2` times out during an object store outage. Its repetition must not succeed before the WAL of broker 2 is uploaded.
 
 --control gives both commands a settings file instead of --dir.
 """

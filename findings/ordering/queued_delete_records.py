@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env python3
 """A timed-out DeleteRecords that is queued behind its first attempt deletes records that were written after both timeouts.
 
 All broker settings are defaults. broker-0 cannot reach the controller for about 5 s, and is not fenced. --control omits the retry.
