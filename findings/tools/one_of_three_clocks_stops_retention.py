@@ -3,12 +3,11 @@
 
 The controller and both brokers each have a host, and broker 1 is CLOCK_OFFSET_DAYS (8) ahead from its start. The topic has LogAppendTime and
 retention.ms=5000. --control configures the controller's host.id. The settings only shorten the wait for retention.
-Each broker reads its own boot id, as on a machine of its own, from a file that is mounted in a private namespace.
+Each broker reads its own boot id, as on a machine of its own, from a file of the kernel that is mounted in a private namespace.
 """
 import os
 import sys
 import time
-import uuid
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -21,9 +20,8 @@ SETTINGS = {"flush.interval.ms": 2000, "history.index.interval.ms": 5000, "histo
 
 
 def assign_boot_id(cluster, name):
-    boot_id_file, wrapper = cluster.root / f"{name}.boot_id", cluster.root / f"{name}.sh"
-    boot_id_file.write_text(f"{uuid.uuid4()}\n")
-    wrapper.write_text(f'mount --bind {boot_id_file} /proc/sys/kernel/random/boot_id && exec "$@"\n')
+    wrapper = cluster.root / f"{name}.sh"
+    wrapper.write_text('mount --bind /proc/sys/kernel/random/uuid /proc/sys/kernel/random/boot_id && exec "$@"\n')
     option = f"--set={name}/launch.prefix="
     previous = next((argument for argument in cluster.up_arguments if str(argument).startswith(option)), option)
     cluster.up_arguments = [argument for argument in cluster.up_arguments if argument != previous]

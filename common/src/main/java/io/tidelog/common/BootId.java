@@ -12,10 +12,17 @@ public final class BootId {
 
   /** Returns {@link #UNKNOWN} if the kernel does not expose its id. */
   public static String readBootId() {
+    return readBootId(Path.of("/proc/sys/kernel/random/boot_id"));
+  }
+
+  static String readBootId(Path file) {
     try {
-      return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).stream()
-          .findFirst()
-          .orElse(UNKNOWN);
+      // LXC and systemd-nspawn mount a file with another id in each container.
+      if (!Files.getAttribute(file, "unix:dev")
+          .equals(Files.getAttribute(Path.of("/proc/sys"), "unix:dev"))) {
+        return UNKNOWN;
+      }
+      return Files.readAllLines(file).stream().findFirst().orElse(UNKNOWN);
     } catch (IOException _) {
       return UNKNOWN;
     }
