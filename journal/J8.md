@@ -10,6 +10,15 @@ which a request waits in its socket while the network thread sends cold records.
 100 ms in which over 1% of the requests are delayed halve it. The minimum stays at 96 MiB/s, because lagging consumers must
 outpace the producers even if a slow volume is what delays those.
 
+**Result.** Both commits ran alternately on an idle guest with 32 vCPUs, of which the broker had 4. The history was filled with `--rate 200 --duration 24`.
+
+| Commit | p99 beside the replay, ms | Worst second's p99, ms | Replay, MB/s |
+|---|---|---|---|
+| `8f42828f` | 19.6, 17.7, 16.9 | 42, 48, 21 | 197, 261, 256 |
+| `fada2820` | 17.4, 16.9, 18.9 | 39, 39, 69 | 194, 193, 196 |
+
+All runs met 20 ms, those of the release too, so no gain is shown. After the attempt, the worst second was always the replay's third. The guest with 8 vCPUs, which showed the miss, was not used.
+
 **Cost.** A broker that has producers replays at most 192 MiB/s by default, instead of 1 GiB/s.
 
 **Test.** `ReadBackoffTest` expects the new rates, and fails with the earlier limit.

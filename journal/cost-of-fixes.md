@@ -10,3 +10,12 @@ with 32 AMD EPYC vCPUs. Every run passed verification.
 
 The host withheld CPU time in the first three runs. No cost shows within this spread. Compressed or large requests, and the latency
 of controller decisions, were not measured.
+
+The fixes of outages and failover were measured in the same way:
+
+| Commit | CPU s/GB | Acknowledgement p50, ms | p99, ms | CPU time that the host withheld, s |
+|---|---|---|---|---|
+| `8f42828f` | 20.1, 21.9, 21.7 | 10.6, 12.0, 11.5 | 19.7, 28.3, 21.2 | 17, 41, 9 |
+| `fada2820` | 21.7, 20.5, 23.9 | 11.5, 10.9, 12.7 | 22.1, 20.2, 26.4 | 62, 5, 69 |
+
+The medians of the CPU time are equal. Three brokers do not show what the probe connections between 120 would cost.

@@ -6,4 +6,7 @@
 
 **Fix.** One report suffices if most of its addresses are the known ones.
 
+**The script** passed in five of seven runs. In the other two, the two running controllers elected no leader within 30 s, which was not traced. The script stops
+the third without waiting until they have caught up, so this may be [J36](J36.md).
+
 **Test.** That of admin-8, which now stops a controller.
