@@ -19,6 +19,4 @@ outpace the producers even if a slow volume is what delays those.
 
 All runs met 20 ms, those of the release too, so no gain is shown. After the attempt, the worst second was always the replay's third. The guest with 8 vCPUs, which showed the miss, was not used.
 
-**Cost.** A broker that has producers replays at most 192 MiB/s by default, instead of 1 GiB/s.
-
-**Test.** `ReadBackoffTest` expects the new rates, and fails with the earlier limit.
+**Undone,** because it limited a broker that has producers to 192 MiB/s, and the documents promise 1 GiB/s.

@@ -41,7 +41,7 @@ class ReadBackoffTest {
 
     produceLatencyMs = 3;
     replayFor(10);
-    assertEquals(2, replayFor(2), 0.2, "with producers that are not delayed");
+    assertEquals(4, replayFor(2), 0.4, "with producers that are not delayed");
   }
 
   @Test
@@ -55,8 +55,8 @@ class ReadBackoffTest {
 
     assertEquals(1.2, replayFor(1), 0.3, "in the first second");
     produceLatencyMs = 4;
-    replayFor(7);
-    assertEquals(2, replayFor(2), 0.2, "with 1 ms more latency");
+    replayFor(4);
+    assertEquals(4, replayFor(2), 0.4, "with 1 ms more latency");
     produceLatencyMs = 5;
     replayFor(60);
     assertEquals(1, replayFor(2), 0.2, "with 2 ms more latency");

@@ -31,7 +31,7 @@ public final class HistorySettings {
           96L * MIB,
           MIB,
           1L << 40,
-          "The rate to which a broker lowers these reads while its producers are delayed. Beside producers that are not, it allows twice as much.");
+          "The rate to which a broker lowers these reads while its producers are delayed.");
   public static final Setting<Integer> READ_BACKOFF_LATENCY_MS =
       Setting.ofInt(
           "history.read.backoff.latency.ms",

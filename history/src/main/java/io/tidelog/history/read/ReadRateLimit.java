@@ -26,16 +26,8 @@ final class ReadRateLimit {
 
   private static final double MAX_DELAYED_SHARE = 0.01;
 
-  // The changes of the rate after one sample.
-  private static final double DELAYED_FACTOR = 0.5;
-  private static final double UNDELAYED_FACTOR = 1.01;
-  private static final double NO_PRODUCERS_FACTOR = 1.05;
-
-  /**
-   * The highest rate beside producers, as a multiple of the minimum. The latencies omit the time
-   * for which a request waits in its socket while the network thread sends cold records.
-   */
-  private static final int MAX_FACTOR_WITH_PRODUCERS = 2;
+  /** A sample without delayed requests raises the rate by 5%, and one with 11% halves it. */
+  private static final double GAIN = 5;
 
   private static final double BASELINE_TIME_CONSTANT_NS = 30e9;
   private static final int BUCKET_COUNT = 50;
@@ -93,13 +85,12 @@ final class ReadRateLimit {
       double decay = Math.exp(-elapsedNs / BASELINE_TIME_CONSTANT_NS);
       Arrays.setAll(baselineCounts, index -> decay * baselineCounts[index] + counts[index]);
       bytesPerSecond = requestCount == 0 ? maxBytesPerSecond : minBytesPerSecond;
-    } else if (requestCount == 0) {
-      scaleRate(NO_PRODUCERS_FACTOR, maxBytesPerSecond);
     } else {
-      double delayedShare = sumCounts(counts, findFirstDelayedBucket()) / requestCount;
-      scaleRate(
-          delayedShare > MAX_DELAYED_SHARE ? DELAYED_FACTOR : UNDELAYED_FACTOR,
-          Math.min(maxBytesPerSecond, MAX_FACTOR_WITH_PRODUCERS * minBytesPerSecond));
+      double delayedShare = sumCounts(counts, findFirstDelayedBucket()) / Math.max(1, requestCount);
+      double factor = Math.max(0.5, 1 + GAIN * (MAX_DELAYED_SHARE - delayedShare));
+      bytesPerSecond =
+          Math.clamp(
+              (long) (factor * (double) bytesPerSecond), minBytesPerSecond, maxBytesPerSecond);
     }
     if ((double) sampledBytes * 1e9 / elapsedNs > IDLE_RATE_SHARE * (double) minBytesPerSecond) {
       replayTimeNs = timeNs;
@@ -107,12 +98,6 @@ final class ReadRateLimit {
     sampleTimeNs = timeNs;
     sampledBytes = 0;
     gauge.set((double) bytesPerSecond);
-  }
-
-  private void scaleRate(double factor, long limitBytesPerSecond) {
-    bytesPerSecond =
-        Math.clamp(
-            (long) (factor * (double) bytesPerSecond), minBytesPerSecond, limitBytesPerSecond);
   }
 
   private int findFirstDelayedBucket() {
