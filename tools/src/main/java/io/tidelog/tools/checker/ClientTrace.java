@@ -35,6 +35,9 @@ public final class ClientTrace {
   public void addFailure(Anomaly anomaly, String description) {
     LOG.error("{}: {}", anomaly, description);
     addEvent(new Event.Failure(anomaly, description, getTimeNs()));
+    if (anomaly == Anomaly.NO_PROGRESS) {
+      LOG.error("Thread stacks:{}", ThreadStacks.formatAllStacks());
+    }
   }
 
   public synchronized <T extends Event> List<T> getEvents(Class<T> type) {

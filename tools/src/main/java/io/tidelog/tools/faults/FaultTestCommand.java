@@ -58,6 +58,10 @@ public final class FaultTestCommand implements Callable<Integer> {
             "-XX:ParallelGCThreads=4",
             "-Dorg.slf4j.simpleLogger.logFile="
                 + Files.createDirectories(outputDirectory).resolve("clients.log"),
+            "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients=warn",
+            "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.NetworkClient=info",
+            "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.admin.internals=info",
+            "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.clients.admin.KafkaAdminClient=info",
             "-D" + ProcessSettings.LOG_LEVEL_PROPERTY + "=info");
     return Sandbox.repeatInside(specification, jvmOptions);
   }
