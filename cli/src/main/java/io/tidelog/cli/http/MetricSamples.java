@@ -13,10 +13,13 @@ import java.util.TreeMap;
  * @param valueBySeries keyed by the name and the labels as exposed, such as {@code a_total{b="c"}}
  */
 public record MetricSamples(NavigableMap<String, Double> valueBySeries) {
-  /** Parses Prometheus's text format, without timestamps. */
+  /**
+   * Parses Prometheus's text format, without timestamps. Only a line feed ends a line: a label
+   * value may contain an unescaped carriage return.
+   */
   public static MetricSamples parseSamples(String text) {
     NavigableMap<String, Double> valueBySeries = new TreeMap<>();
-    text.lines()
+    Arrays.stream(text.split("\n"))
         .filter(line -> !line.isBlank() && !line.startsWith("#"))
         .forEach(
             line -> {
