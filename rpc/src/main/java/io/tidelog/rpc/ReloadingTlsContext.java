@@ -4,9 +4,11 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.handler.ssl.SslContext;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +23,11 @@ public final class ReloadingTlsContext {
   private final Supplier<SslContext> loader;
 
   @GuardedBy("this")
-  private List<Long> fileAttributes;
+  private List<String> loadedContents;
+
+  /** The contents for which a warning was logged since the last successful load. */
+  @GuardedBy("this")
+  private List<String> rejectedContents = List.of();
 
   @GuardedBy("this")
   private SslContext context;
@@ -30,26 +36,39 @@ public final class ReloadingTlsContext {
   public ReloadingTlsContext(List<File> files, Supplier<SslContext> loader) {
     this.files = files;
     this.loader = loader;
-    fileAttributes = readAttributes();
+    loadedContents = readFiles();
     context = loader.get();
   }
 
   /** Returns the context for a new connection. */
   public synchronized SslContext getContext() {
-    List<Long> currentAttributes = readAttributes();
-    if (!currentAttributes.equals(fileAttributes)) {
-      fileAttributes = currentAttributes;
+    List<String> contents = readFiles();
+    if (!contents.equals(loadedContents)) {
       try {
         context = loader.get();
+        loadedContents = contents;
+        rejectedContents = List.of();
         LOG.info("Reloaded the TLS files {}", files);
       } catch (ConfigurationException e) {
-        LOG.warn("Keeping the previous TLS configuration: {}", e.getMessage());
+        if (!contents.equals(rejectedContents)) {
+          rejectedContents = contents;
+          LOG.warn("Keeping the previous TLS configuration: {}", e.getMessage());
+        }
       }
     }
     return context;
   }
 
-  private List<Long> readAttributes() {
-    return files.stream().flatMap(file -> Stream.of(file.lastModified(), file.length())).toList();
+  private List<String> readFiles() {
+    return files.stream().map(ReloadingTlsContext::readFile).toList();
+  }
+
+  /** Returns an empty string for an unreadable file. The loader reports the cause. */
+  private static String readFile(File file) {
+    try {
+      return Files.readString(file.toPath(), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      return "";
+    }
   }
 }
