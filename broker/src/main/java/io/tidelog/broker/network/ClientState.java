@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
@@ -47,6 +48,7 @@ public final class ClientState {
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
 
+  private volatile BooleanSupplier userDeletionCheck = () -> false;
   private volatile ApiHandler saslHandler =
       _ ->
           CompletableFuture.failedFuture(
@@ -72,6 +74,15 @@ public final class ClientState {
 
   public void setSaslHandler(ApiHandler saslHandler) {
     this.saslHandler = saslHandler;
+  }
+
+  /** {@code check} runs before each request, on any network thread. */
+  public void setUserDeletionCheck(BooleanSupplier check) {
+    userDeletionCheck = check;
+  }
+
+  boolean isUserDeleted() {
+    return userDeletionCheck.getAsBoolean();
   }
 
   /** Precedes the first request that needs authentication. */

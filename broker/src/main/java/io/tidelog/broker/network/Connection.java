@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** How long one transfer may hold memory while other connections lack it. */
   private static final long SLOW_TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final String USER_DELETED_REASON = "its user was deleted";
 
   private final Channel channel;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
@@ -280,7 +283,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     failed = true;
-    if (error instanceof MalformedRequestException) {
+    if (error instanceof MalformedRequestException || error instanceof AuthenticationException) {
       closeChannel(String.valueOf(error.getMessage()));
     } else {
       CLIENT_LOGGER.logError(
@@ -290,8 +293,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Closes the connection if it is idle, or holds scarce memory for a slow transfer. Called
-   * periodically.
+   * Closes the connection if its user was deleted, or if it is idle or holds scarce memory for a
+   * slow transfer. Called periodically.
    */
   void checkTimeouts(long nowNs) {
     if (activeSinceCheck) {
@@ -309,7 +312,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (returnLoop != null && nowNs - costlyRequestNs > ISOLATION_NS) {
       moveToLoop(returnLoop);
     }
-    if (nowNs - lastActiveNs > resources.idleTimeoutNs()
+    if (client.isUserDeleted()) {
+      closeChannel(USER_DELETED_REASON);
+    } else if (nowNs - lastActiveNs > resources.idleTimeoutNs()
         && (pendingResponses.isEmpty() || output.isDraining())) {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
     } else if (lastActiveNs != nowNs
@@ -684,6 +689,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private PendingResponse startRequest(ApiKeys apiKey, WireReader reader) {
+    if (client.isUserDeleted()) {
+      throw new AuthenticationException(USER_DELETED_REASON);
+    }
     short version = reader.readShort();
     int correlationId = reader.readInt();
     ApiEndpoint endpoint = requireNonNull(endpoints.get(apiKey));

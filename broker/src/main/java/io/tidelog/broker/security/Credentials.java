@@ -63,6 +63,16 @@ final class Credentials {
     return !adminPassword.isEmpty() && user.equals(ADMIN_USER);
   }
 
+  /** Returns whether {@code user} has a credential of any mechanism. */
+  boolean hasUser(String user) {
+    for (Map<String, ScramCredentialData> credentialsByUser : getImage().mechanisms().values()) {
+      if (credentialsByUser.containsKey(user)) {
+        return true;
+      }
+    }
+    return isDefinedBySettings(user);
+  }
+
   /** Returns the server side of one authentication with a supported mechanism. */
   SaslMechanism createServer(String mechanismName) {
     if (mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)) {

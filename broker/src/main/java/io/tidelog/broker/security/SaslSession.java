@@ -51,6 +51,8 @@ final class SaslSession {
   private boolean rawTokens;
   private @Nullable String failure;
   private long lifetimeMs;
+  private boolean usesPassword;
+  private volatile @Nullable String passwordUser;
 
   SaslSession(Configuration configuration, CloseTimer closeTimer) {
     this.configuration = configuration;
@@ -76,6 +78,11 @@ final class SaslSession {
 
   @Nullable KafkaPrincipal getPrincipal() {
     return principal;
+  }
+
+  /** Returns the user if the last completed authentication used PLAIN or SCRAM. Thread-safe. */
+  @Nullable String getPasswordUser() {
+    return passwordUser;
   }
 
   /** Answers a SaslHandshake or SaslAuthenticate request that {@link #expectsApi} allows. */
@@ -112,6 +119,7 @@ final class SaslSession {
       return response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
     }
     server = configuration.serverFactory().apply(request.data().mechanism());
+    usesPassword = !request.data().mechanism().equals(OAuthTokens.MECHANISM);
     rawTokens = request.version() == 0;
     return response;
   }
@@ -139,6 +147,7 @@ final class SaslSession {
       throw new SaslException("A re-authentication may not change the principal");
     }
     principal = authenticated;
+    passwordUser = usesPassword ? authenticated.getName() : null;
     server = null;
     if (configuration.maxLifetimeMs() > 0) {
       lifetimeMs =
