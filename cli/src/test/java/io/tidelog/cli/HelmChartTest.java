@@ -105,6 +105,31 @@ class HelmChartTest {
   }
 
   @Test
+  void admitsOnlyItsOwnPodsAndLabeledClients() throws Exception {
+    renderChart("standIns.enabled=true");
+    // Selectors in one element of `from` must both match; separate elements are alternatives.
+    JsonNode expected =
+        new YAMLMapper()
+            .readTree(
+                """
+                podSelector: {matchLabels: {app.kubernetes.io/name: tidelog}}
+                ingress:
+                  - from: [{podSelector: {matchLabels: {app.kubernetes.io/name: tidelog}}}]
+                  - from:
+                      - namespaceSelector: {matchLabels: {tidelog-client: "true"}}
+                        podSelector: {matchLabels: {tidelog-client: "true"}}
+                    ports: [{port: kafka}, {port: http}]
+                """);
+
+    assertEquals(expected, getResource("NetworkPolicy", "tidelog").get("spec"));
+    for (String role : List.of("broker", "controller", "volume-service", "object-service")) {
+      JsonNode labels = getPods(role).at("/template/metadata/labels");
+      assertEquals("tidelog", labels.get("app.kubernetes.io/name").asText());
+      assertNull(getPods(role).findValue("hostNetwork"));
+    }
+  }
+
+  @Test
   void addressesEveryPod() throws Exception {
     renderChart("standIns.enabled=true", "standIns.replicas=2", "controller.replicas=5");
 
