@@ -28,6 +28,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the console's RPCs. The answers are for display: they do not prove ownership, so they may
@@ -84,7 +85,10 @@ public final class BrokerInspection {
           continue;
         }
         ReadablePartition leader = log.findReadablePartition(partition.partitionId());
-        if (leader == null) {
+        List<KeyedRecord> records =
+            holdsGroups ? readKeyedRecords(log, partition.partitionId()) : List.of();
+        // A reported range of __consumer_offsets implies that all of its groups are reported.
+        if (leader == null || records == null) {
           continue;
         }
         offsets
@@ -92,15 +96,14 @@ public final class BrokerInspection {
             .put(
                 partition.partitionId(),
                 new OffsetRange(leader.getLogStartOffset(), leader.getHighWatermark()));
-        List<KeyedRecord> records =
-            holdsGroups ? readKeyedRecords(log, partition.partitionId()) : List.of();
         records.forEach(record -> addCommittedOffset(record, view, offsets));
       }
     }
     return offsets;
   }
 
-  private static List<KeyedRecord> readKeyedRecords(Log log, long partitionId) {
+  /** Returns null if the broker does not own the partition. */
+  private static @Nullable List<KeyedRecord> readKeyedRecords(Log log, long partitionId) {
     return CompletableFuture.supplyAsync(
             () ->
                 Optional.ofNullable(log.findPartition(partitionId))
@@ -108,7 +111,7 @@ public final class BrokerInspection {
             log.getScheduler())
         .join()
         .map(Supplier::get)
-        .orElse(List.of());
+        .orElse(null);
   }
 
   private static void addCommittedOffset(KeyedRecord record, ClusterView view, Offsets offsets) {

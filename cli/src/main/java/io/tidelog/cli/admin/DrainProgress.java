@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * The remaining work of a drain in one {@link ClusterStatus}. A broker has drained once it is not
  * running and no WAL that it wrote has a partition or a tail, whoever holds that WAL now.
  */
-final class DrainProgress {
+public final class DrainProgress {
   private final ClusterStatus cluster;
   private final List<BrokerStatus> brokers;
   private final List<WalStatus> wals;
@@ -23,7 +23,7 @@ final class DrainProgress {
   /** The fenced brokers that may register again, and would then get partitions. */
   private final List<Integer> silentBrokerIds;
 
-  DrainProgress(ClusterStatus cluster, List<Integer> brokerIds, boolean awaitsExit) {
+  public DrainProgress(ClusterStatus cluster, List<Integer> brokerIds, boolean awaitsExit) {
     this.cluster = cluster;
     brokers =
         cluster.brokers().stream()
@@ -71,7 +71,7 @@ final class DrainProgress {
   }
 
   /** Returns what an incomplete drain waits for. */
-  String describeRemainingWork() {
+  public String describeRemainingWork() {
     List<String> reasons = new ArrayList<>();
     int movingCount = 0;
     for (WalStatus status : wals) {

@@ -4,8 +4,10 @@ import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.cli.health.HealthSample;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Collection;
+import java.util.Map;
 
 /**
  * What the console reads from and does to a cluster. Calls block, and throw OperationException on
@@ -15,6 +17,11 @@ public interface ConsoleBackend {
   HealthSample sampleHealth();
 
   ClusterView fetchView();
+
+  ClusterStatus describeCluster();
+
+  /** Returns the target broker of each incomplete manual move, by partition id. */
+  Map<Long, Integer> listReassignments();
 
   /** Returns the offsets of those {@code brokers} that answer in time. */
   Collection<BrokerInspection.Offsets> fetchOffsets(Collection<Broker> brokers);

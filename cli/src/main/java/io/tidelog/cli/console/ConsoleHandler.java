@@ -24,6 +24,8 @@ import java.util.concurrent.TimeoutException;
 
 /** Serves the console's page and its JSON API. Thread-safe. */
 public final class ConsoleHandler implements WebHandler {
+  private static final String PROBLEMS_PATH = "/metrics/problems";
+  private static final String LAG_PATH = "/metrics/lag";
   private static final int MAX_BODY_SIZE_BYTES = 4096;
   private static final int MAX_LAG_SERIES_COUNT = 10_000;
   private static final Map<String, String> CONTENT_TYPE_BY_EXTENSION =
@@ -62,14 +64,21 @@ public final class ConsoleHandler implements WebHandler {
     latestRecords = new LatestRecords(backend, offsetSampler);
   }
 
+  /** Gives each scrape path its own route, so that slow scrapes occupy no other path's threads. */
+  public static void addRoutes(HttpEndpoint endpoint, WebHandler console) {
+    for (String path : List.of("/", PROBLEMS_PATH, LAG_PATH)) {
+      endpoint.addHandler(path, console);
+    }
+  }
+
   @Override
   public WebResponse handleRequest(WebRequest request) throws IOException {
     String path = request.path();
-    if (path.equals("/metrics/problems")) {
+    if (path.equals(PROBLEMS_PATH)) {
       accessPolicy.requireReader(request);
       return exportProblems();
     }
-    if (path.equals("/metrics/lag")) {
+    if (path.equals(LAG_PATH)) {
       accessPolicy.requireReader(request);
       return exportLags();
     }
@@ -98,9 +107,17 @@ public final class ConsoleHandler implements WebHandler {
       case "GET /api/records" -> {
         accessPolicy.requireOperator(request);
         yield latestRecords.readRecords(
-            request.getParameter("topic", ".+"),
-            Integer.parseInt(request.getParameter("partition", "\\d{1,9}")));
+            request.getParameter("topic", ".+"), parseInteger(request, "partition"));
       }
+      case "GET /api/drain-status" ->
+          ActionStatus.describeDrain(
+              backend, parseInteger(request, "broker"), parseInteger(request, "initialDrainCount"));
+      case "GET /api/move-status" ->
+          ActionStatus.describeMove(
+              backend,
+              request.getParameter("topic", ".+"),
+              parseInteger(request, "partition"),
+              parseInteger(request, "broker"));
       case "GET /api/session" -> {
         accessPolicy.requireToken(request);
         yield Map.of();
@@ -121,6 +138,10 @@ public final class ConsoleHandler implements WebHandler {
       }
       default -> throw new HttpException(404, "The API has no such method and path.");
     };
+  }
+
+  private static int parseInteger(WebRequest request, String parameterName) {
+    return Integer.parseInt(request.getParameter(parameterName, "\\d{1,9}"));
   }
 
   /** Exports every kind, so that a series exists before its first problem. */

@@ -29,7 +29,8 @@ final class OffsetSampler {
   private static final long MIN_INTERVAL_MS = 2000;
   private static final long MAX_RATE_INTERVAL_MS = 30_000;
 
-  record Summary(long timeMs, List<TopicRow> topics, List<GroupRow> groups) {}
+  /** {@code hasAllGroups} is false if a group coordinator did not answer. */
+  record Summary(long timeMs, List<TopicRow> topics, List<GroupRow> groups, boolean hasAllGroups) {}
 
   /**
    * {@code recordCount} counts offsets, so it includes transaction markers and compacted records.
@@ -40,7 +41,8 @@ final class OffsetSampler {
       @Nullable Long recordCount,
       @Nullable Double recordsPerSecond) {}
 
-  record GroupRow(String name, int partitionCount, @Nullable Long lag, @Nullable Long maxLag) {}
+  record GroupRow(
+      String name, @Nullable Integer partitionCount, @Nullable Long lag, @Nullable Long maxLag) {}
 
   /** {@code settings} are those that the topic overrides. */
   record TopicDetails(Map<String, String> settings, List<PartitionRow> partitions) {}
@@ -62,7 +64,9 @@ final class OffsetSampler {
   private final Map<String, Map<Long, Long>> committedOffsets = new TreeMap<>();
   private Map<Long, OffsetRange> ranges = Map.of();
   private ClusterView view = ClusterView.EMPTY;
-  private Summary summary = new Summary(0, List.of(), List.of());
+  private Summary summary = new Summary(0, List.of(), List.of(), false);
+  private final List<TopicLag> topicLags = new ArrayList<>();
+  private long refreshEndTimeMs;
 
   OffsetSampler(ConsoleBackend backend, InstantSource clock) {
     this.backend = backend;
@@ -111,31 +115,19 @@ final class OffsetSampler {
   /** Returns the largest lags of a group in a topic. It omits those that are not fully known. */
   synchronized List<TopicLag> listTopicLags(int maxCount) {
     refreshSample();
-    List<TopicLag> lags = new ArrayList<>();
-    committedOffsets.forEach(
-        (groupId, offsets) ->
-            listLagRows(offsets).stream()
-                .collect(Collectors.groupingBy(LagRow::topic))
-                .forEach(
-                    (topic, rows) -> {
-                      Long lag = summarizeGroup(groupId, rows).lag();
-                      if (lag != null) {
-                        lags.add(new TopicLag(groupId, topic, lag));
-                      }
-                    }));
-    return lags.stream()
+    return topicLags.stream()
         .sorted(Comparator.comparingLong(TopicLag::lag).reversed())
         .limit(maxCount)
         .toList();
   }
 
   private void refreshSample() {
-    long nowMs = clock.millis();
-    long intervalMs = nowMs - summary.timeMs();
-    if (Math.abs(intervalMs) < MIN_INTERVAL_MS) {
+    if (Math.abs(clock.millis() - refreshEndTimeMs) < MIN_INTERVAL_MS) {
       return;
     }
     view = backend.fetchView();
+    long nowMs = clock.millis();
+    long intervalMs = nowMs - summary.timeMs();
     Map<Long, OffsetRange> previousRanges = ranges;
     ranges = new HashMap<>();
     committedOffsets.clear();
@@ -143,15 +135,59 @@ final class OffsetSampler {
       ranges.putAll(offsets.rangeByPartitionId());
       committedOffsets.putAll(offsets.committedOffsets());
     }
-    summary =
-        new Summary(
-            nowMs,
-            view.topicsByNumber().values().stream()
-                .map(topic -> summarizeTopic(topic, previousRanges, intervalMs))
-                .toList(),
-            committedOffsets.entrySet().stream()
-                .map(group -> summarizeGroup(group.getKey(), listLagRows(group.getValue())))
-                .toList());
+    List<TopicRow> topics =
+        view.topicsByNumber().values().stream()
+            .map(topic -> summarizeTopic(topic, previousRanges, intervalMs))
+            .toList();
+    boolean hasAllGroups =
+        topics.stream()
+            .noneMatch(
+                topic ->
+                    topic.name().equals(Topic.CONSUMER_OFFSETS) && topic.recordCount() == null);
+    List<GroupRow> groups = refreshLags();
+    if (!hasAllGroups) {
+      summary.groups().stream()
+          .filter(group -> !committedOffsets.containsKey(group.name()))
+          .forEach(group -> groups.add(new GroupRow(group.name(), null, null, null)));
+    }
+    summary = new Summary(nowMs, topics, groups, hasAllGroups);
+    refreshEndTimeMs = clock.millis();
+  }
+
+  /** Replaces {@link #topicLags}, and returns a row for each group that has committed offsets. */
+  private List<GroupRow> refreshLags() {
+    topicLags.clear();
+    Map<Integer, TopicLagCalculator> calculators = new HashMap<>();
+    List<GroupRow> groups = new ArrayList<>();
+    for (var group : committedOffsets.entrySet()) {
+      List<GroupRow> rows = new ArrayList<>();
+      for (var offsets : groupByTopicNumber(group.getValue()).entrySet()) {
+        TopicView topic = view.topicsByNumber().get(offsets.getKey());
+        if (topic == null) {
+          continue;
+        }
+        GroupRow row =
+            calculators
+                .computeIfAbsent(
+                    offsets.getKey(), _ -> new TopicLagCalculator(topic.partitions(), ranges))
+                .summarizeGroup(group.getKey(), offsets.getValue());
+        rows.add(row);
+        if (row.lag() != null) {
+          topicLags.add(new TopicLag(group.getKey(), topic.topic().name(), row.lag()));
+        }
+      }
+      groups.add(summarizeGroup(group.getKey(), rows));
+    }
+    return groups;
+  }
+
+  private static Map<Integer, Map<Long, Long>> groupByTopicNumber(
+      Map<Long, Long> offsetByPartitionId) {
+    return offsetByPartitionId.entrySet().stream()
+        .collect(
+            Collectors.groupingBy(
+                offset -> PartitionIds.getTopicNumber(offset.getKey()),
+                Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
   private TopicRow summarizeTopic(
@@ -159,12 +195,14 @@ final class OffsetSampler {
     Topic topic = topicView.topic();
     long recordCount = 0;
     long appendedCount = 0;
+    boolean hasRate = intervalMs > 0 && intervalMs <= MAX_RATE_INTERVAL_MS;
     for (Partition partition : topicView.partitions()) {
       OffsetRange range = ranges.get(partition.partitionId());
       if (range == null) {
         return new TopicRow(topic.name(), topic.partitionCount(), null, null);
       }
       OffsetRange previousRange = previousRanges.getOrDefault(partition.partitionId(), range);
+      hasRate &= previousRanges.containsKey(partition.partitionId());
       recordCount += range.endOffset() - range.startOffset();
       appendedCount += Math.max(0, range.endOffset() - previousRange.endOffset());
     }
@@ -172,22 +210,22 @@ final class OffsetSampler {
         topic.name(),
         topic.partitionCount(),
         recordCount,
-        intervalMs > 0 && intervalMs <= MAX_RATE_INTERVAL_MS
-            ? appendedCount * 1000.0 / intervalMs
-            : null);
+        hasRate ? appendedCount * 1000.0 / intervalMs : null);
   }
 
-  private static GroupRow summarizeGroup(String groupId, List<LagRow> rows) {
+  /** Adds up {@code rows}, which has one row for each topic of the group. */
+  private static GroupRow summarizeGroup(String groupId, List<GroupRow> rows) {
+    int partitionCount = rows.stream().mapToInt(row -> requireNonNull(row.partitionCount())).sum();
     long lag = 0;
     long maxLag = 0;
-    for (LagRow row : rows) {
+    for (GroupRow row : rows) {
       if (row.lag() == null) {
-        return new GroupRow(groupId, rows.size(), null, null);
+        return new GroupRow(groupId, partitionCount, null, null);
       }
       lag += row.lag();
-      maxLag = Math.max(maxLag, row.lag());
+      maxLag = Math.max(maxLag, requireNonNull(row.maxLag()));
     }
-    return new GroupRow(groupId, rows.size(), lag, maxLag);
+    return new GroupRow(groupId, partitionCount, lag, maxLag);
   }
 
   /** Lists every partition of the topics in which the group has committed any offset. */
@@ -215,8 +253,7 @@ final class OffsetSampler {
     if (range == null) {
       return new LagRow(topic.name(), index, committedOffset, null, null);
     }
-    long nextOffset = Math.max(range.startOffset(), committedOffset == null ? 0 : committedOffset);
-    long lag = Math.max(0, range.endOffset() - nextOffset);
+    long lag = TopicLagCalculator.computeLag(range, committedOffset == null ? 0 : committedOffset);
     return new LagRow(topic.name(), index, committedOffset, range.endOffset(), lag);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.cli.console;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cli.health.HealthSample;
 import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.health.ProblemFinder;
@@ -30,7 +32,11 @@ final class OverviewSampler {
   private static final long HISTORY_MS = 300_000;
   private static final long COST_WINDOW_MS = 60_000;
 
-  /** {@code totals} is null, and the lists after it are empty, if no leader answered. */
+  /**
+   * {@code totals} is null, and the lists after it are empty, if no leader answered.
+   *
+   * @param hasCurrentSample whether every running broker has rates, which the last sample sums
+   */
   record Overview(
       long timeMs,
       List<Problem> problems,
@@ -39,6 +45,7 @@ final class OverviewSampler {
       List<BrokerRow> brokers,
       List<ClusterStatus.Event> events,
       List<TrafficSample> samples,
+      boolean hasCurrentSample,
       @Nullable Double costUsdPerHour) {}
 
   record BrokerRow(
@@ -56,6 +63,7 @@ final class OverviewSampler {
   private final InstantSource clock;
   private final Deque<TrafficSample> samples = new ArrayDeque<>();
   private Map<Integer, MetricSamples> previousMetrics = Map.of();
+  private Map<Integer, Long> previousScrapeTimesNs = Map.of();
   private @Nullable Overview latest;
 
   OverviewSampler(ConsoleBackend backend, InstantSource clock) {
@@ -70,27 +78,34 @@ final class OverviewSampler {
     HealthSample health = backend.sampleHealth();
     List<Problem> problems = ProblemFinder.findProblems(health, true);
     long nowMs = clock.millis();
-    Map<Integer, MetricSamples> rates =
-        sampleRates(health.metricsByBrokerId(), latest == null ? 0 : nowMs - latest.timeMs());
+    Map<Integer, MetricSamples> rates = sampleRates(health);
     ClusterStatus status = health.cluster();
     if (status == null) {
       latest =
           new Overview(
-              nowMs, problems, health.services(), null, List.of(), List.of(), List.of(), null);
+              nowMs,
+              problems,
+              health.services(),
+              null,
+              List.of(),
+              List.of(),
+              List.of(),
+              false,
+              null);
       return latest;
     }
-    if (!rates.isEmpty()) {
+    boolean hasCurrentSample =
+        !rates.isEmpty()
+            && status.brokers().stream()
+                .map(BrokerStatus::broker)
+                .allMatch(broker -> !broker.isRunning() || rates.containsKey(broker.brokerId()));
+    if (hasCurrentSample) {
       samples.add(TrafficSample.of(nowMs, MetricSamples.sumAll(rates.values())));
     }
     samples.removeIf(sample -> sample.timeMs() < nowMs - HISTORY_MS || sample.timeMs() > nowMs);
     List<BrokerRow> rows =
         status.brokers().stream()
-            .map(
-                broker ->
-                    createRow(
-                        broker,
-                        rates.get(broker.broker().brokerId()),
-                        previousMetrics.get(broker.broker().brokerId())))
+            .map(broker -> createRow(broker, rates.get(broker.broker().brokerId()), health))
             .toList();
     var cost =
         samples.stream()
@@ -106,26 +121,31 @@ final class OverviewSampler {
             rows,
             status.events(),
             List.copyOf(samples),
-            cost.isPresent() ? cost.getAsDouble() : null);
+            hasCurrentSample,
+            hasCurrentSample ? cost.getAsDouble() : null);
     return latest;
   }
 
-  private Map<Integer, MetricSamples> sampleRates(
-      Map<Integer, MetricSamples> metrics, long intervalMs) {
+  private Map<Integer, MetricSamples> sampleRates(HealthSample health) {
     Map<Integer, MetricSamples> rates = new HashMap<>();
-    metrics.forEach(
-        (brokerId, current) -> {
-          MetricSamples previous = previousMetrics.get(brokerId);
-          if (previous != null && intervalMs > 0 && intervalMs <= MAX_INTERVAL_MS) {
-            rates.put(brokerId, current.computeRates(previous, intervalMs / 1000.0));
-          }
-        });
-    previousMetrics = metrics;
+    for (var scrape : health.metricsByBrokerId().entrySet()) {
+      int brokerId = scrape.getKey();
+      long timeNs = requireNonNull(health.scrapeTimeNsByBrokerId().get(brokerId));
+      double intervalMs = (timeNs - previousScrapeTimesNs.getOrDefault(brokerId, timeNs)) / 1e6;
+      MetricSamples previous = previousMetrics.get(brokerId);
+      if (previous != null && intervalMs > 0 && intervalMs <= MAX_INTERVAL_MS) {
+        rates.put(brokerId, scrape.getValue().computeRates(previous, intervalMs / 1000));
+      }
+    }
+    previousMetrics = health.metricsByBrokerId();
+    previousScrapeTimesNs = health.scrapeTimeNsByBrokerId();
     return rates;
   }
 
   private static BrokerRow createRow(
-      BrokerStatus status, @Nullable MetricSamples rates, @Nullable MetricSamples metrics) {
+      BrokerStatus status, @Nullable MetricSamples rates, HealthSample health) {
+    MetricSamples metrics = health.metricsByBrokerId().get(status.broker().brokerId());
+    TrafficSample traffic = rates == null ? null : TrafficSample.of(0, rates);
     // The data ring is smaller than the volume, whose size is all that the controller knows.
     double walCapacityBytes =
         metrics == null ? 0 : metrics.getSum("tidelog_log_wal_capacity_bytes");
@@ -136,10 +156,12 @@ final class OverviewSampler {
             : StatusCollector.getState(status),
         status.broker().kafkaAddress().toString(),
         status.partitionCount(),
-        metrics == null ? null : status.bytesInPerSecond(),
-        metrics == null ? null : status.bytesOutPerSecond(),
-        rates == null ? null : TrafficSample.getLatencyMs(rates, 0.99),
-        walCapacityBytes == 0 ? null : status.walUsedBytes() / walCapacityBytes,
-        metrics == null ? null : status.unuploadedBytes());
+        traffic == null ? null : Math.round(traffic.bytesInPerSecond()),
+        traffic == null ? null : Math.round(traffic.bytesOutPerSecond()),
+        traffic == null ? null : traffic.produceP99Ms(),
+        metrics == null || walCapacityBytes == 0
+            ? null
+            : metrics.getSum("tidelog_log_wal_used_bytes") / walCapacityBytes,
+        metrics == null ? null : health.getUnuploadedBytes(status));
   }
 }

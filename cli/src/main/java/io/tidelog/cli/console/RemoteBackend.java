@@ -10,10 +10,13 @@ import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 
 /** Reaches the controller leader and the brokers over RPC. It lives as long as its process. */
@@ -40,8 +43,20 @@ public final class RemoteBackend implements ConsoleBackend {
   }
 
   @Override
+  public ClusterStatus describeCluster() {
+    return admin.describeCluster();
+  }
+
+  @Override
+  public Map<Long, Integer> listReassignments() {
+    return admin.runQuery(new ClusterQuery.ListReassignments()).brokerIdByPartitionId();
+  }
+
+  @Override
   public Collection<BrokerInspection.Offsets> fetchOffsets(Collection<Broker> brokers) {
-    return sampler.callBrokers(brokers, BrokerInspection.GET_OFFSETS).values();
+    return sampler.callBrokers(brokers, BrokerInspection.GET_OFFSETS).values().stream()
+        .map(HealthSampler.BrokerResponse::body)
+        .toList();
   }
 
   @Override

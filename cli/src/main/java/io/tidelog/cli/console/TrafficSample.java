@@ -43,7 +43,7 @@ record TrafficSample(
     return Math.max(0, rates.getSum(OBJECT_REQUESTS, label) - rates.getSum(OBJECT_FAILURES, label));
   }
 
-  static @Nullable Double getLatencyMs(MetricSamples rates, double quantile) {
+  private static @Nullable Double getLatencyMs(MetricSamples rates, double quantile) {
     return rates.estimateQuantile(LATENCY, quantile).map(seconds -> 1000 * seconds).orElse(null);
   }
 

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param cluster null if no controller leader answered
  * @param leaderProblems what the leader reported, or why none answered
  * @param metricsByBrokerId of the brokers that answered
+ * @param scrapeTimeNsByBrokerId the monotonic time at which each of those answers arrived
  */
 public record HealthSample(
     @Nullable ClusterStatus cluster,
     List<Problem> leaderProblems,
     List<ServiceStatus> services,
-    Map<Integer, MetricSamples> metricsByBrokerId) {
+    Map<Integer, MetricSamples> metricsByBrokerId,
+    Map<Integer, Long> scrapeTimeNsByBrokerId) {
 
   /**
    * A controller, a volume service or the object store.
@@ -26,4 +28,15 @@ public record HealthSample(
    */
   public record ServiceStatus(
       String name, String address, String state, @Nullable Problem problem) {}
+
+  /**
+   * Returns the broker's own figure if it answered, because a newly elected controller leader
+   * reports 0.
+   */
+  public long getUnuploadedBytes(ClusterStatus.BrokerStatus status) {
+    MetricSamples metrics = metricsByBrokerId.get(status.broker().brokerId());
+    return metrics == null
+        ? status.unuploadedBytes()
+        : (long) metrics.getSum("tidelog_log_unuploaded_bytes");
+  }
 }

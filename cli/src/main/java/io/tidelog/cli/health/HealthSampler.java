@@ -27,6 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class HealthSampler implements AutoCloseable {
   private static final long BROKER_TIMEOUT_MS = 2000;
 
+  /** {@code arrivalTimeNs} is a value of {@link System#nanoTime}. */
+  public record BrokerResponse<R>(R body, long arrivalTimeNs) {}
+
   private final EventLoopGroup group = Transport.createGroup("health", 1);
   private final ClusterAdmin admin;
   private final RpcClient client;
@@ -47,9 +50,9 @@ public final class HealthSampler implements AutoCloseable {
     var services = probes.startProbes();
     List<Problem> problems = new ArrayList<>();
     Map<Integer, MetricSamples> metrics = new HashMap<>();
+    Map<Integer, Long> scrapeTimesNs = new HashMap<>();
     ClusterStatus cluster = null;
     try {
-      cluster = admin.describeCluster();
       for (String cause : admin.runQuery(new ClockQuery.ListClockProblems()).problems()) {
         problems.add(Problem.of(Kind.CLOCK_SKEW, cause));
       }
@@ -57,21 +60,32 @@ public final class HealthSampler implements AutoCloseable {
       for (String cause : admin.runQuery(new HistoryQuery.ListJobProblems()).problems()) {
         problems.add(Problem.of(Kind.MAINTENANCE_FAILING, cause));
       }
+      // This query is last, because a cluster without metrics means that no broker answered.
+      cluster = admin.describeCluster();
       List<Broker> brokers =
           cluster.brokers().stream().map(ClusterStatus.BrokerStatus::broker).toList();
       callBrokers(brokers, BrokerInspection.GET_METRICS)
-          .forEach((brokerId, text) -> metrics.put(brokerId, MetricSamples.parseSamples(text)));
+          .forEach(
+              (brokerId, response) -> {
+                metrics.put(brokerId, MetricSamples.parseSamples(response.body()));
+                scrapeTimesNs.put(brokerId, response.arrivalTimeNs());
+              });
     } catch (OperationException e) {
       problems.add(Problem.of(Kind.NO_CONTROLLER_LEADER, String.valueOf(e.getMessage())));
     }
     return new HealthSample(
-        cluster, problems, services.stream().map(CompletableFuture::join).toList(), metrics);
+        cluster,
+        problems,
+        services.stream().map(CompletableFuture::join).toList(),
+        metrics,
+        scrapeTimesNs);
   }
 
   /** Returns the responses of the running {@code brokers} that answer in time, by broker id. */
   @SuppressWarnings("NullAway") // A request of type Void is null.
-  public <R> Map<Integer, R> callBrokers(Collection<Broker> brokers, RpcMethod<Void, R> method) {
-    Map<Integer, R> responses = new ConcurrentHashMap<>();
+  public <R> Map<Integer, BrokerResponse<R>> callBrokers(
+      Collection<Broker> brokers, RpcMethod<Void, R> method) {
+    Map<Integer, BrokerResponse<R>> responses = new ConcurrentHashMap<>();
     CompletableFuture.allOf(
             brokers.stream()
                 .filter(Broker::isRunning)
@@ -79,7 +93,11 @@ public final class HealthSampler implements AutoCloseable {
                     broker ->
                         client
                             .callMethod(broker.rpcAddress(), method, null, BROKER_TIMEOUT_MS)
-                            .thenAccept(response -> responses.put(broker.brokerId(), response)))
+                            .thenAccept(
+                                response ->
+                                    responses.put(
+                                        broker.brokerId(),
+                                        new BrokerResponse<>(response, System.nanoTime()))))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
         .join();

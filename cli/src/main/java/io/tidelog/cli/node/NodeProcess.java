@@ -10,6 +10,7 @@ import io.tidelog.cli.config.OptionalModule;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.Secrets;
+import io.tidelog.cli.console.ConsoleHandler;
 import io.tidelog.cli.console.LazyConsole;
 import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.cli.watchdog.AddressSpaceHolder;
@@ -77,7 +78,7 @@ final class NodeProcess {
     JvmBufferPoolMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     if (role == Role.CONTROLLER) {
-      endpoint.addHandler("/", new LazyConsole(settings));
+      ConsoleHandler.addRoutes(endpoint, new LazyConsole(settings));
     }
     endpoint.startServer(registry, node::isReady);
     LOGGER.info(

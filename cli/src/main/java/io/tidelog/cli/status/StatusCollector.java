@@ -53,18 +53,18 @@ public final class StatusCollector {
     List<LocalNode> localNodes = cluster.getNodes();
     var healthChecks = localNodes.stream().map(node -> startRequest(node::checkHealth)).toList();
     List<Problem> problems = new ArrayList<>();
-    Optional<ClusterStatus> status = Optional.empty();
+    Optional<HealthSample> health = Optional.empty();
     if (localNodes.stream().anyMatch(LocalNode::isRunning)) {
       HealthSample sample = takeSample(settings, LOCAL_TIMEOUT);
       problems.addAll(ProblemFinder.findProblems(sample, true));
-      status = Optional.ofNullable(sample.cluster());
-      if (status.isEmpty()) {
+      health = Optional.of(sample);
+      if (sample.cluster() == null) {
         collector.warnings.add(sample.leaderProblems().getFirst().cause());
       }
     }
     List<NodeStatus> nodes = new ArrayList<>();
     for (int index = 0; index < localNodes.size(); index++) {
-      nodes.add(describeLocalNode(localNodes.get(index), healthChecks.get(index).join(), status));
+      nodes.add(describeLocalNode(localNodes.get(index), healthChecks.get(index).join(), health));
     }
     String unreadyNodes =
         nodes.stream()
@@ -78,7 +78,7 @@ public final class StatusCollector {
         cluster.getBootstrap(),
         cluster.getConsoleUrl(),
         nodes,
-        status.map(StatusReport.Totals::of).orElse(null),
+        health.map(HealthSample::cluster).map(StatusReport.Totals::of).orElse(null),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
         problems);
@@ -115,7 +115,7 @@ public final class StatusCollector {
                         broker.broker().kafkaAddress().toString(),
                         null,
                         broker.partitionCount(),
-                        broker.unuploadedBytes()))
+                        sample.getUnuploadedBytes(broker)))
             .toList();
     String bootstrap =
         nodes.stream()
@@ -167,11 +167,12 @@ public final class StatusCollector {
   }
 
   private static NodeStatus describeLocalNode(
-      LocalNode node, NodeHttpClient.Health health, Optional<ClusterStatus> clusterStatus) {
+      LocalNode node, NodeHttpClient.Health health, Optional<HealthSample> sample) {
     Role role = node.getId().role();
     int id = node.getId().id();
     Optional<List<BrokerStatus>> registrations =
-        clusterStatus
+        sample
+            .map(HealthSample::cluster)
             .filter(_ -> role == Role.BROKER)
             .map(
                 status ->
@@ -207,7 +208,9 @@ public final class StatusCollector {
             .map(brokers -> brokers.stream().mapToInt(BrokerStatus::partitionCount).sum())
             .orElse(null),
         registrations
-            .map(brokers -> brokers.stream().mapToLong(BrokerStatus::unuploadedBytes).sum())
+            .map(
+                brokers ->
+                    brokers.stream().mapToLong(sample.orElseThrow()::getUnuploadedBytes).sum())
             .orElse(null));
   }
 

@@ -38,17 +38,17 @@ function splitIntoRuns(samples, field) {
   return runs;
 }
 
-/** Returns the mean of `field` over the last `count` samples, or null if none has a value. */
-function computeMean(samples, field, count) {
-  const values = samples.slice(-count).map(sample => sample[field]).filter(value => value != null);
+/** Returns the mean of `field`, or null if no sample has a value. */
+function computeMean(samples, field) {
+  const values = samples.map(sample => sample[field]).filter(value => value != null);
   return values.length ? values.reduce((sum, value) => sum + value) / values.length : null;
 }
 
 /**
- * Draws the history of each series, which has a `field`, a `label` and a `color`, below the mean of its last
- * `meanSampleCount` samples. The scale reaches at least `minScale`.
+ * Draws the history of each series, which has a `field`, a `label` and a `color`, below its mean over the last
+ * `meanWindowMs`, which needs a current sample. The scale reaches at least `minScale`.
  */
-export function drawLineChart(container, {samples, timeMs}, series, {format, meanSampleCount = 1, minScale = 0}) {
+export function drawLineChart(container, {samples, timeMs, hasCurrentSample}, series, {format, meanWindowMs = 0, minScale = 0}) {
   const [left, right, top, bottom] = [58, container.clientWidth, 8, 104];
   const highest = Math.max(...series.flatMap(({field}) => samples.map(sample => sample[field] ?? 0)), minScale);
   const maximum = roundUpScale(highest || 1);
@@ -61,8 +61,9 @@ export function drawLineChart(container, {samples, timeMs}, series, {format, mea
     return [createSvgElement('path', {class: `area ${color}`, d: `${line}V${bottom}H${toX(run[0].timeMs)}Z`}),
       createSvgElement('path', {class: `line ${color}`, d: line})];
   }));
+  const recentSamples = hasCurrentSample ? samples.filter(sample => sample.timeMs >= timeMs - meanWindowMs) : [];
   const legend = series.map(({field, label, color}) => createElement('div', {className: color},
-    createElement('span', {}, label), createElement('strong', {}, format(computeMean(samples, field, meanSampleCount)))));
+    createElement('span', {}, label), createElement('strong', {}, format(computeMean(recentSamples, field)))));
   container.replaceChildren(createElement('div', {className: 'legend'}, ...legend),
     createSvgElement('svg', {height: bottom + AXIS_HEIGHT, 'aria-hidden': true}, ...grid, ...labels, ...paths));
 }

@@ -14,7 +14,9 @@ const VISIBLE_BROKER_ROW_COUNT = 10;
 const WAL_WARNING_FRACTION = 0.75;
 
 let offsets = {topics: [], groups: []};
+let events = [];
 
+const countDrains = brokerId => events.filter(event => event.type === 'DRAIN' && event.brokerId === brokerId).length;
 const getLoad = broker => broker.bytesInPerSecond + broker.bytesOutPerSecond;
 
 const serviceTable = new Table(getElement('services'), {
@@ -43,7 +45,7 @@ const brokerTable = new Table(getElement('brokers'), {
     createNumberColumn('WAL used', 'walUsedFraction', fraction =>
       createBar(format.formatPercent(fraction), fraction, fraction > WAL_WARNING_FRACTION ? 'red' : 'green')),
     createNumberColumn('Not uploaded', 'unuploadedBytes', format.formatBytes),
-    createActionColumn({label: 'Drain', isShown: ({state}) => state === 'running', onClick: ({id}) => confirmDrain(id)}),
+    createActionColumn({label: 'Drain', isShown: ({state}) => state === 'running', onClick: ({id}) => confirmDrain(id, countDrains(id))}),
   ],
 });
 
@@ -110,10 +112,13 @@ function renderOverview(overview) {
   const {totals} = overview;
   renderProblems(overview);
   if (!totals) throw Object.assign(new Error('Figures need a controller leader.'), {hasCurrentProblems: true});
-  const totalLoad = overview.brokers.reduce((sum, broker) => sum + getLoad(broker), 0);
+  const totalLoad = overview.hasCurrentSample ? overview.brokers.reduce((sum, broker) => sum + getLoad(broker), 0) : null;
   const maxLoad = Math.max(...overview.brokers.map(getLoad));
-  const brokers = overview.brokers.map(broker =>
-    ({...broker, loadShare: totalLoad ? getLoad(broker) / totalLoad : null, relativeLoad: getLoad(broker) / maxLoad}));
+  const brokers = overview.brokers.map(broker => ({
+    ...broker,
+    loadShare: totalLoad && broker.bytesInPerSecond != null ? getLoad(broker) / totalLoad : null,
+    relativeLoad: getLoad(broker) / maxLoad,
+  }));
   const runningBrokers = brokers.filter(({state}) => state === 'running');
   setRunningBrokers(runningBrokers);
   getElement('summary').textContent = [format.formatCount(runningBrokers.length, 'broker'), format.formatCount(totals.topicCount, 'topic'),
@@ -126,13 +131,14 @@ function renderOverview(overview) {
   drawChart('latency-chart', {format: format.formatDuration}, ['produceP99Ms', 'p99'], ['produceP50Ms', 'p50']);
   drawChart('cache-chart', {format: format.formatPercent, minScale: 1}, ['hotHitRatio', 'hot'], ['coldHitRatio', 'cold']);
   // Brokers upload in bursts, so most single samples are 0.
-  drawChart('object-chart', {format: format.formatRate, meanSampleCount: 60},
+  drawChart('object-chart', {format: format.formatRate, meanWindowMs: 60_000},
     ['objectWritesPerSecond', 'PUT, LIST'], ['objectReadsPerSecond', 'GET'], ['objectFailuresPerSecond', 'failed']);
   drawTimeline(getElement('timeline'), overview);
   getElement('fleet').hidden = brokers.length <= VISIBLE_BROKER_ROW_COUNT;
   drawFleet(getElement('fleet'), brokers);
   brokerTable.setItems(brokers);
-  eventTable.setItems(overview.events);
+  events = overview.events;
+  eventTable.setItems(events);
 }
 
 function renderOffsets() {
@@ -143,13 +149,17 @@ function renderOffsets() {
 }
 
 initializeSession();
-getElement('topic-filter').oninput = renderOffsets;
-getElement('group-filter').oninput = renderOffsets;
+for (const [inputId, table] of [['topic-filter', topicTable], ['group-filter', groupTable]]) {
+  getElement(inputId).oninput = () => {
+    table.resetPosition();
+    renderOffsets();
+  };
+}
 new Poller({
   intervalMs: OVERVIEW_INTERVAL_MS,
   getPath: () => 'overview',
   render: renderOverview,
-  panels: [document.querySelector('main'), getElement('summary')],
+  panels: [document.querySelector('main'), getElement('summary'), getElement('target-field')],
   banner: getElement('connection-error'),
   onStale: ({hasCurrentProblems}) => {
     if (hasCurrentProblems) return;
@@ -163,6 +173,7 @@ new Poller({
   getPath: () => 'offsets',
   render: response => {
     offsets = response;
+    getElement('groups-warning').hidden = offsets.hasAllGroups;
     renderOffsets();
   },
   panels: ['topics', 'groups'].map(id => getElement(id).parentElement),

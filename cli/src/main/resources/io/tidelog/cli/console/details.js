@@ -1,6 +1,6 @@
 // The dialogs of a topic, of a partition's latest records and of a group.
 
-import {confirmMove, requireOperatorToken} from './actions.js';
+import {confirmMove, requireOperatorToken, updateMoveTargets} from './actions.js';
 import {createElement, getElement} from './dom.js';
 import * as format from './format.js';
 import {Poller} from './poller.js';
@@ -121,10 +121,14 @@ const openGroup = createDialog('group', [topicLagTable, partitionLagTable], rows
   renderLag();
 });
 
-getElement('lag-filter').oninput = renderLag;
+getElement('lag-filter').oninput = () => {
+  [topicLagTable, partitionLagTable].forEach(table => table.resetPosition());
+  renderLag();
+};
 
 export function setRunningBrokers(brokers) {
   runningBrokers = brokers;
+  updateMoveTargets(brokers);
 }
 
 export function showTopic(name) {

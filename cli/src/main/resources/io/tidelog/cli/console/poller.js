@@ -2,7 +2,7 @@ import {callApi} from './api.js';
 import {formatTime} from './format.js';
 
 /** A request that takes longer marks the figures as old, without waiting for its timeout. */
-const OVERDUE_MS = 3000;
+export const OVERDUE_MS = 3000;
 
 /**
  * Polls one API path while the page is visible. It dims its panels and says why whenever their figures are old.

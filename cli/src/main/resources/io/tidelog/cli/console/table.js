@@ -50,6 +50,12 @@ export class Table {
     this.#note.hidden = true;
   }
 
+  /** Makes the next `setItems` show the first rows. */
+  resetPosition() {
+    this.#pageIndex = 0;
+    this.#body.closest('.scroller').scrollTop = 0;
+  }
+
   setItems(items) {
     const {columns, getKey, sortField, descending, emptyText} = this.#options;
     const compare = (left, right) => (left < right ? -1 : Number(left > right));
@@ -79,7 +85,7 @@ export class Table {
   #sortBy(field) {
     this.#options.descending = field !== this.#options.sortField || !this.#options.descending;
     this.#options.sortField = field;
-    this.#pageIndex = 0;
+    this.resetPosition();
     this.setItems(this.#items);
   }
 

@@ -5,6 +5,7 @@ import static io.tidelog.system.console.ConsoleServer.READ_TOKEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
@@ -12,9 +13,11 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,55 @@ class ConsoleApiTest {
         assertStatus(200, sendRequest(server, route, "console.test", READ_TOKEN, ""));
       }
       assertStatus(200, sendRequest(server, "GET /health", "console.test", "", ""));
+    }
+  }
+
+  @Test
+  void anonymousReadsAllowNoActionAndNoRecords() throws IOException {
+    try (var server = new ConsoleServer(Map.of("http.allow.anonymous.reads", "true"))) {
+      for (String path :
+          List.of(
+              "/api/overview", "/api/offsets", "/metrics", "/metrics/problems", "/metrics/lag")) {
+        assertStatus(200, sendRequest(server, "GET " + path, "console.test", "", ""));
+      }
+      for (String route :
+          List.of(
+              "POST /api/drain",
+              "POST /api/move",
+              "GET /api/records?topic=telemetry-0001&partition=0",
+              "GET /api/session")) {
+        assertStatus(401, sendRequest(server, route, "console.test", "", DRAIN_BODY));
+      }
+      assertEquals(List.of(), server.fleet.actions);
+    }
+  }
+
+  @Test
+  void blockedLagScrapesDelayNeitherTheProblemsNorThePage() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try (var server = new ConsoleServer(Map.of())) {
+      server.fleet.offsetsResumption = new CompletableFuture<>();
+      try {
+        while (sockets.size() < 20) {
+          sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+          sockets
+              .getLast()
+              .getOutputStream()
+              .write("GET /metrics/lag HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+        }
+        for (String path : List.of("/metrics/problems", "/", "/api/overview")) {
+          assertStatus(
+              200,
+              assertTimeoutPreemptively(
+                  Duration.ofSeconds(20),
+                  () -> sendRequest(server, "GET " + path, "localhost", "", "")));
+        }
+      } finally {
+        server.fleet.offsetsResumption.complete(null);
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
     }
   }
 

@@ -25,7 +25,7 @@ final class ConsoleServer implements AutoCloseable {
     entries.putIfAbsent("http.read.token", READ_TOKEN);
     var settings = new Settings(entries);
     endpoint = new HttpEndpoint(settings);
-    endpoint.addHandler("/", new ConsoleHandler(settings, fleet));
+    ConsoleHandler.addRoutes(endpoint, new ConsoleHandler(settings, fleet));
     var registry = new PrometheusRegistry();
     JvmMemoryMetrics.builder().register(registry);
     endpoint.startServer(registry, () -> true);

@@ -1,5 +1,8 @@
 package io.tidelog.system.console;
 
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.inspection.BrokerInspection.Offsets;
@@ -30,10 +33,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -61,13 +67,34 @@ final class FakeFleet implements ConsoleBackend {
   /** Every call blocks until this completes. */
   volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
+  /** {@link #fetchOffsets} blocks until this completes. */
+  volatile CompletableFuture<Void> offsetsResumption = CompletableFuture.completedFuture(null);
+
   volatile boolean hasLeader = true;
   volatile boolean brokersAnswer = true;
   volatile String additionalMetrics = "";
   volatile int failedBrokerId = Broker.NO_BROKER;
 
+  /** A broker that returns no metrics, and is not yet fenced. */
+  volatile int unresponsiveBrokerId = Broker.NO_BROKER;
+
+  /** False for a controller leader that has just been elected. */
+  volatile boolean hasLoadReports = true;
+
+  /** The time that the next health sample takes after the brokers have answered. */
+  final AtomicLong nextProbeDelayMs = new AtomicLong();
+
+  /** The phases of the brokers that are not ACTIVE. */
+  final Map<Integer, Broker.Phase> phaseByBrokerId = new ConcurrentHashMap<>();
+
+  /** The target broker of each incomplete move, by partition id. */
+  final Map<Long, Integer> reassignments = new ConcurrentHashMap<>();
+
+  /** The events after the 200 initial ones. */
+  final List<Event> newEvents = new CopyOnWriteArrayList<>();
+
   private final long startTimeMs = System.currentTimeMillis();
-  private final ClusterView view = createView();
+  private volatile ClusterView view = createView();
 
   @Override
   public HealthSample sampleHealth() {
@@ -78,16 +105,23 @@ final class FakeFleet implements ConsoleBackend {
                 "Controller 0", "controller-0:9093", hasLeader ? "leader" : "follower", null),
             new HealthSample.ServiceStatus(
                 "Bucket tidelog", "https://object-service-0:9000", "available", null));
+    long elapsedMs = System.currentTimeMillis() - startTimeMs;
+    Map<Integer, MetricSamples> metrics =
+        fetchMetrics(brokersAnswer ? view.brokers().values() : List.of(), elapsedMs);
+    assertDoesNotThrow(() -> Thread.sleep(nextProbeDelayMs.getAndSet(0)));
     return hasLeader
         ? new HealthSample(
             describeCluster(),
             List.of(),
             services,
-            fetchMetrics(brokersAnswer ? view.brokers().values() : List.of()))
+            metrics,
+            metrics.keySet().stream()
+                .collect(Collectors.toMap(id -> id, _ -> elapsedMs * 1_000_000)))
         : new HealthSample(
             null,
             List.of(Problem.of(Problem.Kind.NO_CONTROLLER_LEADER, NO_LEADER_MESSAGE)),
             services,
+            Map.of(),
             Map.of());
   }
 
@@ -102,7 +136,14 @@ final class FakeFleet implements ConsoleBackend {
     return new ReadResult(Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of());
   }
 
-  private ClusterStatus describeCluster() {
+  @Override
+  public Map<Long, Integer> listReassignments() {
+    requireLeader();
+    return Map.copyOf(reassignments);
+  }
+
+  @Override
+  public ClusterStatus describeCluster() {
     return new ClusterStatus(
         view.clusterId(),
         view.version(),
@@ -116,30 +157,35 @@ final class FakeFleet implements ConsoleBackend {
                 broker ->
                     broker.brokerId() == failedBrokerId
                         ? createBroker(failedBrokerId, Broker.Phase.FENCED)
-                        : broker)
+                        : broker.withPhase(
+                            phaseByBrokerId.getOrDefault(broker.brokerId(), broker.phase())))
             .map(
                 broker ->
-                    new BrokerStatus(
-                        broker,
-                        true,
-                        333,
-                        1L << 28,
-                        WAL_CAPACITY_BYTES / 4,
-                        25_000_000,
-                        75_000_000,
-                        25_000))
+                    !hasLoadReports
+                        ? new BrokerStatus(broker, true, 333, 0, 0, 0, 0, 0)
+                        : new BrokerStatus(
+                            broker,
+                            true,
+                            333,
+                            1L << 28,
+                            WAL_CAPACITY_BYTES / 4,
+                            25_000_000,
+                            75_000_000,
+                            25_000))
             .toList(),
         view.wals().values().stream().map(wal -> new WalStatus(wal, 333, 0, List.of())).toList(),
         List.of(),
-        IntStream.range(0, 200)
-            .mapToObj(
-                index ->
-                    new Event(
-                        EventType.values()[index % 4],
-                        startTimeMs - 10_000 * (index + 1L),
-                        100 + index * 7L,
-                        index % BROKER_COUNT,
-                        333))
+        Stream.concat(
+                newEvents.stream(),
+                IntStream.range(0, 200)
+                    .mapToObj(
+                        index ->
+                            new Event(
+                                EventType.values()[index % 4],
+                                startTimeMs - 10_000 * (index + 1L),
+                                100 + index * 7L,
+                                index % BROKER_COUNT,
+                                333)))
             .toList(),
         List.of());
   }
@@ -151,13 +197,14 @@ final class FakeFleet implements ConsoleBackend {
   }
 
   /** Half of the requests take 0 to 2 ms and half 2 to 4 ms. A quarter of the bytes out is cold. */
-  private Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers) {
-    long elapsedMs = System.currentTimeMillis() - startTimeMs;
+  private Map<Integer, MetricSamples> fetchMetrics(Collection<Broker> brokers, long elapsedMs) {
     MetricSamples samples =
         MetricSamples.parseSamples(
             additionalMetrics
                 + """
             tidelog_log_wal_capacity_bytes 3221225472
+            tidelog_log_wal_used_bytes 1073741824
+            tidelog_log_unuploaded_bytes 268435456
             tidelog_produce_bytes_total %d
             tidelog_fetch_bytes_total %d
             tidelog_fetch_cold_bytes_total %d
@@ -167,15 +214,18 @@ final class FakeFleet implements ConsoleBackend {
             """
                     .formatted(
                         25_000 * elapsedMs,
-                        100_000 * elapsedMs,
-                        25_000 * elapsedMs,
+                        75_000 * elapsedMs,
+                        18_750 * elapsedMs,
                         elapsedMs,
                         2 * elapsedMs));
-    return brokers.stream().collect(Collectors.toMap(Broker::brokerId, _ -> samples));
+    return brokers.stream()
+        .filter(broker -> broker.brokerId() != unresponsiveBrokerId)
+        .collect(Collectors.toMap(Broker::brokerId, _ -> samples));
   }
 
   @Override
   public Collection<Offsets> fetchOffsets(Collection<Broker> brokers) {
+    offsetsResumption.join();
     var offsets = new Offsets(new HashMap<>(), new HashMap<>());
     view.topicsByNumber()
         .forEach(
@@ -201,13 +251,39 @@ final class FakeFleet implements ConsoleBackend {
   @Override
   public void requestDrain(int brokerId) {
     requireLeader();
+    phaseByBrokerId.put(brokerId, Broker.Phase.DRAINING);
     actions.add("drain " + brokerId);
   }
 
   @Override
   public void requestMove(String topicName, int partitionIndex, int brokerId) {
     requireLeader();
+    Topic topic = requireNonNull(view.topicsByName().get(topicName));
+    reassignments.put(PartitionIds.of(topic.topicNumber(), partitionIndex), brokerId);
     actions.add("move " + topicName + " " + partitionIndex + " " + brokerId);
+  }
+
+  void completeMoves() {
+    List<Partition> partitions =
+        reassignments.entrySet().stream()
+            .map(move -> new Partition(move.getKey(), 1, move.getValue(), null, 0, List.of()))
+            .toList();
+    ClusterView previous = view;
+    view =
+        previous.applyUpdate(
+            new ClusterUpdate(
+                previous.version() + 1,
+                false,
+                "fleet",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                partitions,
+                Map.of(),
+                List.of(),
+                List.of()));
+    reassignments.clear();
   }
 
   private void requireLeader() {
@@ -237,7 +313,7 @@ final class FakeFleet implements ConsoleBackend {
           new Topic(
               number,
               new UUID(1, number),
-              "telemetry-%04d".formatted(number),
+              number == TOPIC_COUNT ? Topic.CONSUMER_OFFSETS : "telemetry-%04d".formatted(number),
               PARTITIONS_PER_TOPIC,
               Map.of()));
       for (int index = 0; index < PARTITIONS_PER_TOPIC; index++) {
