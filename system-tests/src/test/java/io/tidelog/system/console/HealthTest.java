@@ -49,9 +49,18 @@ class HealthTest {
 
   @BeforeAll
   static void startCluster() {
+    // A periodic backup during the object store outage would add MAINTENANCE_FAILING at any time.
     cluster =
         TestCluster.startCluster(
-            1, 3, Map.of("flush.interval.ms", "200", "wal.capacity.bytes", "64MiB"));
+            1,
+            3,
+            Map.of(
+                "flush.interval.ms",
+                "200",
+                "wal.capacity.bytes",
+                "64MiB",
+                "controller.backup.interval.ms",
+                "3600000"));
   }
 
   @Test
