@@ -28,6 +28,7 @@ final class ColdRead {
   private final int maxBytes;
   private final List<Reservation> appendedReservations = new ArrayList<>();
   private long limitOffset;
+  private boolean stable;
   private @Nullable ReadResult result;
 
   /** The batches of a result that has been extended. */
@@ -43,10 +44,12 @@ final class ColdRead {
       CompletableFuture<ReadResult> source,
       Reservation reservation,
       long limitOffset,
+      boolean stable,
       int maxBytes,
       Runnable onCompletion) {
     this.reservation = reservation;
     this.limitOffset = limitOffset;
+    this.stable = stable;
     this.maxBytes = maxBytes;
     var _ =
         Completions.cancelWith(read, source)
@@ -82,6 +85,14 @@ final class ColdRead {
     return limitOffset;
   }
 
+  /**
+   * Returns whether every transaction in the result had ended when it was read. Only then is its
+   * list of aborted transactions complete.
+   */
+  boolean isStable() {
+    return stable;
+  }
+
   boolean hasFailed() {
     return read.isCompletedExceptionally();
   }
@@ -114,6 +125,7 @@ final class ColdRead {
   void setContinuation(ColdRead next) {
     continuation = next;
     limitOffset = Math.max(limitOffset, next.limitOffset);
+    stable &= next.stable;
   }
 
   /** Cancels the read or releases its result. */

@@ -195,6 +195,7 @@ final class ColdReadScheduler {
             offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
         reservation,
         endOffset,
+        endOffset <= entry.lastStableOffset,
         maxBytes,
         connection::wakeUp);
   }

@@ -109,7 +109,7 @@ class ColdReadAccountTest {
 
   private ColdRead startRead(CompletableFuture<ReadResult> source) {
     ColdReadAccount.Reservation reservation = account.reserveRead(0, MIB, 4 * MIB);
-    return reservation == null ? null : new ColdRead(source, reservation, 100, MIB, () -> {});
+    return reservation == null ? null : new ColdRead(source, reservation, 100, true, MIB, () -> {});
   }
 
   private ReadResult createResult(int sizeBytes) {

@@ -80,4 +80,36 @@ class ColdReadIsolationTest {
       }
     }
   }
+
+  @Test
+  void listsATransactionThatAbortedAfterAnEarlierRequestHasReadIt() throws Exception {
+    try (var fixture = new ProtocolFixture(2, Map.of());
+        var producer =
+            KafkaClients.createProducer(
+                fixture.failover.cluster.getKafkaAddress(0).toString(),
+                Map.of("transactional.id", "aborting"))) {
+      fixture.createTopic("events", 1).close();
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("events", "aborted")).get();
+
+      try (WireClient client = fixture.moveTopic("events", 1);
+          WireClient observer = fixture.connectTo(1)) {
+        assertEquals(1, ProtocolFixture.fetchPartition(client, "events", 0).highWatermark());
+        producer.abortTransaction();
+        TestCluster.waitUntil(
+            "the marker is written",
+            () -> ProtocolFixture.fetchPartition(observer, "events", 1).lastStableOffset() == 2);
+        FetchRequestData request =
+            Batches.createFetchRequest("events", 0, 1)
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                .setMinBytes(1)
+                .setMaxWaitMs(20_000);
+
+        FetchResponseData response = client.callBroker(request, FETCH_VERSION);
+
+        assertEquals(1, Batches.getOnlyResult(response).abortedTransactions().size());
+      }
+    }
+  }
 }
