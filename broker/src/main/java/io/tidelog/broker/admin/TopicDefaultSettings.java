@@ -1,5 +1,9 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.common.settings.Quantities;
+import org.apache.kafka.common.record.TimestampType;
+import java.util.stream.Stream;
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.settings.ConfigurationException;
@@ -101,13 +105,31 @@ public final class TopicDefaultSettings {
         "Kafka's cluster-wide topic default of this name. It applies once all brokers have the same topic defaults.",
         text -> {
           try {
-            if (!text.isEmpty()) {
-              requireNonNull(TopicDefaults.findSynonym(name)).validateNewValue(text);
+            String value = normalizeValue(name, text);
+            if (!value.isEmpty()) {
+              requireNonNull(TopicDefaults.findSynonym(name)).validateNewValue(value);
             }
-            return text;
+            return value;
           } catch (InvalidConfigurationException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
           }
         });
+  }
+
+  /** Text that Kafka accepts stays the same, because brokers compare their defaults as text. */
+  private static String normalizeValue(String name, String text) {
+    if (text.chars().noneMatch(Character::isLetter)) {
+      return text;
+    }
+    return switch (requireNonNull(TopicDefaults.findDefinition(name)).type) {
+      case INT, LONG -> String.valueOf(Quantities.parseQuantity(name, text, -1, Long.MAX_VALUE));
+      case STRING, LIST ->
+          Stream.of(TimestampType.values())
+              .map(type -> type.name)
+              .filter(text::equalsIgnoreCase)
+              .findAny()
+              .orElse(text.toLowerCase(Locale.ROOT));
+      default -> text;
+    };
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.admin;
 
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -34,6 +35,28 @@ class TopicDefaultSettingsTest {
         assertThrows(ConfigurationException.class, () -> readDefaults(key, value)).getMessage();
     assertTrue(message.contains(key), message);
     assertEquals(Map.of("retention.ms", "-1"), readDefaults(key, "-1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "log.retention.ms,30d,2592000000",
+    "log.retention.hours,2 D,172800000",
+    "log.retention.bytes,10GiB,10737418240",
+    "log.retention.bytes,010,010",
+    "message.max.bytes,2MiB,2097152",
+    "log.cleanup.policy,'COMPACT,Delete','compact,delete'",
+    "compression.type,LZ4,lz4",
+    "log.message.timestamp.type,logappendtime,LogAppendTime",
+    "log.cleaner.min.cleanable.ratio,0.5,0.5"
+  })
+  void acceptsUnitsAndAnyLetterCase(String key, String value, String expected) {
+    assertEquals(List.of(expected), List.copyOf(readDefaults(key, value).values()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log.retention.ms,0d", "log.retention.hours,30min", "message.max.bytes,4GiB"})
+  void refusesAQuantityOutsideTheRangeOfItsKey(String key, String value) {
+    assertThrows(ConfigurationException.class, () -> readDefaults(key, value));
   }
 
   private static Map<String, String> readDefaults(String key, String value) {

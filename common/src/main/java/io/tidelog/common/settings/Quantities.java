@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses an integer setting. Its key says whether it is a size or a duration, and in what unit. */
-final class Quantities {
+public final class Quantities {
   private static final Pattern NUMBER_WITH_UNIT =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,19})?)\\h*([a-zA-Z]+)");
   private static final Map<String, Long> BYTES_BY_UNIT =
@@ -38,7 +38,7 @@ final class Quantities {
   private Quantities() {}
 
   /** Returns the value in the unit of {@code key}, or throws IllegalArgumentException. */
-  static long parseQuantity(String key, String text, long min, long max) {
+  public static long parseQuantity(String key, String text, long min, long max) {
     String keyUnit = key.substring(key.lastIndexOf('.') + 1);
     String expectation = "expected an integer from " + min + " to " + max;
     Map<String, Long> factorsByUnit = Map.of();
