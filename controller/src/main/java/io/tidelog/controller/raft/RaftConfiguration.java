@@ -1,5 +1,6 @@
 package io.tidelog.controller.raft;
 
+import java.io.File;
 import io.tidelog.controller.mirror.ConsensusLog;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,9 +26,17 @@ final class RaftConfiguration {
   private RaftConfiguration() {}
 
   static RaftProperties createProperties(Path dataDirectory, RaftOptions options) {
-    var properties = new RaftProperties();
+    // As a property's text, the path would be split at commas and have ${name} expanded.
+    RaftProperties properties =
+        new RaftProperties() {
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                ? List.of(dataDirectory.toFile())
+                : super.getFiles(name, defaultValue);
+          }
+        };
     RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(dataDirectory.toFile()));
     configureElections(properties, options.electionTimeoutMs());
     configureLog(properties);
     configureSnapshots(properties, options.snapshotIntervalEntries());

@@ -108,6 +108,19 @@ class RaftMemberTest {
   }
 
   @Test
+  void restartsInADirectoryWithTheSyntaxOfRatisProperties() throws IOException {
+    Path parent = Files.createDirectory(directory.resolve("eu, west ${java.version}"));
+    try (var other = new TestQuorum(parent, 1)) {
+      other.startMembers(0);
+      other.commitKey("stored", 0);
+      other.stopMembers(0);
+      other.startMembers(0);
+      other.awaitKey("stored");
+      assertTrue(Files.isDirectory(RatisInternals.getLogDirectory(other.getDirectory(0))));
+    }
+  }
+
+  @Test
   void emptyFollowerReceivesASnapshotAndRestartsFromIt() {
     // Only whole segments of 8 MiB are purged.
     IntStream.range(0, 40)
