@@ -1,5 +1,6 @@
 package io.tidelog.cli.command;
 
+import java.util.function.Supplier;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
@@ -37,7 +38,7 @@ import picocli.CommandLine.Parameters;
     name = "inspect-wal",
     description = "Lists the WALs, or reads one from its volume and lists its partitions.",
     footer =
-        "%nIt attaches the volume for a few seconds, and writes nothing. A broker can overwrite the frames of its WAL during the read, so repeat a failed read of an OPEN WAL.")
+        "%nIt attaches the volume while it reads, and writes nothing. A broker can overwrite the frames of its WAL during the read, so repeat a failed read of an OPEN WAL.")
 public final class InspectWalCommand implements Runnable {
   @Parameters(arity = "0..1", paramLabel = "WAL_EPOCH", description = "The WAL to read.")
   private @Nullable Long walEpoch;
@@ -96,8 +97,12 @@ public final class InspectWalCommand implements Runnable {
     VolumeBackend backend = VolumeBackend.loadBackend(settings);
     try (VolumeManager manager = backend.openManager(settings, group.next());
         VolumeHost host = backend.openHost(settings, hostId, group.next())) {
-      manager.attachVolume(wal.volumeId(), hostId).join();
-      try (BlockVolume volume = host.openVolume(wal.volumeId()).join()) {
+      Supplier<BlockVolume> attachAndOpen =
+          () -> {
+            manager.attachVolume(wal.volumeId(), hostId).join();
+            return host.openVolume(wal.volumeId()).join();
+          };
+      try (var volume = new ReattachingVolume(attachAndOpen)) {
         read.accept(volume);
       } finally {
         // A real host may be a standby. If it is not, the controller's audit detaches it.
