@@ -40,7 +40,7 @@ public final class ProcessSettings {
       Setting.ofBoolean(
           "fast.exit.enabled",
           true,
-          "Whether a broker starts an idle child process that shares its memory, so that a crash closes its connections before that memory is freed. ps shows the child with the broker's command line and resident size, but it uses no further memory.");
+          "Whether a broker starts an idle child process that shares its memory, so that a crash closes its connections before that memory is freed. ps shows the child with the broker's command line and resident size, but it uses no further memory. It needs Linux 5.9.");
   public static final Setting<List<String>> JVM_OPTIONS =
       Setting.of(
           "jvm.options",

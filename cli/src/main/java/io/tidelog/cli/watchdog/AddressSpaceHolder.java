@@ -1,5 +1,6 @@
 package io.tidelog.cli.watchdog;
 
+import java.util.concurrent.CompletionException;
 import static io.tidelog.cloud.blocking.NativeLibrary.LIBC;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -33,10 +34,11 @@ public final class AddressSpaceHolder {
   // The values are those of Linux on x86-64 and AArch64.
   private static final int CLONE_VM = 0x100;
   private static final int SIG_SETMASK = 2;
-  private static final int SIGKILL = 9;
   private static final int SIGNAL_SET_BYTES = 128;
   private static final int AF_UNIX = 1;
   private static final int SOCK_STREAM_CLOEXEC = 0x80001;
+  private static final long SYS_CLOSE_RANGE = 436;
+  private static final long CLOSE_RANGE_UNSHARE = 2;
   private static final int IONBF = 2;
   private static final int O_RDONLY = 0;
   private static final int STACK_BYTES = 64 << 10;
@@ -54,14 +56,19 @@ public final class AddressSpaceHolder {
   public static void startProcess() {
     var finished = new CompletableFuture<Void>();
     Thread.ofPlatform().name("address-space").daemon().start(() -> runParentThread(finished));
-    finished.join();
+    try {
+      finished.join();
+    } catch (CompletionException e) {
+      LOGGER.warn("Cannot apply fast.exit.enabled, so a crash is noticed later: {}", e.getMessage());
+    }
   }
 
+  /** This thread gets its own descriptor table, so it must not open or read the JVM's files. */
   private static void runParentThread(CompletableFuture<Void> finished) {
     try {
       cloneProcess();
     } catch (IOException e) {
-      LOGGER.warn("Cannot apply fast.exit.enabled, so a crash is noticed later: {}", e.toString());
+      finished.completeExceptionally(e);
     } finally {
       finished.complete(null);
     }
@@ -72,9 +79,9 @@ public final class AddressSpaceHolder {
   }
 
   private static void cloneProcess() throws IOException {
-    int listener = callLibc("socket", AF_UNIX, SOCK_STREAM_CLOEXEC, 0);
-    int reader = callLibc("socket", AF_UNIX, SOCK_STREAM_CLOEXEC, 0);
-    connectSockets(reader, listener);
+    MemorySegment sockets = Arena.global().allocate(JAVA_INT, 2);
+    callLibc("socketpair", AF_UNIX, SOCK_STREAM_CLOEXEC, 0, sockets);
+    int reader = sockets.getAtIndex(JAVA_INT, 0);
     // clone(2) passes one argument, so the child calls fgetc on a stream that needs no allocation.
     MemorySegment stream =
         MemorySegment.ofAddress(LIBC.callFunction("fdopen", JAVA_LONG, reader, "r").value());
@@ -82,7 +89,7 @@ public final class AddressSpaceHolder {
     MemorySegment previousMask = blockAsynchronousSignals();
     int pid;
     try {
-      pid = startChild(stream, listener);
+      pid = startChild(stream, sockets.getAtIndex(JAVA_INT, 1));
     } finally {
       callLibc("pthread_sigmask", SIG_SETMASK, previousMask, MemorySegment.NULL);
     }
@@ -106,43 +113,18 @@ public final class AddressSpaceHolder {
   }
 
   /** The child outlives the broker briefly, and must not keep its working directory in use. */
-  private static int startChild(MemorySegment stream, int listener) throws IOException {
+  private static int startChild(MemorySegment stream, long peer) throws IOException {
     MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow("fgetc_unlocked");
     MemorySegment stack = Arena.global().allocate(STACK_BYTES, STACK_ALIGNMENT_BYTES);
+    // The other threads keep the peer, and the child never has a copy of it.
+    callLibc("syscall", SYS_CLOSE_RANGE, peer, peer, CLOSE_RANGE_UNSHARE);
     int directory = callLibc("open", ".", O_RDONLY);
     try {
       callLibc("chdir", "/");
-      // Until the accept, the child would not notice the broker's exit, so it is linked in advance.
-      LIBC.callFunction("accept", JAVA_INT, -1, MemorySegment.NULL, MemorySegment.NULL);
-      int pid = callLibc("clone", function, stack.asSlice(STACK_BYTES), CLONE_VM, stream);
-      try {
-        callLibc("accept", listener, MemorySegment.NULL, MemorySegment.NULL);
-      } catch (IOException e) {
-        callLibc("kill", pid, SIGKILL);
-        throw e;
-      }
-      return pid;
+      return callLibc("clone", function, stack.asSlice(STACK_BYTES), CLONE_VM, stream);
     } finally {
       callLibc("fchdir", directory);
       callLibc("close", directory);
-    }
-  }
-
-  /** Makes {@code reader} the first pending connection of {@code listener}. */
-  private static void connectSockets(int reader, int listener) throws IOException {
-    Path directory = Files.createTempDirectory("tidelog");
-    Path path = directory.resolve("socket");
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment name = arena.allocateFrom(path.toString());
-      MemorySegment address = arena.allocate(Short.BYTES + name.byteSize(), Short.BYTES);
-      address.set(JAVA_SHORT, 0, (short) AF_UNIX);
-      address.asSlice(Short.BYTES).copyFrom(name);
-      callLibc("bind", listener, address, (int) address.byteSize());
-      callLibc("listen", listener, 1);
-      callLibc("connect", reader, address, (int) address.byteSize());
-    } finally {
-      Files.deleteIfExists(path);
-      Files.delete(directory);
     }
   }
 

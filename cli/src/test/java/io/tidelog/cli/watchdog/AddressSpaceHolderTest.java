@@ -1,5 +1,9 @@
 package io.tidelog.cli.watchdog;
 
+import org.junit.jupiter.api.Test;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.local.JavaCommand;
@@ -25,6 +29,41 @@ class AddressSpaceHolderTest {
         LockSupport.parkNanos(100_000);
       }
     }
+  }
+
+  /** Prints the number of sockets that the holder has, apart from the JVM's own. */
+  static final class SocketCountProcess {
+    private SocketCountProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      int initialCount = countSockets(ProcessHandle.current());
+      AddressSpaceHolder.startProcess();
+      System.out.print(
+          countSockets(ProcessHandle.current().children().findAny().orElseThrow()) - initialCount);
+    }
+
+    private static int countSockets(ProcessHandle process) throws IOException {
+      int socketCount = 0;
+      try (var links = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/fd"))) {
+        for (Path link : links) {
+          try {
+            socketCount += Files.readSymbolicLink(link).toString().startsWith("socket:") ? 1 : 0;
+          } catch (NoSuchFileException _) {
+            // Another thread of the JVM has closed a file.
+          }
+        }
+      }
+      return socketCount;
+    }
+  }
+
+  /** A copy of the peer or of its listener would keep the connection open without the parent. */
+  @Test
+  void holdsOnlyItsOwnEndOfTheConnection() throws IOException, InterruptedException {
+    List<String> command =
+        JavaCommand.createCommand(
+            SocketCountProcess.class.getName(), JavaCommand.SHORT_RUN_OPTIONS, List.of());
+    assertEquals("1", new ProcessBuilder(command).start().inputReader().readLine());
   }
 
   /**
