@@ -23,6 +23,9 @@ final class Checkpointer {
   private static final long MAX_QUEUED_BYTES = 256 << 20;
   private static final long MIN_ROTATION_INTERVAL_BYTES = 8 << 20;
 
+  /** A takeover shortens a producer's idle time by at most twice this interval. */
+  private static final int TIME_RECORD_INTERVAL_SECONDS = 5;
+
   // One step of a rotation occupies the log's thread for well under a millisecond.
   private static final int ROTATION_STEP_TAIL_COUNT = 32;
   private static final int ROTATION_STEP_BYTES = 256 << 10;
@@ -40,6 +43,8 @@ final class Checkpointer {
   private final ArrayDeque<WalTail> rotationQueue = new ArrayDeque<>();
 
   private long segmentNumber;
+  private int timeSeconds;
+  private int recordedTimeSeconds;
   private long queuedDescriptorBytes;
   private long confirmedScanPosition;
   private boolean rotating;
@@ -91,6 +96,14 @@ final class Checkpointer {
     segmentNumber = number;
   }
 
+  /** Must be called whenever the tails' producer tables count a second. */
+  void advanceSecond() {
+    timeSeconds++;
+    if (!isStateRingNearlyFull()) {
+      recordTime(TIME_RECORD_INTERVAL_SECONDS);
+    }
+  }
+
   /**
    * Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit.
    *
@@ -108,6 +121,7 @@ final class Checkpointer {
       startRotation();
       return false;
     }
+    recordTime(1);
     receivedBytes += sizeBytes;
     stateSizeBytes += addedStateBytes;
     for (int index = 0; index < snapshots.size(); index++) {
@@ -199,6 +213,7 @@ final class Checkpointer {
       queueDescriptors(null, this::moveStart);
       return;
     }
+    recordTime(1);
     rotationBytes += stepBytes;
     for (int index = 0; index < records.size(); index++) {
       writer.queueRecord(
@@ -222,12 +237,19 @@ final class Checkpointer {
     onSpaceFreed.run();
   }
 
+  private void recordTime(int minElapsedSeconds) {
+    if (timeSeconds - recordedTimeSeconds >= minElapsedSeconds) {
+      queueDescriptors(null, () -> {});
+    }
+  }
+
   private void queueDescriptors(@Nullable LongConsumer onStartPosition, Runnable onConfirmed) {
     long scanPosition = committer.getFramePosition();
     byte[] record =
         StateRecord.CODEC.encodeValue(
             new StateRecord.BatchDescriptors(
-                segmentNumber, scanPosition, ByteBufUtil.getBytes(descriptors)));
+                segmentNumber, scanPosition, ByteBufUtil.getBytes(descriptors), timeSeconds));
+    recordedTimeSeconds = timeSeconds;
     descriptors.clear();
     queuedDescriptorBytes += record.length;
     writer.queueRecord(

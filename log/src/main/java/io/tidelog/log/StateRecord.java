@@ -22,8 +22,10 @@ sealed interface StateRecord {
    * needs the records.
    *
    * @param scanPosition the data frame from which later batches are found
+   * @param timeSeconds the WAL's age as its producer tables count it, which is also the time of the
+   *     snapshots before the next record of this type. Earlier releases store 0
    */
   @Tag(2)
-  record BatchDescriptors(long segmentNumber, long scanPosition, byte[] entries)
+  record BatchDescriptors(long segmentNumber, long scanPosition, byte[] entries, int timeSeconds)
       implements StateRecord {}
 }

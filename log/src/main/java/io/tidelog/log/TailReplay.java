@@ -21,10 +21,19 @@ import org.jspecify.annotations.Nullable;
  * the state frames in which the records end. Not thread-safe.
  */
 final class TailReplay {
-  /** A tail, and the position of its last snapshot or of its first batch. */
-  private record ReplayedTail(WalTail tail, long position) {}
+  /**
+   * A tail, and the position of its last snapshot or of its first batch.
+   *
+   * @param timeOffsetSeconds the tail's time minus the WAL's
+   */
+  private record ReplayedTail(WalTail tail, long position, int timeOffsetSeconds) {
+    WalTail advanceTail(int walTimeSeconds) {
+      tail.state.replayTime(walTimeSeconds + timeOffsetSeconds);
+      return tail;
+    }
+  }
 
-  private record PendingRecord<T>(T value, long position) {}
+  private record PendingRecord<T>(T value, long position, int timeSeconds) {}
 
   /** The heap of a tail beside its state, with the collector's headroom. */
   private static final int TAIL_HEAP_BYTES = 1536;
@@ -39,6 +48,8 @@ final class TailReplay {
 
   private long queuedBytes;
   private long scanPosition;
+  private int queuedTimeSeconds;
+  private int timeSeconds;
   private long lastDescriptorsPosition = -1;
 
   /** Returns the data frame from which the batches after the applied descriptors are found. */
@@ -55,11 +66,12 @@ final class TailReplay {
   void addRecord(StateRecord stateRecord, long position) {
     switch (stateRecord) {
       case StateRecord.TailSnapshot snapshot -> {
-        snapshots.put(snapshot.key(), new PendingRecord<>(snapshot, position));
+        snapshots.put(snapshot.key(), new PendingRecord<>(snapshot, position, queuedTimeSeconds));
         queuedBytes += snapshot.state().length;
       }
       case StateRecord.BatchDescriptors record -> {
-        descriptors.add(new PendingRecord<>(record, position));
+        queuedTimeSeconds = record.timeSeconds();
+        descriptors.add(new PendingRecord<>(record, position, queuedTimeSeconds));
         queuedBytes += record.entries().length;
       }
     }
@@ -74,9 +86,10 @@ final class TailReplay {
     snapshots.forEach(
         (key, snapshot) -> {
           skippedPositionsByKey.remove(key);
+          var tail = WalTail.createOpen(snapshot.value());
+          int timeOffsetSeconds = tail.state.getTimeSeconds() - snapshot.timeSeconds();
           ReplayedTail previous =
-              tails.put(
-                  key, new ReplayedTail(WalTail.createOpen(snapshot.value()), snapshot.position()));
+              tails.put(key, new ReplayedTail(tail, snapshot.position(), timeOffsetSeconds));
           if (previous != null) {
             previous.tail().release();
           }
@@ -92,7 +105,7 @@ final class TailReplay {
     long baseOffset = RecordBatches.getBaseOffset(buffer, index);
     ReplayedTail replayed = tails.get(key);
     // Only a partition's first tail starts without a snapshot.
-    WalTail tail = replayed != null ? replayed.tail() : createFirstTail(key, baseOffset, view);
+    WalTail tail = replayed != null ? replayed.advanceTail(timeSeconds) : createFirstTail(key, baseOffset, view);
     if (tail == null) {
       return;
     }
@@ -124,7 +137,7 @@ final class TailReplay {
   }
 
   List<WalTail> listTails() {
-    return tails.values().stream().map(ReplayedTail::tail).toList();
+    return tails.values().stream().map(replayed -> replayed.advanceTail(timeSeconds)).toList();
   }
 
   /** Takes time in proportion to the tails. */
@@ -138,6 +151,7 @@ final class TailReplay {
       PendingRecord<StateRecord.BatchDescriptors> record, ClusterView view) {
     scanPosition = record.value().scanPosition();
     lastDescriptorsPosition = record.position();
+    timeSeconds = record.timeSeconds();
     ByteBuf entries = Unpooled.wrappedBuffer(record.value().entries());
     for (int index = 0;
         index < entries.writerIndex();
@@ -185,7 +199,7 @@ final class TailReplay {
       return null;
     }
     var tail = WalTail.createOpen(key, PartitionState.createEmpty(topic));
-    tails.put(key, new ReplayedTail(tail, lastDescriptorsPosition));
+    tails.put(key, new ReplayedTail(tail, lastDescriptorsPosition, -timeSeconds));
     return tail;
   }
 }

@@ -145,6 +145,7 @@ final class WriterWal extends HeldWal {
       checkpointer.startRotationIfDue();
       stateUsage = tails.measureStateUsage(stateUsage.ringBytes(), context.getView());
       getAppender().limitProducerState(stateUsage.computeProducerLimitBytes());
+      checkpointer.advanceSecond();
       if (getAppender()
           .getProducerBudget()
           .advanceSecond(tails.getAllTails().stream().map(tail -> tail.state).toList())) {

@@ -1,5 +1,8 @@
 package io.tidelog.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.LongSummaryStatistics;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -50,6 +53,37 @@ class TakeoverTest {
       FinalChecks.checkCluster(cluster, workload);
     }
     assertTrue(killedBeforeEndCommit && usedCommittedEnd);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheIdleTimeOfProducers(boolean startsFromSnapshot) {
+    var scenario = new Scenario(3, 2);
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getScheduler().runFor(13_000);
+    scenario.produceBytes(scenario.createProducer(100), 1_000, 1_000);
+    cluster.getScheduler().runFor(21_000);
+    int ownerId = startsFromSnapshot ? 2 : 0;
+    if (startsFromSnapshot) {
+      scenario.movePartition(ownerId);
+      scenario.runUntil(() -> scenario.isServedBy(ownerId));
+    }
+    cluster.getScheduler().runFor(39_000);
+
+    cluster.getBroker(ownerId).killProcess(false);
+    scenario.runUntil(() -> scenario.getOwningWal().holderBrokerId() != ownerId);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+
+    scenario.produceBytes(scenario.createProducer(101), 1_000, 1_000);
+    LongSummaryStatistics timestamps =
+        cluster
+            .getBroker(scenario.getOwningWal().holderBrokerId())
+            .findActivePartition(scenario.getPartition().partitionId())
+            .describeProducers()
+            .stream()
+            .mapToLong(producer -> producer.lastAppendTimeMs())
+            .summaryStatistics();
+    assertEquals(55_000, timestamps.getMax() - timestamps.getMin(), 6_000);
   }
 
   @Test

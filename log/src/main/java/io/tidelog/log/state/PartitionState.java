@@ -347,6 +347,16 @@ public final class PartitionState {
     }
   }
 
+  /** Returns the seconds for which the partition has had an owner. */
+  public int getTimeSeconds() {
+    return producers.getTimeSeconds();
+  }
+
+  /** Repeats the seconds that a former owner has counted, up to {@code timeSeconds}. */
+  public void replayTime(int timeSeconds) {
+    producers.advanceTime(Math.max(0, timeSeconds - producers.getTimeSeconds()));
+  }
+
   /** Adds to the idle time of every producer. */
   void advanceTime(int elapsedSeconds, int retryWindowSeconds) {
     producers.advanceTime(elapsedSeconds);
