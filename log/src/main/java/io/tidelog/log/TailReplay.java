@@ -105,7 +105,10 @@ final class TailReplay {
     long baseOffset = RecordBatches.getBaseOffset(buffer, index);
     ReplayedTail replayed = tails.get(key);
     // Only a partition's first tail starts without a snapshot.
-    WalTail tail = replayed != null ? replayed.advanceTail(timeSeconds) : createFirstTail(key, baseOffset, view);
+    WalTail tail =
+        replayed != null
+            ? replayed.advanceTail(timeSeconds)
+            : createFirstTail(key, baseOffset, view);
     if (tail == null) {
       return;
     }

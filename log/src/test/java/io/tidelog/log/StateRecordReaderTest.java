@@ -26,7 +26,8 @@ class StateRecordReaderTest {
     ByteBuf stream = Unpooled.buffer();
     for (long number = 0; number < 3; number++) {
       byte[] record =
-          StateRecord.CODEC.encodeValue(new StateRecord.BatchDescriptors(number, 0, new byte[40], 0));
+          StateRecord.CODEC.encodeValue(
+              new StateRecord.BatchDescriptors(number, 0, new byte[40], 0));
       stream.writeInt(record.length).writeBytes(record);
     }
 

@@ -1,8 +1,5 @@
 package io.tidelog.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.LongSummaryStatistics;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -13,10 +10,13 @@ import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TakeoverTest {
   private static final int MIB = 1 << 20;

@@ -1,19 +1,19 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.common.settings.Quantities;
-import org.apache.kafka.common.record.TimestampType;
-import java.util.stream.Stream;
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Quantities;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.record.TimestampType;
 
 /** The cluster's topic defaults in a broker's settings, under Kafka's names. */
 public final class TopicDefaultSettings {

@@ -99,7 +99,9 @@ final class FetchEvaluator {
       return false;
     }
     // An earlier request, with another isolation level, may have started the read.
-    if (entry.coldRead != null && (entry.coldRead.getLimitOffset() > entry.getEndOffset(request) || (request.readCommitted && !entry.coldRead.isStable()))) {
+    if (entry.coldRead != null
+        && (entry.coldRead.getLimitOffset() > entry.getEndOffset(request)
+            || (request.readCommitted && !entry.coldRead.isStable()))) {
       entry.discardColdRead();
     }
     if (entry.coldRead != null && entry.coldRead.hasFailedPermanently()) {

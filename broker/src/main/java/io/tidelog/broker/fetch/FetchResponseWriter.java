@@ -131,9 +131,16 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     } else if (coldResult == null) {
       writeHotRecords(entry);
     } else {
-      beginRecords(coldResult.abortedTransactions(), entry.recordBytes);
-      insertBytes(
-          coldResult.batches().slice(coldResult.batches().readerIndex(), entry.recordBytes), null);
+      ByteBuf batches =
+          coldResult.batches().slice(coldResult.batches().readerIndex(), entry.recordBytes);
+      List<AbortedTransaction> aborted = coldResult.abortedTransactions();
+      if (request.readCommitted && aborted.size() > 1) {
+        var sorter = new AbortedTransactionSorter(aborted);
+        sorter.addBatches(batches, 0, entry.recordBytes);
+        aborted = sorter.listTransactions();
+      }
+      beginRecords(aborted, entry.recordBytes);
+      insertBytes(batches, null);
     }
     hints.writePartitionTags(
         writer,
@@ -145,11 +152,23 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   private void writeHotRecords(FetchEntry entry) {
     ReadablePartition partition = requireNonNull(entry.partition);
     int startIndex = writer.getBuffer().writerIndex();
-    beginRecords(
+    List<AbortedTransaction> aborted =
         request.readCommitted
             ? partition.getAbortedTransactions(entry.fetchOffset, entry.hotRange.getNextOffset())
-            : List.of(),
-        entry.recordBytes);
+            : List.of();
+    if (aborted.size() > 1) {
+      var sorter = new AbortedTransactionSorter(aborted);
+      // After an eviction, the read below fails too.
+      var _ =
+          hotReader.readBatches(
+              partition,
+              entry.fetchOffset,
+              entry.hotRange,
+              (segment, index, sizeBytes) ->
+                  sorter.addBatches(segment.getBuffer(), index, sizeBytes));
+      aborted = sorter.listTransactions();
+    }
+    beginRecords(aborted, entry.recordBytes);
     if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, this)) {
       // The batches were evicted after the plan. The next request starts a cold read.
       entry.recordBytes = 0;

@@ -67,10 +67,12 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
 
   private TimestampedOffset findEpochEnd(ReadablePartition leader, int leaderEpoch) {
     Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
-    return topic == null
-            || leaderEpoch < topic.firstLeaderEpoch()
-            || leaderEpoch > leader.getLeaderEpoch()
-        ? OffsetLookups.NOT_FOUND
+    if (topic == null || leaderEpoch < 0 || leaderEpoch > leader.getLeaderEpoch()) {
+      return OffsetLookups.NOT_FOUND;
+    }
+    // As on Kafka, an epoch before the first ends at the log's start, where the consumer continues.
+    return leaderEpoch < topic.firstLeaderEpoch()
+        ? new TimestampedOffset(leader.getLogStartOffset(), -1, leaderEpoch)
         : new TimestampedOffset(
             leader.getLostRanges().stream()
                 .filter(range -> range.leaderEpoch() == leaderEpoch)

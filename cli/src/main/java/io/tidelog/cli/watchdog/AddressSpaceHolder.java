@@ -1,10 +1,8 @@
 package io.tidelog.cli.watchdog;
 
-import java.util.concurrent.CompletionException;
 import static io.tidelog.cloud.blocking.NativeLibrary.LIBC;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.blocking.NativeLibrary;
@@ -12,10 +10,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +56,8 @@ public final class AddressSpaceHolder {
     try {
       finished.join();
     } catch (CompletionException e) {
-      LOGGER.warn("Cannot apply fast.exit.enabled, so a crash is noticed later: {}", e.getMessage());
+      LOGGER.warn(
+          "Cannot apply fast.exit.enabled, so a crash is noticed later: {}", e.getMessage());
     }
   }
 

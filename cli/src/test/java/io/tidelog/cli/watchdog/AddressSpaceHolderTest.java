@@ -1,17 +1,17 @@
 package io.tidelog.cli.watchdog;
 
-import org.junit.jupiter.api.Test;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.local.JavaCommand;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
 
 class AddressSpaceHolderTest {
   /** Starts the holder while another thread requests safepoints, whose polls raise SIGSEGV. */

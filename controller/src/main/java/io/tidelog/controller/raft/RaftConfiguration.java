@@ -1,7 +1,7 @@
 package io.tidelog.controller.raft;
 
-import java.io.File;
 import io.tidelog.controller.mirror.ConsensusLog;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;

@@ -333,6 +333,57 @@ class FetchProtocolTest {
     }
   }
 
+  /** KafkaJS does not sort the list. */
+  @Test
+  void listsAbortedTransactionsInTheOrderOfTheirRecords() {
+    String bootstrap = FIXTURE.failover.cluster.getBootstrap();
+    try (WireClient client = FIXTURE.createTopic("overlapping", 1);
+        var first = KafkaClients.createProducer(bootstrap, Map.of("transactional.id", "first"));
+        var second = KafkaClients.createProducer(bootstrap, Map.of("transactional.id", "second"))) {
+      for (var producer : List.of(first, second)) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        getResult(producer.send(new ProducerRecord<>("overlapping", "value")));
+      }
+      second.abortTransaction();
+      TestCluster.waitUntil(
+          "the first marker is written",
+          () -> fetchPartition(client, "overlapping", 0).highWatermark() == 3);
+      first.abortTransaction();
+      TestCluster.waitUntil(
+          "the second marker is written",
+          () -> fetchPartition(client, "overlapping", 0).lastStableOffset() == 4);
+      assertAbortsInRecordOrder(client);
+    }
+    awaitUploads();
+    try (WireClient client = FIXTURE.moveTopic("overlapping", 1)) {
+      assertAbortsInRecordOrder(client);
+    }
+  }
+
+  private static void assertAbortsInRecordOrder(WireClient client) {
+    var request =
+        createFetchRequest("overlapping", 0, 1)
+            .setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
+    assertEquals(0, awaitRecords(client, request).abortedTransactions().getFirst().firstOffset());
+  }
+
+  /** Without an end offset, a consumer resets to the partition's end. */
+  @Test
+  void endsTheEpochsOfADeletedTopicAtTheStartOfItsSuccessor() {
+    FIXTURE.createTopic("successor", 1).close();
+    getResult(FIXTURE.admin.deleteTopics(List.of("successor")).all());
+    try (WireClient client = FIXTURE.createTopic("successor", 1)) {
+      assertAppended(0, produceBatch(client, "successor", createBatch("value")));
+
+      EpochEndOffset result = findEpochEnd(client, "successor", -1, 0);
+
+      assertEquals(0, result.leaderEpoch());
+      assertEquals(0, result.endOffset());
+      assertEquals(-1, findEpochEnd(client, "successor", -1, -1).endOffset());
+    }
+  }
+
   /** Sarama keeps only the last entry of a topic. */
   @Test
   void listsTopicOnceAfterItsConfigChanged() {
