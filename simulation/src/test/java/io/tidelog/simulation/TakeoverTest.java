@@ -83,7 +83,7 @@ class TakeoverTest {
             .stream()
             .mapToLong(producer -> producer.lastAppendTimeMs())
             .summaryStatistics();
-    assertEquals(55_000, timestamps.getMax() - timestamps.getMin(), 6_000);
+    assertEquals(55_000, (double) (timestamps.getMax() - timestamps.getMin()), 6_000);
   }
 
   @Test
