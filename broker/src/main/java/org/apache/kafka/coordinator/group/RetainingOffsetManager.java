@@ -1,8 +1,13 @@
 package org.apache.kafka.coordinator.group;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
@@ -16,6 +21,7 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetricsShard;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.apache.kafka.timeline.SnapshotRegistry;
+import org.jspecify.annotations.Nullable;
 
 /** The offsets of a {@link CorrectedShard}. Omits the deletions that Kafka makes too early. */
 final class RetainingOffsetManager extends OffsetMetadataManager {
@@ -25,6 +31,9 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   private final GroupMetadataManager groups;
   private final GroupCoordinatorConfig config;
   private final EmptyGroupTimes emptyGroupTimes;
+
+  /** Includes the topic id of every pending offset. A topic's deletion removes its id. */
+  private final Map<String, Set<Uuid>> transactionalTopicIdsByName = new HashMap<>();
 
   RetainingOffsetManager(
       SnapshotRegistry snapshots,
@@ -104,6 +113,17 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
     return allExpired && !anyRetained;
   }
 
+  @Override
+  public void replay(
+      long recordOffset, long producerId, OffsetCommitKey key, @Nullable OffsetCommitValue value) {
+    super.replay(recordOffset, producerId, key, value);
+    if (producerId >= 0 && value != null && !value.topicId().equals(Uuid.ZERO_UUID)) {
+      transactionalTopicIdsByName
+          .computeIfAbsent(key.topic(), _ -> new HashSet<>())
+          .add(value.topicId());
+    }
+  }
+
   /**
    * A tombstone has no topic id, and removes both the committed offset and the pending ones, of
    * which some may belong to a re-created topic. Such a key therefore gets none. If an offset of
@@ -111,11 +131,24 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
    */
   @Override
   public List<CoordinatorRecord> onTopicsDeleted(List<DeletedTopic> deletedTopics) {
+    for (DeletedTopic topic : deletedTopics) {
+      transactionalTopicIdsByName.computeIfPresent(
+          topic.name(), (_, ids) -> ids.remove(topic.id()) && ids.isEmpty() ? null : ids);
+    }
     return super.onTopicsDeleted(deletedTopics).stream()
         .filter(
             tombstone ->
                 tombstone.key() instanceof OffsetCommitKey key
-                    && !hasPendingTransactionalOffsets(key.group(), key.topic(), key.partition()))
+                    && (!hasPendingTransactionalOffsets(key.group(), key.topic(), key.partition())
+                        || needsTombstone(key)))
         .toList();
+  }
+
+  /** OffsetFetch cannot hide an offset without a topic id, which the previous release stored. */
+  private boolean needsTombstone(OffsetCommitKey key) {
+    OffsetAndMetadata committed = offset(key.group(), key.topic(), key.partition());
+    return committed != null
+        && committed.topicId.equals(Uuid.ZERO_UUID)
+        && !transactionalTopicIdsByName.containsKey(key.topic());
   }
 }

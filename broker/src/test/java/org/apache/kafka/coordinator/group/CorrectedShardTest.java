@@ -16,6 +16,7 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class CorrectedShardTest {
@@ -134,6 +135,23 @@ class CorrectedShardTest {
     fixture.endTransaction(TransactionResult.COMMIT);
 
     assertEquals(7, fixture.fetchOffset());
+  }
+
+  /** The previous release stored no topic id with an offset that had its own retention time. */
+  @ParameterizedTest
+  @CsvSource({"false,ABORT,-1", "false,COMMIT,-1", "true,COMMIT,7"})
+  void deletesAnOffsetWithoutTopicIdBesideAPendingOne(
+      boolean pendingInNewTopic, TransactionResult result, long expectedOffset) {
+    fixture.topicId = Uuid.ZERO_UUID;
+    fixture.commitOffset(1000, -1);
+    fixture.topicId = pendingInNewTopic ? NEW_TOPIC_ID : oldTopic.id();
+    fixture.sendTransactionalOffset(7);
+
+    fixture.storeRecords(fixture.shard.onTopicsDeleted(List.of(oldTopic)));
+    fixture.topicId = NEW_TOPIC_ID;
+    fixture.endTransaction(result);
+
+    assertEquals(expectedOffset, fixture.fetchOffset());
   }
 
   private void assertExpiresAfter(long durationMs) {
