@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.control.KafkaPythonCoordinators;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
@@ -117,6 +118,7 @@ public final class ControlPlane implements AutoCloseable {
             security.getAccessControl()::authorizeTopicCreation)
         .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);
+    KafkaPythonCoordinators.wrapHandlers(registry);
     ListingGuard.guardHandlers(
         registry, settings.getValue(NodeSettings.NODE_ID), logAccess, rpcServer, rpcClient);
   }

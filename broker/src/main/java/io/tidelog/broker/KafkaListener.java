@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.discovery.DepartedBrokerAliases;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -57,6 +58,7 @@ public final class KafkaListener implements AutoCloseable {
   private final Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
 
   private final MetadataHandler metadataHandler;
+  private final DepartedBrokerAliases aliases;
   private final ApiAuthorizer authorizer;
   private final SocketServer server;
   private final FenceCheck fenceCheck;
@@ -77,7 +79,8 @@ public final class KafkaListener implements AutoCloseable {
     executors = new RequestExecutors(security.getRequestQuota(), metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
-        new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId);
+        new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId, apis.getHandshakeListener());
+    aliases = new DepartedBrokerAliases(brokerId);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     server =
         new SocketServer(
@@ -86,7 +89,7 @@ public final class KafkaListener implements AutoCloseable {
         new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
     metadataHandler =
         new MetadataHandler(
-            log::getView, security.getAccessControl(), apis.getTopicCreator(), detector);
+            log::getView, security.getAccessControl(), apis.getTopicCreator(), detector, aliases);
 
     var directory =
         new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
@@ -110,6 +113,7 @@ public final class KafkaListener implements AutoCloseable {
 
     log.addListener(directory);
     log.addListener(detector);
+    log.addListener(aliases);
     log.addListener(
         new Log.Listener() {
           @Override
@@ -187,7 +191,11 @@ public final class KafkaListener implements AutoCloseable {
 
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
-    EncodingHandler guarded = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
+    EncodingHandler viewGuard = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
+    EncodingHandler guarded = (request, client) -> {
+      aliases.checkRequest(request);
+      return viewGuard.handleRequest(request, client);
+    };
     ApiEndpoint previous =
         endpoints.put(
             apiKey,

@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import java.util.function.Consumer;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
@@ -22,13 +23,15 @@ public final class ApiVersionsHandler implements EncodingHandler {
   private final Map<String, Short> featureLevels;
   private final Supplier<ClusterView> view;
   private final int brokerId;
+  private final Consumer<KafkaRequest> handshakeListener;
 
   /** {@code endpoints} may still be filled until the first request. */
   public ApiVersionsHandler(
       Map<ApiKeys, ApiEndpoint> endpoints,
       Map<String, Short> featureLevels,
       Supplier<ClusterView> view,
-      int brokerId) {
+      int brokerId, Consumer<KafkaRequest> handshakeListener) {
+    this.handshakeListener = handshakeListener;
     this.endpoints = endpoints;
     this.featureLevels = featureLevels;
     this.view = view;
@@ -47,6 +50,7 @@ public final class ApiVersionsHandler implements EncodingHandler {
     client.setInformation(
         new ClientInformation(
             body.data().clientSoftwareName(), body.data().clientSoftwareVersion()));
+    handshakeListener.accept(request);
     return CompletableFuture.completedFuture(
         ResponseBody.fromMessage(createResponse(), request.getVersion()));
   }

@@ -72,12 +72,14 @@ public final class MetadataHandler implements EncodingHandler {
   private final GrowingTopicLists topicLists = new GrowingTopicLists();
   private final TakeoverDelay takeoverDelay;
   private final UnresponsiveBrokerDetector detector;
+  private final DepartedBrokerAliases aliases;
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
       ApiRegistry.AutomaticTopicCreator topicCreator,
-      UnresponsiveBrokerDetector detector) {
+      UnresponsiveBrokerDetector detector, DepartedBrokerAliases aliases) {
+    this.aliases = aliases;
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
@@ -102,7 +104,7 @@ public final class MetadataHandler implements EncodingHandler {
             KafkaJsRacks.awaitConcurrentCalls(client, request.context().header, body, topicLists)
                 .thenCompose(_ -> awaitView(client))
                 .thenApplyAsync(
-                    view -> createResponse(request.context(), body, creations, client, view),
+                    view -> createResponse(request, body, creations, client, view),
                     request.executor());
     return creations.isEmpty()
         ? encoder.get()
@@ -164,11 +166,12 @@ public final class MetadataHandler implements EncodingHandler {
   }
 
   private ResponseBody createResponse(
-      RequestContext context,
+      KafkaRequest request,
       MetadataRequest body,
       Map<String, CompletableFuture<Errors>> creations,
       ClientState client,
       ClusterView view) {
+    RequestContext context = request.context();
     short version = body.version();
     var format =
         new TopicMetadataCache.Format(
@@ -176,7 +179,7 @@ public final class MetadataHandler implements EncodingHandler {
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     cache.setView(view);
     limitCacheSize(format);
-    List<Broker> brokers = ClusterNodes.listBrokers(view);
+    List<Broker> brokers = aliases.addAliases(request, ClusterNodes.listBrokers(view), System.nanoTime());
     if (brokers.isEmpty()) {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");

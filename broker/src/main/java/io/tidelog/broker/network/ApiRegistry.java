@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import java.util.function.Consumer;
 import static io.tidelog.common.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +36,7 @@ public final class ApiRegistry {
   private final Map<String, Short> featureLevels = new TreeMap<>();
   private @Nullable AutomaticTopicCreator topicCreator;
   private @Nullable TransactionVerifier transactionVerifier;
+  private Consumer<KafkaRequest> handshakeListener = _ -> {};
 
   public void registerHandler(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
     checkState(
@@ -89,5 +91,14 @@ public final class ApiRegistry {
 
   public TransactionVerifier getTransactionVerifier() {
     return requireNonNull(transactionVerifier);
+  }
+
+  /** {@code listener} gets each valid ApiVersions request, once its client has been identified. */
+  public void setHandshakeListener(Consumer<KafkaRequest> listener) {
+    handshakeListener = listener;
+  }
+
+  public Consumer<KafkaRequest> getHandshakeListener() {
+    return handshakeListener;
   }
 }

@@ -1,5 +1,9 @@
 package io.tidelog.broker.network;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+import java.util.function.BooleanSupplier;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -25,12 +29,15 @@ public final class ClientState {
 
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final String SARAMA_NAME = "sarama";
+  private static final Set<ApiKeys> SETUP_APIS =
+      Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE, ApiKeys.METADATA);
 
   /** The handlers' time since the last response, which the next one charges to the quota. */
   final AtomicLong unchargedThreadTimeNs = new AtomicLong();
 
   private final InetSocketAddress address;
   private final String listenerName;
+  private final long openTimeNs = System.nanoTime();
   private final LostRangeTracker lostRanges = new LostRangeTracker();
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
@@ -44,6 +51,9 @@ public final class ClientState {
   private volatile boolean bootstrapConnection;
   private volatile boolean metadataAnswered;
   private volatile boolean idleCloseRequested;
+  private volatile BooleanSupplier idleCloseCondition = () -> false;
+  private volatile OptionalLong closeTimeNs = OptionalLong.empty();
+  private volatile boolean onlySetupRequests = true;
   private volatile long noticeTimeNs;
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
@@ -117,6 +127,10 @@ public final class ClientState {
         false);
   }
 
+  public ClientInformation getInformation() {
+    return information;
+  }
+
   public void setInformation(ClientInformation information) {
     this.information = information;
     if (SARAMA_NAME.equals(information.softwareName())) {
@@ -168,6 +182,42 @@ public final class ClientState {
     bootstrapConnection = true;
   }
 
+  public long getOpenTimeNs() {
+    return openTimeNs;
+  }
+
+  void recordApi(ApiKeys apiKey) {
+    if (!SETUP_APIS.contains(apiKey)) {
+      onlySetupRequests = false;
+    }
+  }
+
+  /** Returns whether the connection has sent nothing but its handshake and Metadata. */
+  public boolean hasOnlySetupRequests() {
+    return onlySetupRequests;
+  }
+
+  /** Closes the connection between two requests once {@code timeNs} has passed. */
+  public void setCloseTimeNs(long timeNs) {
+    closeTimeNs = OptionalLong.of(timeNs);
+  }
+
+  public boolean hasCloseTime() {
+    return closeTimeNs.isPresent();
+  }
+
+  boolean isCloseDue(long nowNs) {
+    return nowNs - closeTimeNs.orElse(nowNs) > 0;
+  }
+
+  /**
+   * Closes the connection if it has been idle for a second and {@code condition} holds. Replaces
+   * the previous condition. It runs on a network thread, and must not retain a request.
+   */
+  public void setIdleCloseCondition(BooleanSupplier condition) {
+    idleCloseCondition = condition;
+  }
+
   void requestCloseWhenIdle() {
     idleCloseRequested = true;
   }
@@ -178,7 +228,7 @@ public final class ClientState {
    * schedule needs the connection until its first Metadata response.
    */
   boolean shouldCloseWhenIdle() {
-    return idleCloseRequested || (bootstrapConnection && metadataAnswered && isJavaClient());
+    return idleCloseRequested || (bootstrapConnection && metadataAnswered && isJavaClient()) || idleCloseCondition.getAsBoolean();
   }
 
   public void recordMetadataResponse() {

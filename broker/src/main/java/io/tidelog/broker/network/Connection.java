@@ -317,9 +317,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     } else if (nowNs - lastActiveNs > resources.idleTimeoutNs()
         && (pendingResponses.isEmpty() || output.isDraining())) {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
-    } else if (lastActiveNs != nowNs
-        && pendingResponses.isEmpty()
-        && client.shouldCloseWhenIdle()) {
+    } else if (pendingResponses.isEmpty()
+        && ((client.isCloseDue(nowNs) && !output.isDraining()) || (lastActiveNs != nowNs && client.shouldCloseWhenIdle()))) {
       closed = true; // Routine, so it is not logged.
       scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS && input.isHoldingScarceMemory()) {
@@ -705,6 +704,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       lastProcessor =
           processors.computeIfAbsent(apiKey, _ -> endpoint.processorFactory().apply(this));
       lastApiKey = apiKey;
+      client.recordApi(apiKey);
     }
     return requireNonNull(lastProcessor).startRequest(version, correlationId, reader);
   }

@@ -37,9 +37,11 @@ final class ProducerHandlers {
   private final TransactionCoordinator coordinator;
   private final LogAccess logAccess;
   private final TopicCreator topicCreator;
+  private final StalledOffsetCommits stalledCommits;
 
   ProducerHandlers(
-      TransactionCoordinator coordinator, LogAccess logAccess, TopicCreator topicCreator) {
+      TransactionCoordinator coordinator, LogAccess logAccess, TopicCreator topicCreator, StalledOffsetCommits stalledCommits) {
+    this.stalledCommits = stalledCommits;
     this.coordinator = coordinator;
     this.logAccess = logAccess;
     this.topicCreator = topicCreator;
@@ -114,11 +116,9 @@ final class ProducerHandlers {
               }
               long partitionId =
                   CoordinatorTopic.GROUPS.findPartitionId(logAccess.getView(), data.groupId());
-              return coordinator.addPartitions(
-                  data.transactionalId(),
-                  new ProducerIdentity(data.producerId(), data.producerEpoch()),
-                  List.of(partitionId),
-                  findConnectionId(request));
+              var producer = new ProducerIdentity(data.producerId(), data.producerEpoch());
+              return coordinator.addPartitions(data.transactionalId(), producer, List.of(partitionId), findConnectionId(request))
+                  .thenRun(() -> stalledCommits.onOffsetsAdded(request, producer, partitionId));
             })
         .handle(
             (_, failure) ->
@@ -128,6 +128,7 @@ final class ProducerHandlers {
 
   CompletableFuture<EndTxnResponseData> endTransaction(KafkaRequest request) {
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
+    stalledCommits.onTransactionEnd(new ProducerIdentity(data.producerId(), data.producerEpoch()));
     return coordinator
         .endTransaction(
             data.transactionalId(),

@@ -1,5 +1,7 @@
 package io.tidelog.broker.transaction;
 
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.common.ClusterClock;
@@ -11,6 +13,7 @@ final class TransactionService {
   final MarkerWriter markerWriter;
   final TransactionCoordinator coordinator;
   final PartitionVerifier verifier;
+  final StalledOffsetCommits stalledCommits;
 
   /** Listens to the log, which must not have applied a view yet. */
   TransactionService(
@@ -29,10 +32,17 @@ final class TransactionService {
             transport.bindMethod(TransactionRpc.WRITE_MARKER, markerWriter::writeMarkers));
     coordinator =
         new TransactionCoordinator(settings, logAccess, scheduler, clock, controller, markerSender);
+    stalledCommits = new StalledOffsetCommits(partitionId -> {
+      Broker leader = TopicLookup.findLeader(logAccess.getView(), partitionId);
+      return leader == null ? StalledOffsetCommits.NO_COORDINATOR : leader.brokerEpoch();
+    }, scheduler::getTimeNs);
     verifier =
         new PartitionVerifier(
             logAccess::getView,
-            transport.bindMethod(TransactionRpc.VERIFY_PARTITIONS, coordinator::verifyPartitions));
+            transport.bindMethod(TransactionRpc.VERIFY_PARTITIONS, request -> {
+ stalledCommits.onVerification(request.producer(), request.partitionIds());
+ return coordinator.verifyPartitions(request);
+}));
     var aborter =
         new OrphanedTransactionAborter(
             logAccess::getView,

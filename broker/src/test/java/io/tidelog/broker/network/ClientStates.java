@@ -1,5 +1,8 @@
 package io.tidelog.broker.network;
 
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.network.ClientInformation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
@@ -9,5 +12,21 @@ public final class ClientStates {
 
   public static ClientState createClient() {
     return new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), "PLAINTEXT");
+  }
+
+  public static ClientState createClient(String softwareName, String softwareVersion) {
+    ClientState client = createClient();
+    client.setInformation(new ClientInformation(softwareName, softwareVersion));
+    return client;
+  }
+
+  public static KafkaRequest createRequest(ClientState client, String clientId, AbstractRequest body) {
+    client.recordApi(body.apiKey());
+    return new KafkaRequest(client.createContext(new RequestHeader(body.apiKey(), body.version(), clientId, 0)), body, Runnable::run, client);
+  }
+
+  /** Returns whether a periodic check at {@code nowNs} closes the idle connection. */
+  public static boolean shouldClose(ClientState client, long nowNs) {
+    return client.isCloseDue(nowNs) || client.shouldCloseWhenIdle();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.discovery.DepartedBrokerAliases;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -57,7 +58,7 @@ class MetadataOperationsTest {
             () -> view,
             access,
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
-            new UnresponsiveBrokerDetector(0, view, _ -> {}));
+            new UnresponsiveBrokerDetector(0, view, _ -> {}), new DepartedBrokerAliases(0));
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
 

@@ -1,5 +1,6 @@
 package io.tidelog.system.failover;
 
+import java.util.Optional;
 import static io.tidelog.system.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -59,6 +60,7 @@ class StalledProducerThreadTest {
 
   private final List<Breakpoint> breakpoints = new CopyOnWriteArrayList<>();
   private final Map<String, Long> acknowledgedOffsets = new HashMap<>();
+  private Optional<String> fatalError = Optional.empty();
 
   @Test
   void acknowledgesNoBatchThatWasOvertaken() throws ReflectiveOperationException {
@@ -74,6 +76,13 @@ class StalledProducerThreadTest {
   @ExpectedFailure(bug = "J14", deterministic = false)
   void recognizesWrapperThatReplacesEveryName() throws ReflectiveOperationException {
     assertOvertakenBatchFails("wrapper", "application");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J19", deterministic = false)
+  void keepsTheProducerUsableAfterABatchWasOvertaken() throws ReflectiveOperationException {
+    assertOvertakenBatchFails("librdkafka", "application");
+    assertEquals(Optional.empty(), fatalError);
   }
 
   private void assertOvertakenBatchFails(String softwareName, String clientId)
@@ -128,6 +137,7 @@ class StalledProducerThreadTest {
       overtakingStored.resumeThread();
       producer.waitForAcknowledgements();
 
+      fatalError = client.findFatalError();
       assertEquals(Map.of("overtaking", 0L), acknowledgedOffsets);
       assertEquals(
           "overtaking",
