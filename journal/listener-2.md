@@ -17,3 +17,15 @@ A fixed time of errors after a fence was rejected: a restarted process does not 
 **What remains.** Brokers of the previous release record nothing, and a listing that lasts over 60 s is not covered. The race in a planned move is in [pipelines-5](pipelines-5.md).
 
 **Tests.** `GroupCoordinatorTest.failsAListingThatSpansATakeover` and `refusesAListingWhileACoordinatorPartitionHasNoLeader`.
+
+## `Unexpected key set` in `listTransactions()`
+
+**Cause.** Java 4.4 repeats a lookup if its target is not among the client's cached brokers (`handleNodeUnavailable`), and `AllBrokersStrategy` throws on that. The listing
+takes its targets from a Metadata response that does not update the cache. So the first listing after a scale-out failed, until the cache's refresh after 5 minutes.
+
+**Partial fix.** When a broker joins, the others close each idle connection on which Java 4.4 has sent ListTransactions, and the client refreshes its cache (`JoinedBrokerNotice`).
+
+**Why the rest is open.** A client's first listing, and one within about 2 s of the change, still fail. The lookup and the refresh are the same request, so a broker cannot answer the
+refresh first. Omitting the new broker from both would make the listing incomplete without an error.
+
+**Tests.** `BrokerDepartureTest.listsTransactionsAfterABrokerHasJoined` fails without the fix. `listsTransactionsForTheFirstTimeAfterABrokerHasJoined` is expected to fail.

@@ -1,12 +1,12 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.control.KafkaPythonCoordinators;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorStateSampler;
+import io.tidelog.broker.control.KafkaPythonCoordinators;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;

@@ -1,10 +1,10 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.discovery.DepartedBrokerAliases;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.discovery.ApiVersionsHandler;
+import io.tidelog.broker.discovery.DepartedBrokerAliases;
 import io.tidelog.broker.discovery.MetadataHandler;
 import io.tidelog.broker.discovery.StaleViewGuard;
 import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
@@ -79,7 +79,12 @@ public final class KafkaListener implements AutoCloseable {
     executors = new RequestExecutors(security.getRequestQuota(), metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
-        new ApiVersionsHandler(endpoints, apis.getFeatureLevels(), log::getView, brokerId, apis.getHandshakeListener());
+        new ApiVersionsHandler(
+            endpoints,
+            apis.getFeatureLevels(),
+            log::getView,
+            brokerId,
+            apis.getHandshakeListener());
     aliases = new DepartedBrokerAliases(brokerId);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     server =
@@ -192,10 +197,11 @@ public final class KafkaListener implements AutoCloseable {
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
     EncodingHandler viewGuard = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
-    EncodingHandler guarded = (request, client) -> {
-      aliases.checkRequest(request);
-      return viewGuard.handleRequest(request, client);
-    };
+    EncodingHandler guarded =
+        (request, client) -> {
+          aliases.checkRequest(request);
+          return viewGuard.handleRequest(request, client);
+        };
     ApiEndpoint previous =
         endpoints.put(
             apiKey,

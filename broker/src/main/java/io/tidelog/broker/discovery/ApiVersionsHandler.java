@@ -1,6 +1,5 @@
 package io.tidelog.broker.discovery;
 
-import java.util.function.Consumer;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
@@ -9,6 +8,7 @@ import io.tidelog.broker.network.ResponseBody;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -30,7 +30,8 @@ public final class ApiVersionsHandler implements EncodingHandler {
       Map<ApiKeys, ApiEndpoint> endpoints,
       Map<String, Short> featureLevels,
       Supplier<ClusterView> view,
-      int brokerId, Consumer<KafkaRequest> handshakeListener) {
+      int brokerId,
+      Consumer<KafkaRequest> handshakeListener) {
     this.handshakeListener = handshakeListener;
     this.endpoints = endpoints;
     this.featureLevels = featureLevels;

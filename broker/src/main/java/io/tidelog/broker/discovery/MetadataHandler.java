@@ -78,7 +78,8 @@ public final class MetadataHandler implements EncodingHandler {
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
       ApiRegistry.AutomaticTopicCreator topicCreator,
-      UnresponsiveBrokerDetector detector, DepartedBrokerAliases aliases) {
+      UnresponsiveBrokerDetector detector,
+      DepartedBrokerAliases aliases) {
     this.aliases = aliases;
     this.viewSupplier = viewSupplier;
     this.access = access;
@@ -179,7 +180,8 @@ public final class MetadataHandler implements EncodingHandler {
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     cache.setView(view);
     limitCacheSize(format);
-    List<Broker> brokers = aliases.addAliases(request, ClusterNodes.listBrokers(view), System.nanoTime());
+    List<Broker> brokers =
+        aliases.addAliases(request, ClusterNodes.listBrokers(view), System.nanoTime());
     if (brokers.isEmpty()) {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");

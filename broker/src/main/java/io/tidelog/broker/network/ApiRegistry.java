@@ -1,6 +1,5 @@
 package io.tidelog.broker.network;
 
-import java.util.function.Consumer;
 import static io.tidelog.common.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.protocol.ApiKeys;

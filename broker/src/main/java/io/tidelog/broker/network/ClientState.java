@@ -1,12 +1,10 @@
 package io.tidelog.broker.network;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import java.util.function.BooleanSupplier;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -30,7 +29,11 @@ public final class ClientState {
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final String SARAMA_NAME = "sarama";
   private static final Set<ApiKeys> SETUP_APIS =
-      Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE, ApiKeys.METADATA);
+      Set.of(
+          ApiKeys.API_VERSIONS,
+          ApiKeys.SASL_HANDSHAKE,
+          ApiKeys.SASL_AUTHENTICATE,
+          ApiKeys.METADATA);
 
   /** The handlers' time since the last response, which the next one charges to the quota. */
   final AtomicLong unchargedThreadTimeNs = new AtomicLong();
@@ -228,7 +231,9 @@ public final class ClientState {
    * schedule needs the connection until its first Metadata response.
    */
   boolean shouldCloseWhenIdle() {
-    return idleCloseRequested || (bootstrapConnection && metadataAnswered && isJavaClient()) || idleCloseCondition.getAsBoolean();
+    return idleCloseRequested
+        || (bootstrapConnection && metadataAnswered && isJavaClient())
+        || idleCloseCondition.getAsBoolean();
   }
 
   public void recordMetadataResponse() {

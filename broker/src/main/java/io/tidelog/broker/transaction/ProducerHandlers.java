@@ -40,7 +40,10 @@ final class ProducerHandlers {
   private final StalledOffsetCommits stalledCommits;
 
   ProducerHandlers(
-      TransactionCoordinator coordinator, LogAccess logAccess, TopicCreator topicCreator, StalledOffsetCommits stalledCommits) {
+      TransactionCoordinator coordinator,
+      LogAccess logAccess,
+      TopicCreator topicCreator,
+      StalledOffsetCommits stalledCommits) {
     this.stalledCommits = stalledCommits;
     this.coordinator = coordinator;
     this.logAccess = logAccess;
@@ -117,7 +120,12 @@ final class ProducerHandlers {
               long partitionId =
                   CoordinatorTopic.GROUPS.findPartitionId(logAccess.getView(), data.groupId());
               var producer = new ProducerIdentity(data.producerId(), data.producerEpoch());
-              return coordinator.addPartitions(data.transactionalId(), producer, List.of(partitionId), findConnectionId(request))
+              return coordinator
+                  .addPartitions(
+                      data.transactionalId(),
+                      producer,
+                      List.of(partitionId),
+                      findConnectionId(request))
                   .thenRun(() -> stalledCommits.onOffsetsAdded(request, producer, partitionId));
             })
         .handle(

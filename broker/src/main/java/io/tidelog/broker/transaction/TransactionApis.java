@@ -51,7 +51,8 @@ public final class TransactionApis {
     registry.setTransactionVerifier(service.verifier);
     registry.setHandshakeListener(service.stalledCommits::onHandshake);
 
-    var producers = new ProducerHandlers(service.coordinator, logAccess, topicCreator, service.stalledCommits);
+    var producers =
+        new ProducerHandlers(service.coordinator, logAccess, topicCreator, service.stalledCommits);
     registry.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, producers::initProducerId);
     // Later versions of AddPartitionsToTxn are for Kafka's own brokers.
     registry.registerHandler(ApiKeys.ADD_PARTITIONS_TO_TXN, 0, 3, producers::addPartitions);
@@ -66,10 +67,14 @@ public final class TransactionApis {
             clock::getTimeMs,
             executor,
             transport);
-    registry.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 2, request -> {
- JoinedBrokerNotice.watchBrokers(request.client(), logAccess::getView);
- return admin.listTransactions(request);
-});
+    registry.registerHandler(
+        ApiKeys.LIST_TRANSACTIONS,
+        0,
+        2,
+        request -> {
+          JoinedBrokerNotice.watchBrokers(request.client(), logAccess::getView);
+          return admin.listTransactions(request);
+        });
     registry.registerHandler(ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, admin::describeTransactions);
     registry.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, admin::describeProducers);
     registry.registerHandler(ApiKeys.WRITE_TXN_MARKERS, 1, 2, admin::writeMarkers);

@@ -1,12 +1,12 @@
 package io.tidelog.broker.transaction;
 
-import io.tidelog.broker.control.TopicLookup;
-import io.tidelog.metadata.model.Broker;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
 
 /** One broker's part in transactions, as a coordinator and as an owner. It does no I/O itself. */
 final class TransactionService {
@@ -32,17 +32,22 @@ final class TransactionService {
             transport.bindMethod(TransactionRpc.WRITE_MARKER, markerWriter::writeMarkers));
     coordinator =
         new TransactionCoordinator(settings, logAccess, scheduler, clock, controller, markerSender);
-    stalledCommits = new StalledOffsetCommits(partitionId -> {
-      Broker leader = TopicLookup.findLeader(logAccess.getView(), partitionId);
-      return leader == null ? StalledOffsetCommits.NO_COORDINATOR : leader.brokerEpoch();
-    }, scheduler::getTimeNs);
+    stalledCommits =
+        new StalledOffsetCommits(
+            partitionId -> {
+              Broker leader = TopicLookup.findLeader(logAccess.getView(), partitionId);
+              return leader == null ? StalledOffsetCommits.NO_COORDINATOR : leader.brokerEpoch();
+            },
+            scheduler::getTimeNs);
     verifier =
         new PartitionVerifier(
             logAccess::getView,
-            transport.bindMethod(TransactionRpc.VERIFY_PARTITIONS, request -> {
- stalledCommits.onVerification(request.producer(), request.partitionIds());
- return coordinator.verifyPartitions(request);
-}));
+            transport.bindMethod(
+                TransactionRpc.VERIFY_PARTITIONS,
+                request -> {
+                  stalledCommits.onVerification(request.producer(), request.partitionIds());
+                  return coordinator.verifyPartitions(request);
+                }));
     var aborter =
         new OrphanedTransactionAborter(
             logAccess::getView,

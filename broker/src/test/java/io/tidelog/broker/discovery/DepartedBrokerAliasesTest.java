@@ -27,7 +27,16 @@ class DepartedBrokerAliasesTest {
 
   @BeforeEach
   void registerBrokers() {
-    aliases.onViewChanged(new ClusterView(1, "cluster", Map.of(0, createBroker(0), 1, createBroker(1)), Map.of(), Map.of(), Map.of(), Map.of(), Map.of()));
+    aliases.onViewChanged(
+        new ClusterView(
+            1,
+            "cluster",
+            Map.of(0, createBroker(0), 1, createBroker(1)),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of()));
   }
 
   @Test
@@ -68,14 +77,25 @@ class DepartedBrokerAliasesTest {
   private int countAliases(ClientState client, long startNs, long intervalMs) {
     int aliasCount = 0;
     for (int index = 0; index < 20; index++) {
-      KafkaRequest request = ClientStates.createRequest(client, "admin", new MetadataRequest.Builder(List.of(), true).build());
-      aliasCount += aliases.addAliases(request, List.of(createBroker(0)), startNs + MILLISECONDS.toNanos(index * intervalMs)).size() - 1;
+      KafkaRequest request =
+          ClientStates.createRequest(
+              client, "admin", new MetadataRequest.Builder(List.of(), true).build());
+      aliasCount +=
+          aliases
+                  .addAliases(
+                      request,
+                      List.of(createBroker(0)),
+                      startNs + MILLISECONDS.toNanos(index * intervalMs))
+                  .size()
+              - 1;
     }
     return aliasCount;
   }
 
   private void listGroups(ClientState client, String clientId) {
-    aliases.checkRequest(ClientStates.createRequest(client, clientId, new ListGroupsRequest.Builder(new ListGroupsRequestData()).build()));
+    aliases.checkRequest(
+        ClientStates.createRequest(
+            client, clientId, new ListGroupsRequest.Builder(new ListGroupsRequestData()).build()));
   }
 
   private static ClientState createClient(String version) {

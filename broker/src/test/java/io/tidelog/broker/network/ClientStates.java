@@ -1,10 +1,10 @@
 package io.tidelog.broker.network;
 
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.network.ClientInformation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /** Creates the state of a connection for the tests of other packages. */
 public final class ClientStates {
@@ -20,9 +20,14 @@ public final class ClientStates {
     return client;
   }
 
-  public static KafkaRequest createRequest(ClientState client, String clientId, AbstractRequest body) {
+  public static KafkaRequest createRequest(
+      ClientState client, String clientId, AbstractRequest body) {
     client.recordApi(body.apiKey());
-    return new KafkaRequest(client.createContext(new RequestHeader(body.apiKey(), body.version(), clientId, 0)), body, Runnable::run, client);
+    return new KafkaRequest(
+        client.createContext(new RequestHeader(body.apiKey(), body.version(), clientId, 0)),
+        body,
+        Runnable::run,
+        client);
   }
 
   /** Returns whether a periodic check at {@code nowNs} closes the idle connection. */

@@ -17,7 +17,8 @@ class StalledOffsetCommitsTest {
 
   private long brokerEpoch = 1;
   private long nowNs;
-  private final StalledOffsetCommits commits = new StalledOffsetCommits(_ -> brokerEpoch, () -> nowNs);
+  private final StalledOffsetCommits commits =
+      new StalledOffsetCommits(_ -> brokerEpoch, () -> nowNs);
 
   @Test
   void closesReplacementsUntilTheCommitArrives() {
@@ -63,11 +64,20 @@ class StalledOffsetCommitsTest {
     assertTrue(shouldClose(addOffsets("librdkafka")));
     assertFalse(shouldClose(earlier));
     assertFalse(shouldClose(openConnection("librdkafka", "other")));
-    assertFalse(shouldClose(ClientStates.createRequest(openConnection("librdkafka", "client").client(), "client", new HeartbeatRequest.Builder(new HeartbeatRequestData()).build())));
+    assertFalse(
+        shouldClose(
+            ClientStates.createRequest(
+                openConnection("librdkafka", "client").client(),
+                "client",
+                new HeartbeatRequest.Builder(new HeartbeatRequestData()).build())));
   }
 
   private KafkaRequest openConnection(String softwareName, String clientId) {
-    KafkaRequest request = ClientStates.createRequest(ClientStates.createClient(softwareName, "1"), clientId, new ApiVersionsRequest.Builder().build());
+    KafkaRequest request =
+        ClientStates.createRequest(
+            ClientStates.createClient(softwareName, "1"),
+            clientId,
+            new ApiVersionsRequest.Builder().build());
     commits.onHandshake(request);
     return request;
   }

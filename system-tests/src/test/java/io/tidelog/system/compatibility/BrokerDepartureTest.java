@@ -1,8 +1,5 @@
 package io.tidelog.system.compatibility;
 
-import io.tidelog.metadata.protocol.SupervisorCommand;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.time.Duration;
 import static io.tidelog.system.KafkaClients.getResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -11,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.Programs;
@@ -19,10 +17,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -140,12 +140,17 @@ class BrokerDepartureTest {
     FIXTURE.moveTopics(DEPARTING_ID, "frozen");
     FIXTURE.createTopic("healthy", 1);
     FIXTURE.moveTopics(0, "healthy");
-    var producer = KafkaClients.createProducer(FIXTURE.getCluster().getKafkaAddress(DEPARTING_ID).toString(), Map.of("request.timeout.ms", 1000));
+    var producer =
+        KafkaClients.createProducer(
+            FIXTURE.getCluster().getKafkaAddress(DEPARTING_ID).toString(),
+            Map.of("request.timeout.ms", 1000));
     try (var admin = FIXTURE.getCluster().createClusterAdmin()) {
       getResult(producer.send(new ProducerRecord<>("frozen", "before")));
       getResult(producer.send(new ProducerRecord<>("healthy", "before")));
       FIXTURE.getBroker(DEPARTING_ID).pauseProcess();
-      admin.submitCommand(new SupervisorCommand.FenceBroker(DEPARTING_ID, admin.fetchView().brokers().get(DEPARTING_ID).brokerEpoch()));
+      admin.submitCommand(
+          new SupervisorCommand.FenceBroker(
+              DEPARTING_ID, admin.fetchView().brokers().get(DEPARTING_ID).brokerEpoch()));
       FIXTURE.awaitTakeover(DEPARTING_ID, "frozen");
       // A Java client's Metadata waits until the broker has probed the frozen one.
       try (Admin observer = createAdmin()) {
@@ -169,10 +174,15 @@ class BrokerDepartureTest {
     assertDoesNotThrow(() -> admin.listTransactions().all().get());
   }
 
+  /** Omits each connection's ApiVersions response. */
   private static double getResponseCount(Admin admin) {
+    return getMetric(admin, "response-total") - getMetric(admin, "connection-creation-total");
+  }
+
+  private static double getMetric(Admin admin, String name) {
     return admin.metrics().entrySet().stream()
         .filter(entry -> entry.getKey().group().equals("admin-client-metrics"))
-        .filter(entry -> entry.getKey().name().equals("response-total"))
+        .filter(entry -> entry.getKey().name().equals(name))
         .mapToDouble(entry -> (Double) entry.getValue().metricValue())
         .sum();
   }
