@@ -156,9 +156,11 @@ public final class DepartedBrokerAliases implements Log.Listener {
       return false;
     }
     // The previous restriction's connections stay open until their next periodic check.
-    boolean overlaps = previous != null && nowNs - previous.endNs() < ALIAS_LIFETIME_NS;
-    restrictions.putLast(
-        key, new Restriction(overlaps ? previous.startNs() : nowNs, nowNs + RESTRICTION_NS));
+    long startNs =
+        previous != null && nowNs - previous.endNs() < ALIAS_LIFETIME_NS
+            ? previous.startNs()
+            : nowNs;
+    restrictions.putLast(key, new Restriction(startNs, nowNs + RESTRICTION_NS));
     if (restrictions.size() > MAX_CLIENT_COUNT) {
       restrictions.pollFirstEntry();
     }
