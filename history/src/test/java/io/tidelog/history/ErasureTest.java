@@ -1,5 +1,10 @@
 package io.tidelog.history;
 
+import java.util.function.UnaryOperator;
+import io.tidelog.metadata.history.SmallExtentObject;
+import io.tidelog.metadata.history.UsageEntry;
+import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -89,6 +94,37 @@ class ErasureTest {
     fixture.verifyPartition(before);
     assertEquals(0, HistoryFixture.getCounter(fixture.members.getLast(), "corrupt_blocks"));
     fixture.verifyBucket();
+    long putCount = fixture.store.getCounters().putCount();
+    fixture.scheduler.runFor(2 * DEADLINE_MS);
+    assertEquals(putCount, fixture.store.getCounters().putCount());
+  }
+
+  /** Release 0.1.0 lowered an object's liveBytes without counting releasedBytes. */
+  @ParameterizedTest
+  @CsvSource({"staged, 1", "unstaged, 1", "final, 40"})
+  void erasesBlocksWhoseReleaseWasNotCounted(String objectState, int batchCount) {
+    SimpleRecord secret = createKeyedRecord();
+    deleted.appendRecords(Compression.NONE, secret);
+    fixture.appendBatches(deleted, batchCount - 1, 100);
+    fixture.appendBatches(after, batchCount, 900);
+    fixture.uploadFlush();
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runUntil(
+        () -> fixture.controller.createSnapshot().partitions().size() == 1, DEADLINE_MS);
+    fixture.controller.loadSnapshot(
+        clearReleasedBytes(fixture.controller.createSnapshot(), objectState.equals("unstaged")));
+    List.copyOf(fixture.controller.getBrokers())
+        .forEach(broker -> fixture.restartMember(broker.brokerEpoch()));
+    long walEpoch = fixture.getPartition(after).tails().getFirst().walEpoch();
+    fixture.controller.revokeWal(walEpoch, 0);
+    assertTrue(isStored(secret));
+
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertFalse(isStored(secret));
+    assertEquals(0, fixture.getPartition(after).logStartOffset());
+    fixture.verifyPartition(after);
+    fixture.verifyBucket();
+
     long putCount = fixture.store.getCounters().putCount();
     fixture.scheduler.runFor(2 * DEADLINE_MS);
     assertEquals(putCount, fixture.store.getCounters().putCount());
@@ -232,6 +268,41 @@ class ErasureTest {
     fixture.scheduler.runFor(DEADLINE_MS);
     assertEquals(0, countObjects(deleted));
     assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J55")
+  void meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore() {
+    uploadSharedObjects(300);
+    fixture.store.setLatencyMs(4000, 4000);
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertEquals(0, countObjects(deleted));
+  }
+
+  /** With {@code unstages}, the staged objects become pending, as the inputs of a merge do. */
+  private static HistorySnapshot clearReleasedBytes(HistorySnapshot snapshot, boolean unstages) {
+    UnaryOperator<UsageEntry> clear =
+        usage -> new UsageEntry(usage.objectId(), usage.sizeBytes(), usage.liveBytes(), 0);
+    HistorySnapshot.ObjectTable objects = snapshot.objects();
+    List<UsageEntry> changes = new ArrayList<>(objects.usageChanges().stream().map(clear).toList());
+    List<SmallExtentObject> stagedObjects = new ArrayList<>();
+    for (SmallExtentObject staged : objects.smallExtentObjects()) {
+      UsageEntry usage = clear.apply(staged.usage());
+      if (unstages) {
+        changes.add(usage);
+      } else {
+        stagedObjects.add(
+            new SmallExtentObject(
+                usage, staged.brokerId(), staged.createdTimeMs(), staged.merged(), staged.partitionIds()));
+      }
+    }
+    return new HistorySnapshot(
+        snapshot.shards(),
+        snapshot.partitions(),
+        new HistorySnapshot.ObjectTable(
+            changes, stagedObjects, objects.unlinkedObjects(), objects.commitBoundaries()),
+        snapshot.jobs());
   }
 
   private void uploadSharedObjects(int objectCount) {

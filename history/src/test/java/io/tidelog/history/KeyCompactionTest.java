@@ -1,5 +1,9 @@
 package io.tidelog.history;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import io.tidelog.common.settings.Settings;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -105,6 +109,46 @@ class KeyCompactionTest {
 
     assertEquals(List.of(), readCommitted(model));
     assertEquals(1, markerCount);
+  }
+
+  /** The broker answers a read without a batch with an empty one, after which kafka-go rewinds. */
+  @Test
+  @ExpectedFailure(bug = "pipelines-2")
+  void keepsTheLastRecordBeforeAnOpenTransaction() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendRecords(Compression.NONE, createRecord("a", "1"));
+    model.appendRecords(Compression.NONE, createRecord("b", null));
+    model.appendTransactional(7, createRecord("c", "open"));
+    flushAndRun(160_000);
+
+    ReadResult result =
+        fixture.scheduler.awaitResult(
+            fixture.members.getLast().history().readBatches(model.partitionId, 1, 2, 500, 3, _ -> true));
+    int sizeBytes = result.batches().readableBytes();
+    result.batches().release();
+    assertTrue(sizeBytes > 0, "No batch precedes the last stable offset");
+  }
+
+  /** The previous release stored such a batch in place of an expired last marker. */
+  @Test
+  @ExpectedFailure(bug = "pipelines-3")
+  void servesNoControlBatchWithoutARecord() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendTransactional(7, createRecord("a", "aborted"));
+    model.appendMarker(7, false, fixture.scheduler.getWallTimeMs());
+    ByteBuffer emptyMarker = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    DefaultRecordBatch.writeEmptyHeader(
+        emptyMarker, RecordBatch.MAGIC_VALUE_V2, 7, (short) 0, RecordBatch.NO_SEQUENCE, 1, 1, 0,
+        TimestampType.CREATE_TIME, fixture.scheduler.getWallTimeMs(), true, true);
+    model.batches.set(1, Unpooled.wrappedBuffer(emptyMarker.flip()));
+    flushAndRun(160_000);
+
+    ReadResult result =
+        fixture.scheduler.awaitResult(fixture.startRead(fixture.members.getLast(), model, 1, 500));
+    RecordBatch batch = RecordBatches.wrapBatch(result.batches(), 0);
+    boolean isEmptyMarker = batch.isControlBatch() && batch.countOrNull() == 0;
+    result.batches().release();
+    assertFalse(isEmptyMarker, "A control batch has no record");
   }
 
   @Test
@@ -434,6 +478,53 @@ class KeyCompactionTest {
       assertTrue(round > 3 || readCommitted(model).getFirst().offset() == 0);
     }
     assertTrue(readCommitted(model).getFirst().offset() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 5000, 10_000, 14_900})
+  void removesASupersededRecordWithinTheMaximumLag(int appendDelayMs) {
+    assertCompactedWithinLag(60_000, appendDelayMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J55")
+  void removesASupersededRecordWithinALagOfOneFlushInterval() {
+    assertCompactedWithinLag(30_000, 1000);
+  }
+
+  /** {@code appendDelayMs} shifts the append against the polls. The upload follows it by 30 s. */
+  private void assertCompactedWithinLag(int maxLagMs, int appendDelayMs) {
+    fixture = new HistoryFixture(1, 2, new Settings(Map.of()));
+    PartitionModel model =
+        fixture.createPartition(
+            Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "" + maxLagMs));
+    fixture.scheduler.runFor(appendDelayMs);
+    model.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+    long deadlineMs = fixture.scheduler.getWallTimeMs() + maxLagMs;
+    fixture.scheduler.runFor(30_000);
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(Math.max(0, deadlineMs - fixture.scheduler.getWallTimeMs()));
+
+    assertEquals(List.of(new Visible(1, "a", "2")), readCommitted(model));
+  }
+
+  /** The passes release objects of all shards, whose index updates then apply no retention. */
+  @Test
+  void keepsTheCleanerStateThroughUpdatesThatOnlyMergeReleases() {
+    fixture = new HistoryFixture(1, 2, Map.of("history.index.interval.ms", "300000"));
+    List<PartitionModel> models = fixture.createTopic(64, EAGER);
+    for (int round = 0; round < 3; round++) {
+      models.forEach(model -> model.appendRecords(Compression.NONE, createRecord("a", "1")));
+      flushAndRun(600_000);
+    }
+    fixture.scheduler.runFor(600_000);
+
+    assertEquals(
+        3 * 64,
+        fixture.members.stream()
+            .mapToLong(member -> HistoryFixture.getCounter(member, "jobs", "KeyCompaction"))
+            .sum());
+    models.forEach(model -> assertEquals(List.of(new Visible(2, "a", "1")), readCommitted(model)));
   }
 
   @Test

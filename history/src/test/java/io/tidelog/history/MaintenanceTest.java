@@ -1,5 +1,10 @@
 package io.tidelog.history;
 
+import java.util.function.BooleanSupplier;
+import java.util.IntSummaryStatistics;
+import java.util.HashMap;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.common.settings.Settings;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +74,58 @@ class MaintenanceTest {
     assertTrue(
         fixture.store.getStoredBytes() < 30_000, "storedBytes=" + fixture.store.getStoredBytes());
     fixture.verifyPartition(model);
+  }
+
+  /** Retention keeps every shard within history.index.interval.ms of its latest update. */
+  @Test
+  void deletesAnObjectOneToTwoMinutesAfterItsLastReference() {
+    var defaults =
+        new HistoryFixture(1, 2, new Settings(Map.of("history.small.extent.bytes", "0", "history.object.bytes", "4096")));
+    List<PartitionModel> models = defaults.createTopic(64, Map.of("retention.ms", "400000"));
+    Map<String, BooleanSupplier> expiryConditionsByKey = new HashMap<>();
+    Map<String, Integer> releaseSecondsByKey = new HashMap<>();
+    var delaysSeconds = new IntSummaryStatistics();
+    for (int second = 0; second < 3000; second++) {
+      if (second < 2000 && second % 2 == 0) {
+        PartitionModel model = models.get(defaults.random.nextInt(models.size()));
+        defaults.appendBatches(model, 1, 1000);
+        long endOffset = model.endOffset;
+        defaults.controller.setCommandListener(
+            command -> {
+              if (command instanceof HistoryCommand.CommitFlush flush) {
+                expiryConditionsByKey.put(
+                    ObjectKeys.formatKey("test-cluster", flush.objects().getFirst().objectId()),
+                    () -> defaults.getPartition(model).logStartOffset() >= endOffset);
+              }
+            });
+        long startTimeMs = defaults.scheduler.getWallTimeMs();
+        defaults.uploadFlush();
+        defaults.scheduler.runFor(startTimeMs + 1000 - defaults.scheduler.getWallTimeMs());
+      } else {
+        defaults.scheduler.runFor(1000);
+      }
+
+      Set<String> storedKeys = Set.copyOf(defaults.store.getKeys());
+      for (String key : List.copyOf(expiryConditionsByKey.keySet())) {
+        if (expiryConditionsByKey.get(key).getAsBoolean()) {
+          releaseSecondsByKey.putIfAbsent(key, second);
+        }
+        if (!storedKeys.contains(key)) {
+          delaysSeconds.accept(second - releaseSecondsByKey.getOrDefault(key, second));
+          expiryConditionsByKey.remove(key);
+        }
+      }
+    }
+
+    assertTrue(delaysSeconds.getMin() >= 59 && delaysSeconds.getMax() <= 120, delaysSeconds.toString());
+    assertEquals(1000, delaysSeconds.getCount());
+    defaults.verifyBucket();
+    // Records expire in 8 intervals, and an update that only merges releases causes no other.
+    long updateCount =
+        defaults.members.stream()
+            .mapToLong(member -> HistoryFixture.getCounter(member, "jobs", "IndexUpdate"))
+            .sum();
+    assertTrue(updateCount <= 2 * 8 * 32, "updateCount=" + updateCount);
   }
 
   @Test

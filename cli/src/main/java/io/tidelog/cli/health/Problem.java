@@ -36,6 +36,9 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     WAL_CORRUPT(
         Severity.CRITICAL,
         "The broker's log names the WAL. Run `tidelog inspect-wal EPOCH --verify`; see docs/failover.md."),
+    HISTORY_UNREADABLE(
+        Severity.CRITICAL,
+        "Consumers stop there. `tidelog history verify --read-data` names the offsets; see docs/history.md."),
     PARTITIONS_UNAVAILABLE(
         Severity.CRITICAL,
         "A takeover ends within seconds. If this lasts, check the volumes and read the controller leader's log."),

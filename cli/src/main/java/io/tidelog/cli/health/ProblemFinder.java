@@ -67,6 +67,11 @@ public final class ProblemFinder {
             broker.broker().phase() == Broker.Phase.ACTIVE
                 && broker.hasOpenWal()
                 && getMetric(broker, "tidelog_node_unready") > 0);
+    checkBrokers(
+        cluster,
+        Kind.HISTORY_UNREADABLE,
+        "Missing or corrupt records in the bucket were found by",
+        broker -> getMetric(broker, "tidelog_history_unreadable_partitions") > 0);
     cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
   }
 

@@ -18,6 +18,7 @@ public record HistoryMetrics(
     Gauge chargedBytes,
     Gauge readRateLimit,
     Gauge consecutivePutFailures,
+    Gauge unreadablePartitions,
     Counter jobs,
     Counter deletedObjects) {
 
@@ -66,6 +67,11 @@ public record HistoryMetrics(
         Gauge.builder()
             .name("tidelog_history_consecutive_put_failures")
             .help("PUT requests that have failed since one succeeded")
+            .withoutExemplars()
+            .register(registry),
+        Gauge.builder()
+            .name("tidelog_history_unreadable_partitions")
+            .help("Partitions in which a read stops at a gap, or at a missing or corrupt block")
             .withoutExemplars()
             .register(registry),
         registerCounter(registry, "jobs", "Finished maintenance jobs", "job", "result"),

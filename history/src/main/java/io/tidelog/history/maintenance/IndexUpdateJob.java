@@ -1,5 +1,10 @@
 package io.tidelog.history.maintenance;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.common.Completions;
 import io.tidelog.history.cleaner.CleanedOutput;
 import io.tidelog.history.context.AsyncLoops;
@@ -177,21 +182,43 @@ final class IndexUpdateJob {
     trimPostponed |= editor.hasUnfoldedDeletedRecords();
   }
 
+  /**
+   * Release 0.1.0 did not count releasedBytes, and an entry does not say which release created it.
+   * The view may still list that release's writers during a shard's first update.
+   */
+  private Stream<UsageEntry> streamObjectsWithUnknownReleases(UsageTable table) {
+    if (job.header().hasUnknownReleases()) {
+      return StreamSupport.stream(table.spliterator(), false).map(UsageTable.Row::usage);
+    }
+
+    Set<Long> writerEpochs = new HashSet<>();
+    if (job.header().usageTable() != null) {
+      ClusterView view = context.history().view().get();
+      view.brokers().values().stream().filter(Broker::isRunning).forEach(broker -> writerEpochs.add(broker.brokerEpoch()));
+      view.wals().values().forEach(wal -> writerEpochs.add(wal.holderEpoch()));
+    }
+    return job.usageChanges().stream()
+        .filter(
+            change ->
+                change.sizeBytes() > 0
+                    && change.objectId().writerEpoch() < context.brokerEpoch()
+                    && !writerEpochs.contains(change.objectId().writerEpoch()));
+  }
+
   private CompletableFuture<HistoryCommand.JobResult> writeShard(UsageTable previousTable) {
     boolean truncated = usageChanges.isFull();
     List<ObjectId> unlinkedIds = new ArrayList<>();
     UsageTable table =
         previousTable.applyChanges(job.usageChanges(), context.timeMs(), unlinkedIds::add);
-    if (job.header().hasUnknownReleases()) {
-      // One released byte makes the erasure job compare each object with the index.
-      table =
-          table.applyChanges(
-              StreamSupport.stream(table.spliterator(), false)
-                  .map(row -> new UsageEntry(row.usage().objectId(), 0, 0, 1))
-                  .toList(),
-              context.timeMs(),
-              unlinkedIds::add);
-    }
+    // One released byte makes the erasure job compare an object with the index.
+    table =
+        table.applyChanges(
+            streamObjectsWithUnknownReleases(table)
+                .map(usage -> new UsageEntry(usage.objectId(), 0, 0, 1))
+                .toList(),
+            context.timeMs(),
+            unlinkedIds::add);
+
     BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.payload()));
     job.usageChanges().forEach(merged -> usageChanges.addChange(merged.negateChange()));
     List<CompletableFuture<Void>> writes =

@@ -38,6 +38,7 @@ public final class ColdReader {
   private final IndexReader indexReader;
   private final BatchReader batchReader;
   private final DeliveryQueue deliveries;
+  private final UnreadablePartitions unreadablePartitions;
 
   /** Thousands of searches would otherwise take every core for seconds. */
   private final Executor searchExecutor;
@@ -72,6 +73,7 @@ public final class ColdReader {
     indexReader = new IndexReader(context.metrics(), indexes, pages);
     batchReader = new BatchReader(context, indexReader, extents);
     searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
+    unreadablePartitions = new UnreadablePartitions(context, range -> readBatches(range, 1, 0, _ -> true));
   }
 
   /**
@@ -110,7 +112,10 @@ public final class ColdReader {
                     batchReader.readBatches(
                         index, range, maxBytes, reservation, new Requester(false, result::isDone))),
             batches -> deliveries.submitDelivery(batches, result),
-            result::completeExceptionally);
+            failure -> {
+              unreadablePartitions.recordFailure(range, failure);
+              result.completeExceptionally(failure);
+            });
     return result;
   }
 
@@ -184,6 +189,7 @@ public final class ColdReader {
   /** Empties the caches. Called on the scheduler. */
   public void close() {
     closed = true;
+    unreadablePartitions.close();
     pages.close();
     extents.close();
   }

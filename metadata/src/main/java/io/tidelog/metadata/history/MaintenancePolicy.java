@@ -17,6 +17,14 @@ public record MaintenancePolicy(
     long pollIntervalMs,
     long eraseDelayMs) {
 
+  /**
+   * Returns how long releases are collected for one index update, and dead objects for one
+   * deletion. By default, both waits and their two polls add up to deleteDelayMs.
+   */
+  public long getReleaseIntervalMs() {
+    return deleteDelayMs / 4;
+  }
+
   /** Returns the interval between trims, which is also the longest time that a job is skipped. */
   public long getEraseStepMs() {
     return eraseDelayMs / 4;

@@ -98,6 +98,12 @@ public record RetentionPolicy(
         Math.max(deleteRetentionMs, other.deleteRetentionMs));
   }
 
+  /** Unlike {@link #UNLIMITED}, the result lets a compacted partition keep its cleaner state. */
+  public RetentionPolicy withoutRetentionLimits() {
+    return new RetentionPolicy(Long.MAX_VALUE, Long.MAX_VALUE, compacted, minDirtyRatio, segmentBytes, segmentMs,
+        minCompactionLagMs, maxCompactionLagMs, deleteRetentionMs);
+  }
+
   private static long parseLimit(Map<String, String> configs, String key, long defaultValue) {
     String text = configs.get(key);
     long value = text == null ? defaultValue : Long.parseLong(text.strip());

@@ -1,5 +1,6 @@
 package io.tidelog.system.history;
 
+import io.tidelog.system.CommandRun;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.history.HistoryCluster.assertRecords;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -246,7 +247,8 @@ final class HistoryLifecycleTest {
           records,
           () ->
               records.size() >= extent.startOffset()
-                  && HISTORY.sumMetric("tidelog_history_corrupt_blocks_total") > 0);
+                  && HISTORY.sumMetric("tidelog_history_corrupt_blocks_total") > 0
+                  && HISTORY.sumMetric("tidelog_history_unreadable_partitions") > 0);
       String problem =
           "offsets=[" + extent.startOffset() + ", " + extent.endOffset() + "): Checksum mismatch";
       assertTrue(HISTORY.runHistoryCommand(1, "inspect", key).contains(problem));
@@ -256,12 +258,16 @@ final class HistoryLifecycleTest {
               .contains("key=" + key + ", partitionId=" + partitionId + ", " + problem));
       consumer.poll(Duration.ofMillis(100)).forEach(records::add);
       assertRecords(0, extent.startOffset(), records);
+      String status =
+          CommandRun.runCommand(1, "status", "--check", "--json", "--dir", HISTORY.cluster.getDirectory()).getOutput();
+      assertTrue(status.contains("HISTORY_UNREADABLE"), status);
 
       HISTORY.store.putObject(key, new ByteArrayBody(content)).join();
 
       HistoryCluster.pollUntil(consumer, records, () -> records.size() >= 500);
     }
     assertRecords(0, 500, records);
+    TestCluster.waitUntil("the problem has ended", () -> HISTORY.sumMetric("tidelog_history_unreadable_partitions") == 0);
   }
 
   @Test

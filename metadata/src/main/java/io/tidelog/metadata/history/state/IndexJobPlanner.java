@@ -26,7 +26,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a shard's root object is rewritten. A shard with nothing to do costs no request. */
+/**
+ * Decides when a shard's root object is rewritten. A shard with nothing to do costs no request.
+ *
+ * <p>An object is found dead only by an update of its own shard, so a release makes that update due
+ * soon. It applies no retention, whose releases would otherwise keep all shards due. The intervals
+ * of retention are fixed, so that all shards release together and few such updates follow.
+ */
 final class IndexJobPlanner {
   /** A staged extent that has this many recent extents after it is folded without a merge. */
   private static final int MAX_BLOCKED_EXTENT_COUNT = 64;
@@ -52,7 +58,12 @@ final class IndexJobPlanner {
     boolean full =
         header.addedExtentCount() >= policy.foldExtentCount()
             || changes.size() >= MAX_PENDING_OBJECT_COUNT;
-    if (!full && !JobPlanner.hasElapsed(policy.indexIntervalMs(), header.foldTimeMs(), timeMs)) {
+    boolean appliesRetention =
+        full || timeMs / policy.indexIntervalMs() != header.foldTimeMs() / policy.indexIntervalMs();
+    boolean mergesReleases =
+        JobPlanner.hasElapsed(policy.getReleaseIntervalMs(), header.foldTimeMs(), timeMs)
+            && changes.stream().anyMatch(IndexJobPlanner::mayReleaseLastBlock);
+    if (!appliesRetention && !mergesReleases) {
       return null;
     }
     List<PartitionIndex> unreserved = new ArrayList<>();
@@ -66,12 +77,14 @@ final class IndexJobPlanner {
     }
     var policies = new PolicyCache(host);
     boolean trims =
-        JobPlanner.hasElapsed(policy.getEraseStepMs(), header.trimTimeMs(), timeMs)
+        appliesRetention && JobPlanner.hasElapsed(policy.getEraseStepMs(), header.trimTimeMs(), timeMs)
             && unreserved.stream().anyMatch(PartitionIndex::needsTrim);
     boolean due =
         full
             || trims
             || header.hasUnknownReleases()
+            || (JobPlanner.hasElapsed(policy.getEraseStepMs(), header.foldTimeMs(), timeMs)
+                && hasObjectOfFormerWriter(changes))
             || changes.stream()
                 .anyMatch(change -> change.liveBytes() <= 0 || change.releasedBytes() > 0)
             || unreserved.stream()
@@ -86,8 +99,8 @@ final class IndexJobPlanner {
     for (PartitionIndex index : unreserved) {
       List<Extent> folded = selectFoldedExtents(index, trims && index.needsTrim(), mergingIds);
       stagedIds.addAll(objects.listStagedIds(folded));
-      partitions.add(
-          new IndexedPartition(index, policies.getPolicy(index.history()), folded.size()));
+      RetentionPolicy retention = policies.getPolicy(index.history());
+      partitions.add(new IndexedPartition(index, appliesRetention ? retention : retention.withoutRetentionLimits(), folded.size()));
     }
     return new IndexUpdate(
         new JobInputs(
@@ -101,6 +114,18 @@ final class IndexJobPlanner {
         changes.stream().limit(MAX_MERGED_CHANGE_COUNT).toList(),
         trims,
         indexes.getShardCount());
+  }
+
+  /** A change with a sizeBytes is the whole usage of an object that no usage table has yet. */
+  private static boolean mayReleaseLastBlock(UsageEntry change) {
+    return change.liveBytes() < 0 || (change.liveBytes() == 0 && change.sizeBytes() > 0);
+  }
+
+  /** Such a writer may have run release 0.1.0, which did not count releasedBytes. */
+  private boolean hasObjectOfFormerWriter(Collection<UsageEntry> changes) {
+    Set<Long> writerEpochs = host.getWriterEpochs();
+    return changes.stream()
+        .anyMatch(change -> !writerEpochs.contains(change.objectId().writerEpoch()));
   }
 
   private static boolean hasExpiredExtent(

@@ -167,9 +167,10 @@ final class JobPlanner {
 
   private @Nullable Deletion planDeletion(FindJob request) {
     long delayMs = request.policy().deleteDelayMs();
-    // Waiting for one object to reach twice the delay collects the others into one request.
+    // The longer wait of one object collects the others into one request.
+    long maxDelayMs = delayMs + request.policy().getReleaseIntervalMs();
     if (objects.getUnlinkedObjects().stream()
-        .noneMatch(dead -> hasElapsed(2 * delayMs, dead.unlinkTimeMs(), request.timeMs()))) {
+        .noneMatch(dead -> hasElapsed(maxDelayMs, dead.unlinkTimeMs(), request.timeMs()))) {
       return null;
     }
     return new Deletion(
@@ -267,7 +268,7 @@ final class JobPlanner {
    * Selects the flushes' objects once they are due, and each earlier output that is at most twice
    * their size or mostly dead. Outputs thus grow geometrically, and a byte is rewritten few times.
    */
-  private static List<SmallExtentObject> selectInputs(
+  private List<SmallExtentObject> selectInputs(
       List<SmallExtentObject> assigned, FindJob request) {
     MaintenancePolicy policy = request.policy();
     List<SmallExtentObject> inputs = new ArrayList<>();
@@ -300,13 +301,15 @@ final class JobPlanner {
     return inputs.size() > 1 || needsRewrite(inputs.getFirst(), request) ? inputs : List.of();
   }
 
-  /** Returns whether the object is mostly dead, or has a released block whose erasure is due. */
-  private static boolean needsRewrite(SmallExtentObject staged, FindJob request) {
+  /**
+   * Returns whether the object is mostly dead, or may have a released block whose erasure is due. A
+   * former writer may have run release 0.1.0, which did not count releasedBytes.
+   */
+  private boolean needsRewrite(SmallExtentObject staged, FindJob request) {
     // The constant exceeds the overhead of a footer, so that an output is never due by itself.
     return staged.usage().sizeBytes() > 2 * staged.usage().liveBytes() + 1024
-        || (staged.usage().releasedBytes() > 0
-            && hasElapsed(
-                request.policy().eraseDelayMs(), staged.createdTimeMs(), request.timeMs()));
+        || (hasElapsed(request.policy().eraseDelayMs(), staged.createdTimeMs(), request.timeMs())
+ && (staged.usage().releasedBytes() > 0 || !host.getWriterEpochs().contains(staged.getObjectId().writerEpoch())));
   }
 
   private @Nullable MaintenanceJob planShardJob(

@@ -112,7 +112,8 @@ final class KeyCompactionPlanner {
                 state.firstDirtyTimestamp(),
                 history.dirtyTimeMs() == 0 ? timeMs : history.dirtyTimeMs());
     boolean blocked = state.passOutcome() == PassOutcome.NO_PROGRESS;
-    if (dirtyAgeMs >= policy.maxCompactionLagMs()) {
+    // The wait for a poll, and a pass that takes as long, must end within the lag.
+    if (dirtyAgeMs >= policy.maxCompactionLagMs() - 2 * request.policy().pollIntervalMs()) {
       return !blocked || intervalElapsed || idleMs >= policy.maxCompactionLagMs();
     }
     return (intervalElapsed || (!blocked && state.dirtySizeBytes() >= MIN_UNDELAYED_DIRTY_BYTES))

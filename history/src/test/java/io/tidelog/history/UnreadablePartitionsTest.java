@@ -1,0 +1,81 @@
+package io.tidelog.history;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import io.tidelog.cloud.object.ByteArrayBody;
+import io.tidelog.metadata.history.HistorySnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The gauge from which the status command derives HISTORY_UNREADABLE. */
+class UnreadablePartitionsTest {
+  private final HistoryFixture fixture = new HistoryFixture(1, 1, Map.of());
+  private final List<PartitionModel> models = fixture.createTopic(2, Map.of());
+  private final HistoryFixture.Member reader = fixture.members.getFirst();
+
+  @BeforeEach
+  void uploadRecords() {
+    models.forEach(model -> fixture.appendBatches(model, 5, 100));
+    fixture.uploadFlush();
+  }
+
+  @Test
+  void countsRangesWithoutAnExtentUntilTheIndexIsRestored() {
+    HistorySnapshot intact = fixture.controller.createSnapshot();
+    fixture.controller.loadSnapshot(
+        new HistorySnapshot(intact.shards(), List.of(), intact.objects(), List.of()));
+    fixture.scheduler.runFor(10_000);
+    assertReadsFail();
+    assertEquals(2, getCountAfterOneMinute());
+
+    fixture.controller.loadSnapshot(intact);
+    assertEquals(0, getCountAfterOneMinute());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restoration", "records", "topic"})
+  void countsAMissingObjectUntilItsRecordsAreRestoredOrDeleted(String remedy) {
+    String key = fixture.store.getKeys().getFirst();
+    var content = new ByteArrayBody(fixture.store.getContent(key));
+    fixture.scheduler.awaitResult(fixture.store.deleteObjects(List.of(key)));
+    assertReadsFail();
+    fixture.store.setUnavailable(true);
+    assertEquals(2, getCountAfterOneMinute());
+
+    fixture.store.setUnavailable(false);
+    switch (remedy) {
+      case "records" -> fixture.controller.advanceLogStartOffset(models.getLast().partitionId, 5);
+      case "topic" -> fixture.controller.deleteTopic(1);
+      default -> fixture.scheduler.awaitResult(fixture.store.putObject(key, content));
+    }
+    assertEquals(remedy.equals("records") ? 1 : 0, getCountAfterOneMinute());
+  }
+
+  @Test
+  void ignoresAnOutageOfTheStore() {
+    fixture.store.setUnavailable(true);
+    assertReadsFail();
+    assertEquals(0, getCountAfterOneMinute());
+  }
+
+  private void assertReadsFail() {
+    for (PartitionModel model : models) {
+      assertThrows(
+          CompletionException.class,
+          () -> fixture.scheduler.awaitResult(fixture.startRead(reader, model, 0, 1000)));
+    }
+  }
+
+  private double getCountAfterOneMinute() {
+    fixture.scheduler.runFor(60_000);
+    var gauge =
+        (GaugeSnapshot) reader.registry().scrape("tidelog_history_unreadable_partitions"::equals).get(0);
+    return gauge.getDataPoints().getFirst().getValue();
+  }
+}
