@@ -20,3 +20,5 @@ state and a full hot cache, and used 672 of its 744 MiB of direct memory. More l
 
 **Test.** `WalContainmentTest.repeatsARecoveryThatRanOutOfDirectMemory`. The refusal in a handoff and the limit of queued records have
 no test of their own. The run above recovered 96 MB of state records.
+
+`StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` shows a remaining case, and is expected to fail.

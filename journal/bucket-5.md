@@ -30,3 +30,5 @@ By reading, another case remains: a recoverer uploads the lost tail and is repla
 
 `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsThatMayHaveFollowedAnAbandonedWal`, and the supervisor's
 `TakeoverTest.reopensPartitionsOfAbandonedWalOnlyAfterABackup`.
+
+`FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` shows the first remaining case, and is expected to fail.

@@ -13,3 +13,5 @@ empty partitions of `__consumer_offsets` stayed offline.
 
 **Tests.** `StateCapacityTest.servesTheCoordinatorsOnASurvivorWhoseStateRingHoldsLittleElse`, and
 `findings/capacity/full-state-ring-leaves-coordinators-offline`.
+
+`StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` shows a remaining case, and is expected to fail.

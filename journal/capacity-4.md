@@ -14,3 +14,5 @@ takeover, the reserves count from the size that it brought. Existing offsets can
 Both can still take a nearly full WAL beyond what it recovers, and `status` then names `wal.capacity.bytes` while the broker runs.
 
 **Tests.** `GroupStateLimitTest`, and `findings/capacity/accepted-state-exceeds-restart`.
+
+`StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` shows a remaining case, and is expected to fail.

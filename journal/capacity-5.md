@@ -12,3 +12,5 @@ partitions of the other two stayed offline. The fix of [fleet-12](fleet-12.md) c
 **Limits.** Two stalled reloads still block a third, because their volumes can resume together and the state must fit in memory.
 
 **Tests.** `StateCapacityTest.reloadsAWalWhileTheVolumeOfAnotherIsStalled`, and `findings/capacity/stalled-reload-blocks-other-wals`.
+
+`StateCapacityTest.reloadsAWalWhileTheVolumesOfTwoOthersAreStalled` shows a remaining case, and is expected to fail.

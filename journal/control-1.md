@@ -28,3 +28,5 @@ stored times ahead. [tools-3](tools-3.md) removed this cost for nodes on differe
 
 **Tests.** `ClockAgreementTest`: `countsAHostOnceWithDefaultHostIds`, `doesNotTrustTheLastHostWithDefaultHostIds`,
 `takesNoReferenceFromOneHostWithDefaultHostIds` and the seeded `containsTheTrueTimeThroughFaultsWithDefaultHostIds`.
+
+`ClockAgreementTest.countsAHostWithTwoBrokersOnceWithDefaultHostIds` shows a remaining case, and is expected to fail.

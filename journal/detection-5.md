@@ -11,3 +11,5 @@
 **What remains.** A round trip of 1 s or more is reported as a cut, so the budget applies to it while an idle host still answers in time.
 
 **Tests.** `PartialNetworkFaultTest.evacuatesEachCongestedBrokerAlthoughAnIdleHostAnswers`, and `findings/detection/idle_host_keeps_slow_broker.py`.
+
+`PartialNetworkFaultTest.evacuatesEachBrokerWithRoundTripsOfOneSecondAlthoughAnIdleHostAnswers` shows a remaining case, and is expected to fail.

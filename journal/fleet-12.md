@@ -17,3 +17,5 @@ handoff protocol is unchanged: a revoked WAL takes no appends, so each recovery 
 backlog stays loaded, and the next one waits.
 
 **Tests.** `StateCapacityTest.servesAllCoordinatorsOnASurvivorThatCannotHoldAllRecoveredWals`, and `findings/fleet/coordinators-offline-beyond-capacity`.
+
+`StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` shows a remaining case, and is expected to fail.

@@ -14,3 +14,5 @@ exceeds a message even without padding, which takes about 100,000 topics with ov
 
 Tests: `CommandAdmissionTest.sendsAndShrinksStoredTopicsThatExceedAnRpcMessage` and
 `limitsTheSizeOfAllTopicsIncludingUnappliedOnes`.
+
+`CommandAdmissionTest.sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding` shows a remaining case, and is expected to fail.

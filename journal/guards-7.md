@@ -26,3 +26,5 @@ The constants come from the live heap of one shard after a full collection, with
 **What remains.** The reported share is exact only between brokers with the same ratio of heap to capacity. A broker whose WAL bounds its capacity understates its groups for one with a smaller heap.
 
 **Tests.** `GroupLimitTest.refusesSmallGroupsAtTheHeapLimitAndReleasesDeletedOnes` and `releasesTheHeapOfAFailedWrite`, `GroupSizesTest`, `CoordinatorStateSamplerTest`.
+
+`CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` shows a remaining case, and is expected to fail.

@@ -16,3 +16,5 @@ restarts with other defaults still sets them, since that equals a deliberate cha
 
 Tests: `CommandAdmissionTest.keepsRecordsAndWarnsWhileABrokerHasALongerRetention`,
 `keepsTheLastFailedBrokerWithALongerRetention` and `removesABrokerWithAShorterRetentionButNotTheLastBroker`.
+
+`CommandAdmissionTest.keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults` shows a remaining case, and is expected to fail.

@@ -15,3 +15,5 @@ on a broker of `8f42828f` reports the field unchanged, so it shows a coordinator
 needs another location for the checksum, and the entry has no free bits; it was not tried.
 
 **Test.** `FirstChecksumTest.ignoresTheFieldThatThePreviousReleaseKeepsInANewEpoch`.
+
+`FirstChecksumTest.storesACoordinatorEpochThatThePreviousReleaseCanReport` shows a remaining case, and is expected to fail.

@@ -15,3 +15,5 @@ Kafka never compacts its active segment.
 transaction or a lost range after compacted offsets also gets an empty batch.
 
 **Test.** `KeyCompactionTest.keepsATombstoneUntilItsHorizonAndWhileItIsTheLastRecord`.
+
+`KeyCompactionTest.keepsTheLastRecordBeforeAnOpenTransaction` shows a remaining case, and is expected to fail.

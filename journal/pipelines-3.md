@@ -5,3 +5,5 @@
 **Cause, fix and remainder.** Those of [pipelines-2](pipelines-2.md).
 
 **Test.** `KeyCompactionTest.keepsTheRecordOfAnExpiredMarkerAtTheEnd`.
+
+`KeyCompactionTest.servesNoControlBatchWithoutARecord` shows a remaining case, and is expected to fail.

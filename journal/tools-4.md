@@ -13,3 +13,8 @@ of a heartbeat that was lost. That happens at most ten times, so a restore also 
 **Limit.** Controllers that alone cannot reach the mirror look stopped, and are fenced.
 
 **Test.** `MirrorTest.aRestoreBesideALiveClusterRefusesAfterAPauseOfTheVolumes`.
+
+**What remains.** `MirrorCheck` has the same cause: a copy of the controllers' directories compares two reads of the leader's heartbeat, and
+takes the mirror over if the volumes pause between them.
+
+`MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` shows a remaining case, and is expected to fail.

@@ -151,6 +151,16 @@ final class ClockAgreementTest {
     assertSafeBoundsFor(900_000, 0);
   }
 
+  @Test
+  @ExpectedFailure(bug = "control-1")
+  void countsAHostWithTwoBrokersOnceWithDefaultHostIds() {
+    fixture = ClockFixture.createWithBootIds(1, 1, 1);
+    fixture.scheduler.runFor(3000);
+    fixture.skewsMs[1] = 8 * DAY_MS;
+
+    assertSafeBoundsFor(900_000, 0);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {8, -8})
   void doesNotTrustTheLastHostWithDefaultHostIds(long skewDays) {

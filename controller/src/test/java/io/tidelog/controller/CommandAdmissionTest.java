@@ -1,5 +1,7 @@
 package io.tidelog.controller;
 
+import java.util.stream.Collectors;
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -313,6 +315,20 @@ final class CommandAdmissionTest {
     assertEquals(changedDefaults, getTopic().defaultConfigs());
   }
 
+  /** The same commands result from a deliberate change, so a fix must also change the test above. */
+  @Test
+  @ExpectedFailure(bug = "operator-1")
+  void keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults() {
+    registerBroker(0, LONG_RETENTION);
+    applyCommand(failBroker(1, registerBroker(1, LONG_RETENTION)));
+    brokerEpoch = registerBroker(0, SHORT_RETENTION);
+    var report =
+        new HistoryCommand.FinishJob(
+            new ObjectId(brokerEpoch, 1), 2, 1, null, "", Map.of(1, RetentionPolicy.parsePolicy(SHORT_RETENTION, false)));
+
+    assertRefused(Status.UNAVAILABLE, report);
+  }
+
   @Test
   void limitsTheSizeOfAllTopicsIncludingUnappliedOnes() {
     var _ = admission.submitCommand(createLargeTopics(0));
@@ -349,6 +365,26 @@ final class CommandAdmissionTest {
     applyCommand(new TopicCommand.AlterTopicConfigs(topicId, LONG_RETENTION, List.of()));
     applyCommand(new TopicCommand.BeginTopicDeletions(List.of(topicId)));
     applyCommand(createTopic(new UUID(1, 2), Topic.CONSUMER_OFFSETS));
+  }
+
+  /** The keys are about as long as Kafka's, and no value can be shortened. */
+  @Test
+  @ExpectedFailure(bug = "guards-3")
+  void sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding() {
+    Map<String, String> configs =
+        IntStream.range(0, 32)
+            .boxed()
+            .collect(Collectors.toUnmodifiableMap("config.%017d"::formatted, _ -> "" + Long.MAX_VALUE));
+    for (int group = 0; group < 100; group++) {
+      List<TopicCommand.NewTopic> topics =
+          IntStream.range(900 * group, 900 * (group + 1))
+              .mapToObj(index -> new TopicCommand.NewTopic(new UUID(2, index), "large-" + index, 1, configs, List.of()))
+              .toList();
+      state.applyCommand(state.getVersion() + 1, new TopicCommand.CreateTopics(topics));
+    }
+
+    int sizeBytes = RecordCodec.of(ClusterUpdate.class).encodeValue(state.getUpdate(0, 0)).length;
+    assertTrue(sizeBytes <= 128 << 20, "sizeBytes=" + sizeBytes);
   }
 
   /** Returns 3,000 topics with 45 MB of configs. */

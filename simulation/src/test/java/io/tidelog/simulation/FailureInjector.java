@@ -35,8 +35,12 @@ final class FailureInjector {
   }
 
   void armFailure(RandomGenerator random, Runnable onHalt) {
-    armedSite = drawValue(random, Site.values());
-    outOfMemory = random.nextBoolean();
+    armFailure(drawValue(random, Site.values()), random.nextBoolean(), onHalt);
+  }
+
+  void armFailure(Site site, boolean throwsOutOfMemory, Runnable onHalt) {
+    armedSite = site;
+    outOfMemory = throwsOutOfMemory;
     haltProcess = onHalt;
   }
 

@@ -1,5 +1,8 @@
 package io.tidelog.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidelog.cloud.service.FakeVolumeService;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -50,6 +53,25 @@ class MirrorTakeoverTest {
     cluster.getScheduler().runFor(3_000);
     controller.getProcess().setPaused(false);
     assertNull(copy.submit);
+    assertEquals(0, allocateProducerId());
+  }
+
+  /** The copy's second read overtakes the heartbeat that the pause has delayed. */
+  @Test
+  @ExpectedFailure(bug = "tools-4")
+  void aCopyDoesNotServeAfterAPauseOfTheVolumes() throws IOException {
+    var leaderHost = controller.getLastLeader().volumeHost;
+    leaderHost.setPartitioned(true);
+    var copy = new CopiedController();
+    cluster.getScheduler().runFor(500);
+    copy.volumeHost.setPartitioned(true);
+    cluster.getScheduler().runFor(3_500);
+    copy.volumeHost.setPartitioned(false);
+    cluster.getScheduler().runFor(300);
+    leaderHost.setPartitioned(false);
+    cluster.getScheduler().runFor(20_000);
+
+    assertNull(copy.submit, "The copy serves");
     assertEquals(0, allocateProducerId());
   }
 
@@ -216,6 +238,7 @@ class MirrorTakeoverTest {
   private final class CopiedController implements ConsensusLog, MirrorLeader.Listener {
     private static final long TERM = 2;
 
+    final FakeVolumeService.FakeHost volumeHost = cluster.getVolumes().createHost("copy");
     final MirroredLog log;
     Function<Command, CompletableFuture<CommandResult>> submit;
     private final SimulatedProcess process = cluster.createProcess("copy");
@@ -225,7 +248,7 @@ class MirrorTakeoverTest {
       log =
           new MirroredLog(
               SimulatedLeader.createContext(
-                  cluster, process, cluster.getVolumes().createHost("copy")));
+                  cluster, process, volumeHost));
       log.loadSnapshot(controller.copyDisks().snapshot());
       log.startMonitoring();
       log.startTerm(TERM, this, this);

@@ -1,5 +1,8 @@
 package io.tidelog.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.ArrayList;
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -29,15 +32,7 @@ class StateCapacityTest {
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> coordinators =
         createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(0, 1, 2, 3));
-    for (int brokerId = 1; brokerId < 4; brokerId++) {
-      for (ReferenceLog reference :
-          createTopic(scenario, "topic-" + brokerId, Collections.nCopies(85, brokerId))) {
-        var producer =
-            new SimulatedProducer(cluster, reference, SimulatedProducer.Mode.IDEMPOTENT, 1_000_000);
-        producer.produceBatch(100);
-      }
-    }
-    cluster.getScheduler().runFor(500);
+    produceToFurtherPartitions(scenario);
 
     List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).killProcess(false));
     cluster.runUntil("broker 0 serves all coordinators", () -> areServed(cluster, coordinators));
@@ -47,6 +42,35 @@ class StateCapacityTest {
     List.of(1, 2, 3).forEach(cluster::restartBroker);
     cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fleet-12")
+  void servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore() {
+    var scenario =
+        new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> coordinators =
+        createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(0, 1, 2, 3));
+    cluster.getObjects().setUnavailable(true);
+    produceToFurtherPartitions(scenario);
+    List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).killProcess(false));
+
+    cluster.getScheduler().runFor(15_000);
+    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+  }
+
+  /** A broker whose direct memory is full after a takeover fails in this allocation. */
+  @Test
+  @ExpectedFailure(bug = "J18")
+  void keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal() {
+    var scenario = new Scenario(2, 1);
+    SimulatedBroker broker = scenario.cluster.getBroker(0);
+    scenario.cluster.getTrace().tolerateErrors();
+    broker.getFailures().armFailure(FailureInjector.Site.SEGMENT_ALLOCATION, true, () -> broker.killProcess(false));
+
+    scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);
+    assertFalse(broker.getProcess().isKilled(), "The broker has halted");
   }
 
   @ParameterizedTest
@@ -83,6 +107,33 @@ class StateCapacityTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "capacity-5")
+  void reloadsAWalWhileTheVolumesOfTwoOthersAreStalled() {
+    // The healthy WAL is blocked only if it is the last one to be reloaded.
+    for (int healthyIndex = 0; healthyIndex < 3; healthyIndex++) {
+      var scenario =
+          new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
+      SimulatedCluster cluster = scenario.cluster;
+      createTopic(scenario, "filler", Collections.nCopies(118, 0));
+      List<Integer> brokerIds = List.of(1, 2, 3);
+      brokerIds.forEach(id -> createTopic(scenario, "topic-" + id, Collections.nCopies(10, id)));
+      brokerIds.forEach(id -> cluster.getBroker(id).killProcess(false));
+      var log = cluster.getBroker(0).getLog();
+      cluster.runUntil("all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
+      List<Wal> wals = new ArrayList<>(cluster.getState().getFleet().getWals());
+      wals.removeIf(wal -> !log.getStatistics().unloadedHolderEpochs().contains(wal.holderEpoch()));
+      long healthyWalEpoch = wals.remove(healthyIndex).walEpoch();
+      wals.forEach(wal -> cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, wal.volumeId(), 1));
+      cluster.submitCommand(
+          new TopicCommand.DeleteTopics(
+              List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
+
+      cluster.getScheduler().runFor(30_000);
+      assertEquals(0, cluster.getState().getPartitions().getOwnedIds(healthyWalEpoch).size(), "offline partitions of the healthy WAL");
+    }
+  }
+
+  @Test
   void servesTheCoordinatorsOnASurvivorWhoseStateRingHoldsLittleElse() {
     var scenario = new Scenario(2, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
@@ -94,6 +145,47 @@ class StateCapacityTest {
     cluster.getBroker(1).killProcess(false);
 
     cluster.runUntil("broker 0 serves all coordinators", () -> areServed(cluster, coordinators));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "capacity-2")
+  void servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing() {
+    var scenario = new Scenario(3, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> coordinators =
+        createTopic(scenario, Topic.CONSUMER_OFFSETS, Collections.nCopies(50, 2));
+    createTopic(scenario, "earlier", Collections.nCopies(80, 1));
+    cluster.getReferences().removeAll(createTopic(scenario, "idle-0", Collections.nCopies(5_400, 0)));
+    cluster.getReferences().removeAll(createTopic(scenario, "idle-2", Collections.nCopies(5_350, 2)));
+    cluster.getScheduler().runFor(1_500);
+    cluster.getBroker(1).killProcess(false);
+    cluster.getScheduler().runFor(3_000);
+    cluster.getBroker(2).killProcess(false);
+
+    cluster.getScheduler().runFor(2_000);
+    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+  }
+
+  /** GroupStateLimit admits members up to a sixth of the ring, whatever the other state takes. */
+  @Test
+  @ExpectedFailure(bug = "capacity-4")
+  void recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing() {
+    var scenario = new Scenario(1, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = new ArrayList<>(createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(0)));
+    partitions.addAll(createTopic(scenario, "idle", Collections.nCopies(5_400, 0)));
+    cluster.getReferences().removeAll(partitions);
+    cluster.getScheduler().runFor(1_500);
+    MemoryRecords members =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1], new byte[10_000]));
+    cluster.getBroker(0).findActivePartition(partitions.getFirst().getPartitionId())
+        .appendBatch(Unpooled.wrappedBuffer(members.buffer()), 0, members.sizeInBytes(), new AppendResult());
+    cluster.getScheduler().runFor(500);
+    cluster.getBroker(0).killProcess(false);
+    cluster.restartBroker(0);
+
+    cluster.getScheduler().runFor(20_000);
+    assertTrue(areServed(cluster, partitions), "A partition is offline");
   }
 
   @Test
@@ -132,6 +224,20 @@ class StateCapacityTest {
       scenario.produceBytes(producer, 50_000, 50_000);
       assertEquals(0, log.getEventCount(LogEvent.WAL_FAILED));
     }
+  }
+
+  /** Gives each of the brokers 1 to 3 a topic of 85 partitions with one batch each. */
+  private static void produceToFurtherPartitions(Scenario scenario) {
+    SimulatedCluster cluster = scenario.cluster;
+    for (int brokerId = 1; brokerId < 4; brokerId++) {
+      for (ReferenceLog reference :
+          createTopic(scenario, "topic-" + brokerId, Collections.nCopies(85, brokerId))) {
+        var producer =
+            new SimulatedProducer(cluster, reference, SimulatedProducer.Mode.IDEMPOTENT, 1_000_000);
+        producer.produceBatch(100);
+      }
+    }
+    cluster.getScheduler().runFor(500);
   }
 
   private static List<ReferenceLog> createTopic(

@@ -1,5 +1,7 @@
 package io.tidelog.broker.control;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.metadata.model.CoordinatorState;
@@ -32,5 +34,17 @@ class CoordinatorStateSamplerTest {
         CoordinatorStateSampler.convertSizes(sizes, CAPACITY).values().stream()
             .mapToLong(CoordinatorState::roundSize)
             .sum());
+  }
+
+  /** Both brokers have the same WAL, and the source has eight times the heap of the target. */
+  @Test
+  @ExpectedFailure(bug = "guards-7")
+  void reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity() {
+    var sourceCapacity = new StateSize(CAPACITY.storedBytes(), 8 * CAPACITY.heapBytes());
+    var smallGroups = new StateSize(40 << 20, 2 * CAPACITY.heapBytes());
+
+    long reportedBytes =
+        CoordinatorStateSampler.convertSizes(Map.of(1L, smallGroups), sourceCapacity).get(1L);
+    assertTrue(reportedBytes > CAPACITY.storedBytes(), "reportedBytes=" + reportedBytes);
   }
 }

@@ -150,6 +150,22 @@ class PartialNetworkFaultTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "detection-5")
+  void evacuatesEachBrokerWithRoundTripsOfOneSecondAlthoughAnIdleHostAnswers() {
+    startFleet(3);
+    fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.add(2));
+    for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+      // The broker reports MAX_ROUND_TRIP_MS for these hosts, as it does for such round trips.
+      broker.blockedClientHashes.addAll(List.of(1, 3, 4, 5));
+      runForSeconds(30);
+      broker.blockedClientHashes.clear();
+      runForSeconds(60);
+    }
+
+    assertEquals(Set.of(0, 1, 2), evacuatedIds);
+  }
+
+  @Test
   void evacuatesAnUnreachableBrokerThatWasRefilledBetweenTwoWrites() {
     startFleet(3);
     fleet.clientHostCount = 1;

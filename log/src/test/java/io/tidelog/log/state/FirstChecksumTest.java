@@ -1,5 +1,7 @@
 package io.tidelog.log.state;
 
+import org.junit.jupiter.api.Test;
+import io.tidelog.common.ExpectedFailure;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.DIFFERENT_CHECKSUM;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.RECENT_SEQUENCE;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.SAME_CHECKSUM;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The checksum of the batch at sequence 0 is evidence only in the epoch that recorded it. */
 class FirstChecksumTest {
   private static final long PRODUCER_ID = 10;
+  private static final int COORDINATOR_EPOCH_OFFSET = 16;
   private static final int PRODUCER_EPOCH_OFFSET = 20;
 
   private final ProducerTable table = new ProducerTable(-1);
@@ -51,6 +54,17 @@ class FirstChecksumTest {
       assertEquals(RECENT_SEQUENCE, compareChecksum(51));
       assertEquals(RECENT_SEQUENCE, compareChecksum(50));
     }
+  }
+
+  /** DescribeProducers on the previous release returns the field unchanged. */
+  @Test
+  @ExpectedFailure(bug = "owners-3")
+  void storesACoordinatorEpochThatThePreviousReleaseCanReport() {
+    table.recordBatch(PRODUCER_ID, (short) 0, 0, 0, 1);
+    table.recordFirstChecksum(PRODUCER_ID, 50);
+
+    var entry = ByteBuffer.wrap(table.copyEntry(table.findEntry(PRODUCER_ID)));
+    assertEquals(-1, entry.order(ByteOrder.LITTLE_ENDIAN).getInt(COORDINATOR_EPOCH_OFFSET));
   }
 
   private DuplicateEvidence compareChecksum(int checksum) {

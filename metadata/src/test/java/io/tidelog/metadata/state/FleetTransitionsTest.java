@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -186,6 +187,25 @@ class FleetTransitionsTest {
     Partition partition = restored.getPartitions().getPartition(partitionId);
     assertEquals(2L * Wal.LOST_OFFSET_COUNT, LostRange.of(partition.tails().getLast()).endOffset());
     assertEquals(2L * Wal.LOST_OFFSET_COUNT, LostRange.skipLostOffsets(partition.lostRanges(), 0));
+  }
+
+  /** The supervisor assigns the recoverer after a failed backup too. */
+  @Test
+  @ExpectedFailure(bug = "bucket-5")
+  void aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas() throws IOException {
+    byte[] backup = fixture.state.encodeSnapshot();
+    fixture.fenceBroker(0);
+    fixture.applyCommand(new OperatorCommand.AbandonWal(walEpoch));
+    fixture.assignRecoverer(walEpoch, 2);
+    fixture.movePartition(partitionId, secondWalEpoch, Wal.LOST_OFFSET_COUNT);
+    long assignedOffset = fixture.getPartition(partitionId).tails().getLast().startOffset();
+
+    var restored = new ClusterState();
+    restored.loadBackup(new ByteArrayInputStream(backup));
+
+    Partition partition = restored.getPartitions().getPartition(partitionId);
+    long nextOffset = LostRange.of(partition.tails().getLast()).endOffset();
+    assertTrue(nextOffset > assignedOffset, "nextOffset=" + nextOffset + " was assigned before");
   }
 
   private Volume getVolume() {
