@@ -1,12 +1,11 @@
 package io.tidelog.controller;
 
-import java.util.stream.Collectors;
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.ObjectId;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -315,7 +315,9 @@ final class CommandAdmissionTest {
     assertEquals(changedDefaults, getTopic().defaultConfigs());
   }
 
-  /** The same commands result from a deliberate change, so a fix must also change the test above. */
+  /**
+   * The same commands result from a deliberate change, so a fix must also change the test above.
+   */
   @Test
   @ExpectedFailure(bug = "operator-1")
   void keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults() {
@@ -324,7 +326,12 @@ final class CommandAdmissionTest {
     brokerEpoch = registerBroker(0, SHORT_RETENTION);
     var report =
         new HistoryCommand.FinishJob(
-            new ObjectId(brokerEpoch, 1), 2, 1, null, "", Map.of(1, RetentionPolicy.parsePolicy(SHORT_RETENTION, false)));
+            new ObjectId(brokerEpoch, 1),
+            2,
+            1,
+            null,
+            "",
+            Map.of(1, RetentionPolicy.parsePolicy(SHORT_RETENTION, false)));
 
     assertRefused(Status.UNAVAILABLE, report);
   }
@@ -374,11 +381,15 @@ final class CommandAdmissionTest {
     Map<String, String> configs =
         IntStream.range(0, 32)
             .boxed()
-            .collect(Collectors.toUnmodifiableMap("config.%017d"::formatted, _ -> "" + Long.MAX_VALUE));
+            .collect(
+                Collectors.toUnmodifiableMap("config.%017d"::formatted, _ -> "" + Long.MAX_VALUE));
     for (int group = 0; group < 100; group++) {
       List<TopicCommand.NewTopic> topics =
           IntStream.range(900 * group, 900 * (group + 1))
-              .mapToObj(index -> new TopicCommand.NewTopic(new UUID(2, index), "large-" + index, 1, configs, List.of()))
+              .mapToObj(
+                  index ->
+                      new TopicCommand.NewTopic(
+                          new UUID(2, index), "large-" + index, 1, configs, List.of()))
               .toList();
       state.applyCommand(state.getVersion() + 1, new TopicCommand.CreateTopics(topics));
     }

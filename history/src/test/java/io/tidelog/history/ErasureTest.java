@@ -1,10 +1,5 @@
 package io.tidelog.history;
 
-import java.util.function.UnaryOperator;
-import io.tidelog.metadata.history.SmallExtentObject;
-import io.tidelog.metadata.history.UsageEntry;
-import io.tidelog.metadata.history.HistorySnapshot;
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,8 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.history.SmallExtentObject;
+import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -294,7 +294,11 @@ class ErasureTest {
       } else {
         stagedObjects.add(
             new SmallExtentObject(
-                usage, staged.brokerId(), staged.createdTimeMs(), staged.merged(), staged.partitionIds()));
+                usage,
+                staged.brokerId(),
+                staged.createdTimeMs(),
+                staged.merged(),
+                staged.partitionIds()));
       }
     }
     return new HistorySnapshot(

@@ -1,11 +1,8 @@
 package io.tidelog.history;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import io.tidelog.common.settings.Settings;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
@@ -13,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.metadata.history.JobKey;
@@ -34,6 +32,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -123,7 +123,11 @@ class KeyCompactionTest {
 
     ReadResult result =
         fixture.scheduler.awaitResult(
-            fixture.members.getLast().history().readBatches(model.partitionId, 1, 2, 500, 3, _ -> true));
+            fixture
+                .members
+                .getLast()
+                .history()
+                .readBatches(model.partitionId, 1, 2, 500, 3, _ -> true));
     int sizeBytes = result.batches().readableBytes();
     result.batches().release();
     assertTrue(sizeBytes > 0, "No batch precedes the last stable offset");
@@ -138,8 +142,18 @@ class KeyCompactionTest {
     model.appendMarker(7, false, fixture.scheduler.getWallTimeMs());
     ByteBuffer emptyMarker = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
     DefaultRecordBatch.writeEmptyHeader(
-        emptyMarker, RecordBatch.MAGIC_VALUE_V2, 7, (short) 0, RecordBatch.NO_SEQUENCE, 1, 1, 0,
-        TimestampType.CREATE_TIME, fixture.scheduler.getWallTimeMs(), true, true);
+        emptyMarker,
+        RecordBatch.MAGIC_VALUE_V2,
+        7,
+        (short) 0,
+        RecordBatch.NO_SEQUENCE,
+        1,
+        1,
+        0,
+        TimestampType.CREATE_TIME,
+        fixture.scheduler.getWallTimeMs(),
+        true,
+        true);
     model.batches.set(1, Unpooled.wrappedBuffer(emptyMarker.flip()));
     flushAndRun(160_000);
 

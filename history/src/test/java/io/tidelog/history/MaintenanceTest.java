@@ -1,22 +1,22 @@
 package io.tidelog.history;
 
-import java.util.function.BooleanSupplier;
-import java.util.IntSummaryStatistics;
-import java.util.HashMap;
-import io.tidelog.metadata.protocol.HistoryCommand;
-import io.tidelog.common.settings.Settings;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.FakeObjectStore;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,7 +80,11 @@ class MaintenanceTest {
   @Test
   void deletesAnObjectOneToTwoMinutesAfterItsLastReference() {
     var defaults =
-        new HistoryFixture(1, 2, new Settings(Map.of("history.small.extent.bytes", "0", "history.object.bytes", "4096")));
+        new HistoryFixture(
+            1,
+            2,
+            new Settings(
+                Map.of("history.small.extent.bytes", "0", "history.object.bytes", "4096")));
     List<PartitionModel> models = defaults.createTopic(64, Map.of("retention.ms", "400000"));
     Map<String, BooleanSupplier> expiryConditionsByKey = new HashMap<>();
     Map<String, Integer> releaseSecondsByKey = new HashMap<>();
@@ -117,7 +121,8 @@ class MaintenanceTest {
       }
     }
 
-    assertTrue(delaysSeconds.getMin() >= 59 && delaysSeconds.getMax() <= 120, delaysSeconds.toString());
+    assertTrue(
+        delaysSeconds.getMin() >= 59 && delaysSeconds.getMax() <= 120, delaysSeconds.toString());
     assertEquals(1000, delaysSeconds.getCount());
     defaults.verifyBucket();
     // Records expire in 8 intervals, and an update that only merges releases causes no other.

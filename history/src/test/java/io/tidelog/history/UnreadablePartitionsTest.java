@@ -1,10 +1,11 @@
 package io.tidelog.history;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.metadata.history.HistorySnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -75,7 +76,8 @@ class UnreadablePartitionsTest {
   private double getCountAfterOneMinute() {
     fixture.scheduler.runFor(60_000);
     var gauge =
-        (GaugeSnapshot) reader.registry().scrape("tidelog_history_unreadable_partitions"::equals).get(0);
+        (GaugeSnapshot)
+            reader.registry().scrape("tidelog_history_unreadable_partitions"::equals).get(0);
     return gauge.getDataPoints().getFirst().getValue();
   }
 }

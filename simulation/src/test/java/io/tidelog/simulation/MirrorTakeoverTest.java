@@ -1,14 +1,12 @@
 package io.tidelog.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidelog.cloud.service.FakeVolumeService;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.mirror.ConsensusLog;
@@ -245,10 +243,7 @@ class MirrorTakeoverTest {
     private long lastIndex = controller.copyDisks().lastIndex();
 
     CopiedController() throws IOException {
-      log =
-          new MirroredLog(
-              SimulatedLeader.createContext(
-                  cluster, process, volumeHost));
+      log = new MirroredLog(SimulatedLeader.createContext(cluster, process, volumeHost));
       log.loadSnapshot(controller.copyDisks().snapshot());
       log.startMonitoring();
       log.startTerm(TERM, this, this);

@@ -1,18 +1,18 @@
 package io.tidelog.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import java.util.ArrayList;
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,9 @@ class StateCapacityTest {
     var scenario = new Scenario(2, 1);
     SimulatedBroker broker = scenario.cluster.getBroker(0);
     scenario.cluster.getTrace().tolerateErrors();
-    broker.getFailures().armFailure(FailureInjector.Site.SEGMENT_ALLOCATION, true, () -> broker.killProcess(false));
+    broker
+        .getFailures()
+        .armFailure(FailureInjector.Site.SEGMENT_ALLOCATION, true, () -> broker.killProcess(false));
 
     scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);
     assertFalse(broker.getProcess().isKilled(), "The broker has halted");
@@ -119,17 +121,26 @@ class StateCapacityTest {
       brokerIds.forEach(id -> createTopic(scenario, "topic-" + id, Collections.nCopies(10, id)));
       brokerIds.forEach(id -> cluster.getBroker(id).killProcess(false));
       var log = cluster.getBroker(0).getLog();
-      cluster.runUntil("all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
+      cluster.runUntil(
+          "all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
       List<Wal> wals = new ArrayList<>(cluster.getState().getFleet().getWals());
       wals.removeIf(wal -> !log.getStatistics().unloadedHolderEpochs().contains(wal.holderEpoch()));
       long healthyWalEpoch = wals.remove(healthyIndex).walEpoch();
-      wals.forEach(wal -> cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, wal.volumeId(), 1));
+      wals.forEach(
+          wal ->
+              cluster
+                  .getVolumes()
+                  .getFaults()
+                  .setProbability(VolumeFault.STALL, wal.volumeId(), 1));
       cluster.submitCommand(
           new TopicCommand.DeleteTopics(
               List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
 
       cluster.getScheduler().runFor(30_000);
-      assertEquals(0, cluster.getState().getPartitions().getOwnedIds(healthyWalEpoch).size(), "offline partitions of the healthy WAL");
+      assertEquals(
+          0,
+          cluster.getState().getPartitions().getOwnedIds(healthyWalEpoch).size(),
+          "offline partitions of the healthy WAL");
     }
   }
 
@@ -155,8 +166,12 @@ class StateCapacityTest {
     List<ReferenceLog> coordinators =
         createTopic(scenario, Topic.CONSUMER_OFFSETS, Collections.nCopies(50, 2));
     createTopic(scenario, "earlier", Collections.nCopies(80, 1));
-    cluster.getReferences().removeAll(createTopic(scenario, "idle-0", Collections.nCopies(5_400, 0)));
-    cluster.getReferences().removeAll(createTopic(scenario, "idle-2", Collections.nCopies(5_350, 2)));
+    cluster
+        .getReferences()
+        .removeAll(createTopic(scenario, "idle-0", Collections.nCopies(5_400, 0)));
+    cluster
+        .getReferences()
+        .removeAll(createTopic(scenario, "idle-2", Collections.nCopies(5_350, 2)));
     cluster.getScheduler().runFor(1_500);
     cluster.getBroker(1).killProcess(false);
     cluster.getScheduler().runFor(3_000);
@@ -172,14 +187,19 @@ class StateCapacityTest {
   void recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing() {
     var scenario = new Scenario(1, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
-    List<ReferenceLog> partitions = new ArrayList<>(createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(0)));
+    List<ReferenceLog> partitions =
+        new ArrayList<>(createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(0)));
     partitions.addAll(createTopic(scenario, "idle", Collections.nCopies(5_400, 0)));
     cluster.getReferences().removeAll(partitions);
     cluster.getScheduler().runFor(1_500);
     MemoryRecords members =
-        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1], new byte[10_000]));
-    cluster.getBroker(0).findActivePartition(partitions.getFirst().getPartitionId())
-        .appendBatch(Unpooled.wrappedBuffer(members.buffer()), 0, members.sizeInBytes(), new AppendResult());
+        MemoryRecords.withRecords(
+            Compression.NONE, new SimpleRecord(new byte[1], new byte[10_000]));
+    cluster
+        .getBroker(0)
+        .findActivePartition(partitions.getFirst().getPartitionId())
+        .appendBatch(
+            Unpooled.wrappedBuffer(members.buffer()), 0, members.sizeInBytes(), new AppendResult());
     cluster.getScheduler().runFor(500);
     cluster.getBroker(0).killProcess(false);
     cluster.restartBroker(0);

@@ -1,9 +1,9 @@
 package io.tidelog.broker.control;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.CoordinatorState;
 import java.util.Map;
 import java.util.stream.Collectors;

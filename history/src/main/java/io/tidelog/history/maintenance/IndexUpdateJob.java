@@ -1,10 +1,5 @@
 package io.tidelog.history.maintenance;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.common.Completions;
 import io.tidelog.history.cleaner.CleanedOutput;
 import io.tidelog.history.context.AsyncLoops;
@@ -22,16 +17,21 @@ import io.tidelog.metadata.history.MaintenanceJob.IndexedPartition;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.history.UsageEntry;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +194,9 @@ final class IndexUpdateJob {
     Set<Long> writerEpochs = new HashSet<>();
     if (job.header().usageTable() != null) {
       ClusterView view = context.history().view().get();
-      view.brokers().values().stream().filter(Broker::isRunning).forEach(broker -> writerEpochs.add(broker.brokerEpoch()));
+      view.brokers().values().stream()
+          .filter(Broker::isRunning)
+          .forEach(broker -> writerEpochs.add(broker.brokerEpoch()));
       view.wals().values().forEach(wal -> writerEpochs.add(wal.holderEpoch()));
     }
     return job.usageChanges().stream()

@@ -73,7 +73,8 @@ public final class ColdReader {
     indexReader = new IndexReader(context.metrics(), indexes, pages);
     batchReader = new BatchReader(context, indexReader, extents);
     searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
-    unreadablePartitions = new UnreadablePartitions(context, range -> readBatches(range, 1, 0, _ -> true));
+    unreadablePartitions =
+        new UnreadablePartitions(context, range -> readBatches(range, 1, 0, _ -> true));
   }
 
   /**

@@ -52,7 +52,9 @@ final class UnreadablePartitions {
     OffsetRange range = rangesByPartitionId.sequencedValues().getFirst();
     Partition partition = context.view().get().findPartition(range.partitionId());
     // The view has no tails for the partitions of other brokers.
-    if (partition == null || partition.tails().isEmpty() || partition.logStartOffset() > range.startOffset()) {
+    if (partition == null
+        || partition.tails().isEmpty()
+        || partition.logStartOffset() > range.startOffset()) {
       removeRange(range);
       return;
     }

@@ -1,16 +1,16 @@
 package io.tidelog.log.state;
 
-import org.junit.jupiter.api.Test;
-import io.tidelog.common.ExpectedFailure;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.DIFFERENT_CHECKSUM;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.RECENT_SEQUENCE;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.SAME_CHECKSUM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

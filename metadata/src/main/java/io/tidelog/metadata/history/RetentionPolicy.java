@@ -100,8 +100,16 @@ public record RetentionPolicy(
 
   /** Unlike {@link #UNLIMITED}, the result lets a compacted partition keep its cleaner state. */
   public RetentionPolicy withoutRetentionLimits() {
-    return new RetentionPolicy(Long.MAX_VALUE, Long.MAX_VALUE, compacted, minDirtyRatio, segmentBytes, segmentMs,
-        minCompactionLagMs, maxCompactionLagMs, deleteRetentionMs);
+    return new RetentionPolicy(
+        Long.MAX_VALUE,
+        Long.MAX_VALUE,
+        compacted,
+        minDirtyRatio,
+        segmentBytes,
+        segmentMs,
+        minCompactionLagMs,
+        maxCompactionLagMs,
+        deleteRetentionMs);
   }
 
   private static long parseLimit(Map<String, String> configs, String key, long defaultValue) {

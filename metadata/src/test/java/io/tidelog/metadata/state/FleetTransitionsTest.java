@@ -1,9 +1,9 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Partition;

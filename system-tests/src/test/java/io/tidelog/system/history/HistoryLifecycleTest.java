@@ -1,6 +1,5 @@
 package io.tidelog.system.history;
 
-import io.tidelog.system.CommandRun;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.history.HistoryCluster.assertRecords;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -15,6 +14,7 @@ import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.metadata.history.IndexEntry;
 import io.tidelog.metadata.history.IndexRoot;
 import io.tidelog.metadata.history.PartitionIndex;
+import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import java.time.Duration;
@@ -259,7 +259,9 @@ final class HistoryLifecycleTest {
       consumer.poll(Duration.ofMillis(100)).forEach(records::add);
       assertRecords(0, extent.startOffset(), records);
       String status =
-          CommandRun.runCommand(1, "status", "--check", "--json", "--dir", HISTORY.cluster.getDirectory()).getOutput();
+          CommandRun.runCommand(
+                  1, "status", "--check", "--json", "--dir", HISTORY.cluster.getDirectory())
+              .getOutput();
       assertTrue(status.contains("HISTORY_UNREADABLE"), status);
 
       HISTORY.store.putObject(key, new ByteArrayBody(content)).join();
@@ -267,7 +269,9 @@ final class HistoryLifecycleTest {
       HistoryCluster.pollUntil(consumer, records, () -> records.size() >= 500);
     }
     assertRecords(0, 500, records);
-    TestCluster.waitUntil("the problem has ended", () -> HISTORY.sumMetric("tidelog_history_unreadable_partitions") == 0);
+    TestCluster.waitUntil(
+        "the problem has ended",
+        () -> HISTORY.sumMetric("tidelog_history_unreadable_partitions") == 0);
   }
 
   @Test

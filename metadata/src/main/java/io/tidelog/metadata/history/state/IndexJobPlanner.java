@@ -77,7 +77,8 @@ final class IndexJobPlanner {
     }
     var policies = new PolicyCache(host);
     boolean trims =
-        appliesRetention && JobPlanner.hasElapsed(policy.getEraseStepMs(), header.trimTimeMs(), timeMs)
+        appliesRetention
+            && JobPlanner.hasElapsed(policy.getEraseStepMs(), header.trimTimeMs(), timeMs)
             && unreserved.stream().anyMatch(PartitionIndex::needsTrim);
     boolean due =
         full
@@ -100,7 +101,11 @@ final class IndexJobPlanner {
       List<Extent> folded = selectFoldedExtents(index, trims && index.needsTrim(), mergingIds);
       stagedIds.addAll(objects.listStagedIds(folded));
       RetentionPolicy retention = policies.getPolicy(index.history());
-      partitions.add(new IndexedPartition(index, appliesRetention ? retention : retention.withoutRetentionLimits(), folded.size()));
+      partitions.add(
+          new IndexedPartition(
+              index,
+              appliesRetention ? retention : retention.withoutRetentionLimits(),
+              folded.size()));
     }
     return new IndexUpdate(
         new JobInputs(

@@ -268,8 +268,7 @@ final class JobPlanner {
    * Selects the flushes' objects once they are due, and each earlier output that is at most twice
    * their size or mostly dead. Outputs thus grow geometrically, and a byte is rewritten few times.
    */
-  private List<SmallExtentObject> selectInputs(
-      List<SmallExtentObject> assigned, FindJob request) {
+  private List<SmallExtentObject> selectInputs(List<SmallExtentObject> assigned, FindJob request) {
     MaintenancePolicy policy = request.policy();
     List<SmallExtentObject> inputs = new ArrayList<>();
     int extentCount = 0;
@@ -309,7 +308,8 @@ final class JobPlanner {
     // The constant exceeds the overhead of a footer, so that an output is never due by itself.
     return staged.usage().sizeBytes() > 2 * staged.usage().liveBytes() + 1024
         || (hasElapsed(request.policy().eraseDelayMs(), staged.createdTimeMs(), request.timeMs())
- && (staged.usage().releasedBytes() > 0 || !host.getWriterEpochs().contains(staged.getObjectId().writerEpoch())));
+            && (staged.usage().releasedBytes() > 0
+                || !host.getWriterEpochs().contains(staged.getObjectId().writerEpoch())));
   }
 
   private @Nullable MaintenanceJob planShardJob(
