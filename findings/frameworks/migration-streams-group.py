@@ -33,6 +33,15 @@ def run_scenario(launcher, port, directory, is_control):
         migration.start_mirror()
         application.terminate()
         application.wait(60)
+        if not is_control and migration.run_command("add-missing-offsets", "counter").stdout.count("group.protocol=streams"):
+            # The guide's first step for such an application.
+            describe_state = ("kafka-streams-groups.sh", "--bootstrap-server", source, "--describe", "--state", "--group", "counter")
+            assert wait_until(lambda: "Empty" in migration.run_command(*describe_state).stdout, 90), "The streams group did not become empty"
+            application = migration.start_java("classic-application", SOURCE_DIRECTORY / "CountingStream.java", source, "classic", directory / "source-state")
+            assert wait_until(lambda: "Stable" in migration.run_command("kafka-consumer-groups.sh", *describe_state[1:]).stdout, 90), "No classic group formed"
+            application.terminate()
+            application.wait(60)
+            assert wait_until(lambda: "Empty" in migration.run_command("kafka-consumer-groups.sh", *describe_state[1:]).stdout, 90), "The group did not become empty"
         assert wait_until(lambda: migration.run_command("check-copy", "input").returncode == 0, 180), "check-copy did not succeed"
         changelog = next(name for name in admin.list_topics(timeout=20).topics if name.endswith("-changelog"))
         assert wait_until(lambda: migration.run_command("check-copy", changelog).returncode == 0, 90), "check-copy did not succeed"
