@@ -14,35 +14,47 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | audit-5 | See the proof in [audit-5.md](audit-5.md) | `findings/audit/close_commits_undelivered_records.py` |
 | pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne` |
-| pipelines-2, pipelines-3 | Partly fixed: see [pipelines-2.md](pipelines-2.md) | None for the rest, which was found by reading |
-| audit-4 | Not tried | `findings/audit/takeover_resets_last_timestamp.py` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
-| operator-1 | One case remains: see [control-4.md](control-4.md) | None: it equals a deliberate change after a scale-in |
-| control-1 | Fixed for one broker per machine: see [control-1.md](control-1.md) | None for the remaining cases |
+| operator-1 | One case remains: see [control-4.md](control-4.md) | `CommandAdmissionTest.keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults` |
+| control-1 | Fixed for one broker per machine: see [control-1.md](control-1.md) | `ClockAgreementTest.countsAHostWithTwoBrokersOnceWithDefaultHostIds` |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
-| bucket-5 | Partly fixed: see [bucket-5.md](bucket-5.md) | None for the remaining cases |
+| bucket-5 | Partly fixed: see [bucket-5.md](bucket-5.md) | `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` |
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
-| owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | None: the rest needs a build of `8f42828f` |
+| owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | `FirstChecksumTest.storesACoordinatorEpochThatThePreviousReleaseCanReport` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
 | J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
 | control-3 | See [control-3.md](control-3.md) | `findings/control/fast_clock_blocks_retention.py` |
-| operator-17 | Not tried | `findings/operator/upgrade_never_erases.py` |
-| J44 | Not tried | `DeletedUserTest.refusesWritesOnAnOpenConnection`, for the deleted user only |
-| J43 | Not tried | None: it needs a Kubernetes cluster |
+| procedures-2 | Not tried. It is the cost of [evidence-4](evidence-4.md) | `findings/procedures/containers_on_three_hosts_stop_retention.py` |
+| frameworks-4 | Not tried | None in CI: `findings/frameworks/migration-under-faults.py` downloads MirrorMaker |
+| ledger-2 | The skip is fixed: see [ledger-2.md](ledger-2.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
+| ledger-5 | Not tried | `findings/ledger/silent_coordinator_fences_producer.py` |
+| ledger-6 | Fixed as reported: see [ledger-6.md](ledger-6.md) | None for the rest, which was found by reading |
+| operator-17 | Fixed, except after an upgrade through `8f42828f`: see [operator-17.md](operator-17.md) | None for the rest, which was found by reading |
+| J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
+| J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
+| J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
 | J54 | Not tried | `DuplicateTimestampTest.answersARetryWithTheStoredAppendTime`, for the append time only |
 | J37 | Not tried | None: it needs a later release that fixes such a command |
-| guards-3 | See [guards-3.md](guards-3.md) | None for what remains, which needs over 128 MiB of topics from `8f42828f` |
-| J18 | Partly fixed: see [J18.md](J18.md) | None: no input is known for the rest |
-| listener-2, fleet-12, guards-7, tools-4, capacity-2, capacity-4, capacity-5 | Fixed as reported. The README names what remains | None |
+| guards-3 | See [guards-3.md](guards-3.md) | `CommandAdmissionTest.sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding` |
+| J18 | Partly fixed: see [J18.md](J18.md) | `StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` |
+| tools-4 | Fixed as reported. The README names what remains, which was not tried | `MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` |
+| pipelines-2 | Fixed as reported. The README names what remains, which was not tried | `KeyCompactionTest.keepsTheLastRecordBeforeAnOpenTransaction` |
+| pipelines-3 | Fixed as reported. The README names what remains, which was not tried | `KeyCompactionTest.servesNoControlBatchWithoutARecord` |
+| guards-7 | Fixed as reported. The README names what remains, which was not tried | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
+| fleet-12 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
+| capacity-2 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
+| capacity-4 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` |
+| capacity-5 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.reloadsAWalWhileTheVolumesOfTwoOthersAreStalled` |
+| listener-2 | See [listener-2.md](listener-2.md) | `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined` |
 | evidence-1 | Partly fixed: see [evidence-1.md](evidence-1.md) | `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup` |
 | J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
 | J25 | Partly fixed: see [J25.md](J25.md) | `PartialNetworkFaultTest.keepsABrokerEmptyThroughALongCutOfAMinority` |
@@ -50,37 +62,23 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | membership-1 | Tried without success: see [membership-1.md](membership-1.md) | `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove` |
 | services-2 | See the proof in [services-2.md](services-2.md) | `VolumeProvisioningTest.servesWithAReturnedServiceAfterTheOnlyServiceOfTheMirrorFails` |
 | detection-2, detection-4 | See [detection-2.md](detection-2.md) and [detection-4.md](detection-4.md) | `PartialNetworkFaultTest.keepsABrokerWhoseClientBehindNatHasFailed` |
-| detection-5 | Partly fixed: see [detection-5.md](detection-5.md) | None for the rest, which was found by reading |
+| detection-5 | Partly fixed: see [detection-5.md](detection-5.md) | `PartialNetworkFaultTest.evacuatesEachBrokerWithRoundTripsOfOneSecondAlthoughAnIdleHostAnswers` |
 | J36 | See the proof in [J36.md](J36.md) | `findings/limits/restart_beside_dead_controller.py` |
 | core-7 | Reduced: see [core-7.md](core-7.md) | `LeaderlessHandoffTest.servesEveryPartitionWithoutALeader` |
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
-| record-2 | See [record-2.md](record-2.md) | None for what remains. One run of its script with a power loss of the partition's owner did not show it |
+| record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
 | bucket-6 | Fixed, except directly before a lost range: see [bucket-6.md](bucket-6.md) | None for the remaining case, which was found by reading |
-| J5 | Not tried | `findings/limits/send_offsets_hangs.py` |
-| clients-8 | Not tried | `findings/clients/kafka-python-offsets` |
-| clients-6 | Not tried | `findings/clients/admin-after-scale-in` |
+| J5, clients-6 | Fixed as reported. [J5.md](J5.md) and [clients-6.md](clients-6.md) name what remains | None |
+| clients-8 | Moves are fixed; see [clients-8.md](clients-8.md) | `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` |
 | J9 | Not tried | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
-| J19 | Not tried | None: it needs a stall inside librdkafka at a second point, for which there was no time |
+| J19 | See [J19.md](J19.md) | `StalledProducerThreadTest.keepsTheProducerUsableAfterABatchWasOvertaken` |
 | J20 | Not tried | `findings/limits/timeout_after_purge_is_fatal.py` |
 | J10 | Not tried | None: the defect is in a client that CI does not install |
 | J28 | Not tried | None: it occurred only sometimes, and its trigger is unknown |
 | J11 | Not tried | None: CI does not install the Go clients |
 | J33 | Not tried | None: CI does not install franz-go, and the part about librdkafka was found by reading |
-| operator-18 | Not tried | `findings/operator/certificate_not_reloaded.py` |
-| guards-5 | Not tried | `findings/guards/user-name-breaks-status.py` |
-| guards-16 | Not tried | `findings/guards/lag-scrapes-block-console.py` |
-| J29 | Not tried | None: no known fault produces such a range |
-| operator-6 | Not tried | `findings/operator/inspect_wal_detached.py` |
-| operator-23 | Not tried | `findings/operator/comma_in_directory.py` |
-| operator-20 | Not tried | `findings/operator/topic_defaults_refuse_units.py` |
-| history-16 | Not tried | `findings/history/late_object_deletion.py` |
-| J52 | Not tried | None: found by reading, and the window lies between two consecutive system calls |
-| console-1 | Not tried | `ConsoleAccuracyTest.showsNoLatencyWhileNoBrokerAnswers` |
-| console-3 | Not tried | `ConsoleAccuracyTest.stopsReportingTheDrainOfAFencedBroker` |
-| console-4 | Not tried | `ConsoleAccuracyTest.dropsNoGroupWithoutMarkingTheListAsIncomplete`, for the groups only |
-| console-5 | Not tried | `ConsoleAccuracyTest.showsTheFirstMatchesOfANewFilter`, `ConsoleAccuracyTest.rejectsAWrongTokenInALink` |
 | J7, J8, J21, J22, J26, J47, J48, J49 | Tried; each has a file in this directory | None: speed figures, or not reproduced. The README names their commands |
 | J4, J6, J39, J45, J46, J50, J53, J55 | Not tried | The same |
 
