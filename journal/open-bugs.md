@@ -46,7 +46,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J37 | Not tried | None: it needs a later release that fixes such a command |
 | guards-3 | See [guards-3.md](guards-3.md) | `CommandAdmissionTest.sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding` |
 | J18 | Partly fixed: see [J18.md](J18.md) | `StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` |
-| tools-4 | Fixed as reported. The README names what remains, which was not tried | `MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` |
+| tools-4 | Fixed as reported: see [tools-4.md](tools-4.md) | None for the rest, which was found by reading |
 | pipelines-2 | Fixed as reported. The README names what remains, which was not tried | `KeyCompactionTest.keepsTheLastRecordBeforeAnOpenTransaction` |
 | pipelines-3 | Fixed as reported. The README names what remains, which was not tried | `KeyCompactionTest.servesNoControlBatchWithoutARecord` |
 | guards-7 | Fixed as reported. The README names what remains, which was not tried | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |

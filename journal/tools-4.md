@@ -18,3 +18,7 @@ of a heartbeat that was lost. That happens at most ten times, so a restore also 
 takes the mirror over if the volumes pause between them.
 
 `MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` shows a remaining case, and is expected to fail.
+
+**The same mistake** let a copy of the controllers take the mirror over in `MirrorCheck`. After a read that takes over 1 s, it now observes for another 9 s, once.
+That delays only a leader that no majority of verified peers confirms, as after a full stop. `MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` fails without it.
+By reading, a copy still takes over if a pause covers its whole observation and ends within 1 s after it, or recurs at the end of the second one.

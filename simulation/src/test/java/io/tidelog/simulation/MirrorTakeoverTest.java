@@ -56,7 +56,6 @@ class MirrorTakeoverTest {
 
   /** The copy's second read overtakes the heartbeat that the pause has delayed. */
   @Test
-  @ExpectedFailure(bug = "tools-4")
   void aCopyDoesNotServeAfterAPauseOfTheVolumes() throws IOException {
     var leaderHost = controller.getLastLeader().volumeHost;
     leaderHost.setPartitioned(true);

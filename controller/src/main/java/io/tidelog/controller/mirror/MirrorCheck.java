@@ -6,6 +6,7 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -118,8 +119,24 @@ final class MirrorCheck implements AutoCloseable {
             idle.complete(null);
           }
         };
-    scope.scheduleMs(
-        OBSERVATION_MS, () -> scope.onSuccess(volume.readLeaderHeartbeat(), compareHeartbeat));
+    long startTimeNs = scope.getTimeNs();
+    readHeartbeatAfter(
+        OBSERVATION_MS,
+        volume,
+        heartbeat -> {
+          long elapsedMs = TimeUnit.NANOSECONDS.toMillis(scope.getTimeNs() - startTimeNs);
+          // The cause of a slow read may have delayed the heartbeats too.
+          if (heartbeat == previousHeartbeat
+              && elapsedMs > OBSERVATION_MS + MirrorVolume.HEARTBEAT_INTERVAL_MS) {
+            readHeartbeatAfter(MirrorReader.OBSERVATION_AFTER_STALL_MS, volume, compareHeartbeat);
+          } else {
+            compareHeartbeat.accept(heartbeat);
+          }
+        });
+  }
+
+  private void readHeartbeatAfter(long delayMs, MirrorVolume volume, Consumer<Long> onHeartbeat) {
+    scope.scheduleMs(delayMs, () -> scope.onSuccess(volume.readLeaderHeartbeat(), onHeartbeat));
   }
 
   /** Fails if {@code volume} is fenced, or differs from the log after the last applied frame. */

@@ -37,8 +37,7 @@ final class MirrorReader {
   private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
 
   /** After an outage, a controller may first have to time out a heartbeat that was lost. */
-  private static final long OBSERVATION_AFTER_STALL_MS =
-      MirrorVolume.OPERATION_TIMEOUT_MS + OBSERVATION_MS;
+  static final long OBSERVATION_AFTER_STALL_MS = MirrorVolume.OPERATION_TIMEOUT_MS + OBSERVATION_MS;
 
   /** Lets an observation end on volumes that are always slow. */
   private static final int MAX_OBSERVATION_RESTART_COUNT = 10;
