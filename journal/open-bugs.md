@@ -35,7 +35,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | control-3 | See [control-3.md](control-3.md) | `findings/control/fast_clock_blocks_retention.py` |
 | procedures-2 | Not tried. It is the cost of [evidence-4](evidence-4.md) | `findings/procedures/containers_on_three_hosts_stop_retention.py` |
 | frameworks-4 | Not tried | None in CI: `findings/frameworks/migration-under-faults.py` downloads MirrorMaker |
-| ledger-2 | The skip is fixed: see [ledger-2.md](ledger-2.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
+| ledger-2, isolation-2 | The skip is fixed: see [ledger-2.md](ledger-2.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
+| isolation-1 | Not tried | `findings/isolation/kafkajs_zero_key_ends_abort.py` |
 | ledger-5 | Not tried | `findings/ledger/silent_coordinator_fences_producer.py` |
 | ledger-6 | Fixed as reported: see [ledger-6.md](ledger-6.md) | None for the rest, which was found by reading |
 | operator-17 | Fixed, except after an upgrade through `8f42828f`: see [operator-17.md](operator-17.md) | None for the rest, which was found by reading |
