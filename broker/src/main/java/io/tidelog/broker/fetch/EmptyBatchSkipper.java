@@ -50,7 +50,7 @@ final class EmptyBatchSkipper {
     }
   }
 
-  private static boolean hasRecords(ByteBuf batches) {
+  static boolean hasRecords(ByteBuf batches) {
     for (int index = batches.readerIndex();
         index < batches.writerIndex();
         index += RecordBatches.getSizeBytes(batches, index)) {

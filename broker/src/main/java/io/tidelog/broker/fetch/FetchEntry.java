@@ -68,6 +68,9 @@ final class FetchEntry {
   /** The start of the lost range at which reads stop, or Long.MAX_VALUE. */
   long firstLostOffset = Long.MAX_VALUE;
 
+  /** Whether the last response had only empty batches from fetchOffset to firstLostOffset. */
+  boolean reachedLostRange;
+
   /** Where the recordBytes are: in coldResult if there is one, and otherwise in hotRange. */
   @Nullable ReadResult coldResult;
 
@@ -124,6 +127,7 @@ final class FetchEntry {
   void setFetchOffset(long offset) {
     if (offset != fetchOffset) {
       fetchOffset = offset;
+      reachedLostRange = false;
       missedHotCache = false;
       ownershipCheck = null;
       discardColdRead();
@@ -167,12 +171,14 @@ final class FetchEntry {
     sentLastStableOffset = lastStableOffset;
     sentLogStartOffset = logStartOffset;
     if (error != Errors.NONE) {
+      reachedLostRange = false;
       metrics.recordError(error, topic, principalCounters);
     } else if (recordBytes > 0) {
       requireNonNull(partition).recordFetch(recordBytes);
       topic.getCounters().recordFetch(recordBytes);
       if (coldResult != null) {
         metrics.recordColdBytes(recordBytes);
+        reachedLostRange = coldResult.nextOffset() >= firstLostOffset && !EmptyBatchSkipper.hasRecords(coldResult.batches());
       }
       discardColdRead();
     }

@@ -55,7 +55,7 @@ final class FetchEvaluator {
         return false;
       }
     }
-    if (request.mayBeFenced) {
+    if (request.mayBeFenced || request.forcesRejoin) {
       setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
       return false;
     }
@@ -78,13 +78,19 @@ final class FetchEvaluator {
       setError(entry, epochError);
       return false;
     }
-    LostRange lostRange = findNextLostRange(entry, partition.getLostRanges());
+    // KafkaJS does not advance past empty batches, and so would never reach a range behind them.
+    long position =
+        entry.reachedLostRange && request.isFromKafkaJs(connection.getClient(), entry)
+            ? entry.firstLostOffset
+            : entry.fetchOffset;
+    LostRange lostRange = findNextLostRange(entry, position, partition.getLostRanges());
     entry.firstLostOffset = lostRange == null ? Long.MAX_VALUE : lostRange.startOffset();
+    entry.reachedLostRange &= lostRange != null && lostRange.containsOffset(position);
     if (entry.fetchOffset < entry.logStartOffset
         || entry.fetchOffset > entry.highWatermark
-        || entry.fetchOffset >= entry.firstLostOffset) {
+        || position >= entry.firstLostOffset) {
       if (ownershipConfirmed) {
-        if (lostRange != null && lostRange.containsOffset(entry.fetchOffset)) {
+        if (lostRange != null && lostRange.containsOffset(position)) {
           connection.getClient().getLostRanges().recordError(entry.partitionId, lostRange);
         }
         setError(entry, Errors.OFFSET_OUT_OF_RANGE);
@@ -137,8 +143,8 @@ final class FetchEvaluator {
     return entry.topic.getUnknownPartitionError(view, request.version);
   }
 
-  /** Returns the first range that ends after the fetch offset and that the client may not read. */
-  private @Nullable LostRange findNextLostRange(FetchEntry entry, List<LostRange> ranges) {
+  /** Returns the first range that ends after {@code position} and that the client may not read. */
+  private @Nullable LostRange findNextLostRange(FetchEntry entry, long position, List<LostRange> ranges) {
     if (ranges.isEmpty()) {
       return null;
     }
@@ -148,13 +154,13 @@ final class FetchEvaluator {
     boolean resetsToLogStart = client.isJavaClient() || client.isLibrdkafkaClient();
     tracker.recordFetch(
         entry.partitionId,
-        entry.fetchOffset,
+        position,
         LostRange.skipLostOffsets(ranges, entry.logStartOffset),
         resetsToLogStart);
     return ranges.stream()
         .filter(
             range ->
-                range.endOffset() > entry.fetchOffset
+                range.endOffset() > position
                     && !tracker.isReadable(entry.partitionId, range))
         .min(Comparator.comparingLong(LostRange::startOffset))
         .orElse(null);

@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.protocol.WireReader;
 
 /** The fields of a Fetch request that precede its topics. Reused by one connection. */
@@ -20,6 +21,7 @@ final class FetchRequest {
   static final int FINAL_EPOCH = -1;
 
   private static final short LAST_REPLICA_ID_VERSION = 14;
+  private static final short KAFKAJS_VERSION = 11;
   private static final byte READ_COMMITTED = 1;
 
   short version;
@@ -31,6 +33,15 @@ final class FetchRequest {
 
   /** Whether the broker lacks evidence that it still owns its partitions. */
   boolean mayBeFenced;
+
+  /** Whether the partitions must get an error that makes the consumer join its group again. */
+  boolean forcesRejoin;
+
+  /**
+   * Whether the connection belongs to a consumer of {@code @platformatic/kafka}. It sends no
+   * ApiVersions there, repeats the topic for each partition, and sets the last fetched epoch.
+   */
+  boolean fromPlatformatic;
 
   int sessionId;
   int sessionEpoch;
@@ -50,6 +61,14 @@ final class FetchRequest {
     readCommitted = reader.readByte() == READ_COMMITTED;
     sessionId = version >= FIRST_SESSION_VERSION ? reader.readInt() : 0;
     sessionEpoch = version >= FIRST_SESSION_VERSION ? reader.readInt() : FINAL_EPOCH;
+  }
+
+  /** KafkaJS fetches without ApiVersions, a session or a leader epoch. */
+  boolean isFromKafkaJs(ClientState client, FetchEntry entry) {
+    return version == KAFKAJS_VERSION
+        && sessionEpoch == FINAL_EPOCH
+        && entry.expectedLeaderEpoch < 0
+        && client.getApiVersionsVersion() < 0;
   }
 
   /** Returns whether the request, and so its response, lists every partition. */

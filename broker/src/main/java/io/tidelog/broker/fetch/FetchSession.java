@@ -237,13 +237,16 @@ final class FetchSession {
   private boolean readPartitions(FetchRequest request, WireReader reader) {
     boolean allKnown = true;
     int remainingCount = MAX_ENTRY_COUNT;
+    WireTopic previousTopic = null;
     for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
       WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
+      boolean repeatedTopic = topic.equals(previousTopic);
+      previousTopic = topic;
       for (int partitionCount = reader.readCount(remainingCount);
           partitionCount > 0;
           partitionCount--) {
         FetchEntry entry = findOrAddEntry(topic, reader.readInt());
-        readPosition(entry, request.version, reader);
+        readPosition(entry, request, repeatedTopic, reader);
         entry.fullRequestNumber = fullRequestNumber;
         entry.forgotten = false;
         entry.listedSinceCheck = true;
@@ -256,14 +259,19 @@ final class FetchSession {
     return allKnown;
   }
 
-  private static void readPosition(FetchEntry entry, short version, WireReader reader) {
+  private void readPosition(FetchEntry entry, FetchRequest request, boolean repeatedTopic, WireReader reader) {
+    short version = request.version;
     entry.expectedLeaderEpoch =
         version >= FetchRequest.FIRST_LEADER_EPOCH_VERSION ? reader.readInt() : NO_LEADER_EPOCH;
     entry.setFetchOffset(reader.readLong());
-    // Only replicas set the last fetched epoch and the log start offset.
-    reader.skipBytes(
-        (reader.isFlexible() ? Integer.BYTES : 0)
-            + (version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION ? Long.BYTES : 0));
+    int lastFetchedEpoch = reader.isFlexible() ? reader.readInt() : NO_LEADER_EPOCH;
+    request.fromPlatformatic |=
+        (repeatedTopic || lastFetchedEpoch >= 0)
+            && lastFetchedEpoch == entry.expectedLeaderEpoch
+            && version >= FetchRequest.FIRST_HINT_VERSION
+            && connection.getClient().getApiVersionsVersion() < 0;
+    // Only replicas set the log start offset.
+    reader.skipBytes(version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION ? Long.BYTES : 0);
     entry.maxBytes = Math.max(0, reader.readInt());
     reader.skipTaggedFields();
   }
