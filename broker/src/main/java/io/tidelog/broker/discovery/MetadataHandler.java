@@ -71,6 +71,7 @@ public final class MetadataHandler implements EncodingHandler {
   private final TakeoverWindow takeoverWindow = new TakeoverWindow();
   private final GrowingTopicLists topicLists = new GrowingTopicLists();
   private final TakeoverDelay takeoverDelay;
+  private final LeaderProbes leaderProbes;
   private final UnresponsiveBrokerDetector detector;
   private final DepartedBrokerAliases aliases;
 
@@ -86,6 +87,7 @@ public final class MetadataHandler implements EncodingHandler {
     this.topicCreator = topicCreator;
     this.detector = detector;
 
+    leaderProbes = new LeaderProbes(viewSupplier);
     takeoverDelay = new TakeoverDelay(viewSupplier, takeoverWindow);
   }
 
@@ -103,6 +105,12 @@ public final class MetadataHandler implements EncodingHandler {
     Supplier<CompletableFuture<ResponseBody>> encoder =
         () ->
             KafkaJsRacks.awaitConcurrentCalls(client, request.context().header, body, topicLists)
+                .thenCompose(
+                    _ ->
+                        leaderProbes.probeLeaders(
+                            client.isFranzGoClient() && !body.isAllTopics()
+                                ? body.topics()
+                                : List.of()))
                 .thenCompose(_ -> awaitView(client))
                 .thenApplyAsync(
                     view -> createResponse(request, body, creations, client, view),
@@ -187,6 +195,7 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
     KafkaJsRacks.NodeFormat nodeFormat = KafkaJsRacks.selectFormat(client, context, body, view);
+    List<Broker> frozenBrokers = FrozenBrokerListing.listBrokers(client, body, view, detector);
     boolean rebootstrap =
         version >= FIRST_ERROR_VERSION
             && client.consumeRebootstrapRequest()
@@ -215,7 +224,13 @@ public final class MetadataHandler implements EncodingHandler {
         throttleTimeMs ->
             Unpooled.wrappedBuffer(
                 encodePrefix(
-                    view, brokers, nodeFormat, version, client.getListenerName(), throttleTimeMs),
+                    view,
+                    brokers,
+                    frozenBrokers,
+                    nodeFormat,
+                    version,
+                    client.getListenerName(),
+                    throttleTimeMs),
                 topics == null
                     ? cache.getAllTopics(view)
                     : cache.encodeArray(
@@ -243,6 +258,7 @@ public final class MetadataHandler implements EncodingHandler {
   private static ByteBuf encodePrefix(
       ClusterView view,
       List<Broker> brokers,
+      List<Broker> frozenBrokers,
       KafkaJsRacks.NodeFormat nodeFormat,
       short version,
       String listenerName,
@@ -254,9 +270,12 @@ public final class MetadataHandler implements EncodingHandler {
     }
     ClusterNodes.writeNodes(
         writer,
-        brokers,
+        Stream.concat(brokers.stream(), frozenBrokers.stream()).toList(),
         listenerName,
-        nodeFormat.formatHost(),
+        (broker, host) ->
+            frozenBrokers.contains(broker)
+                ? KafkaJsRacks.randomizeHost(host)
+                : nodeFormat.formatHost().apply(host),
         version > 0 ? nodeFormat.getRack() : null);
     if (version >= FIRST_CLUSTER_ID_VERSION) {
       writer.writeString(view.clusterId());

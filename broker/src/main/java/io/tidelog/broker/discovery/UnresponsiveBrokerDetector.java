@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +35,12 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   /** A watchdog begins its resets up to 300 ms after the fence. */
   private static final int RESET_TIMEOUT_MS = 400;
 
+  private static final long LISTING_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final int brokerId;
   private final Consumer<CompletableFuture<Void>> onUnresponsiveBroker;
   private final Map<Broker, CompletableFuture<Void>> replacementsByFencedBroker = new HashMap<>();
+  private final Map<Broker, Long> detectionTimesNs = new HashMap<>();
   private final Set<String> affectedTopics = new HashSet<>();
   private final FormerLeaders formerLeaders = new FormerLeaders();
   private ClusterView lastView;
@@ -71,6 +75,15 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
    */
   synchronized boolean affectsProducersOf(List<String> topicNames) {
     return topicNames.stream().anyMatch(affectedTopics::contains);
+  }
+
+  /** Returns the fenced brokers that were found unresponsive within the last 10 s. */
+  synchronized List<Broker> listUnresponsiveBrokers(long nowNs) {
+    return detectionTimesNs.entrySet().stream()
+        .filter(entry -> nowNs - entry.getValue() < LISTING_DURATION_NS)
+        .map(Map.Entry::getKey)
+        .filter(broker -> broker.phase() == Broker.Phase.FENCED)
+        .toList();
   }
 
   @Override
@@ -109,6 +122,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
             entry ->
                 !entry.getKey().equals(view.brokers().get(entry.getKey().brokerId()))
                     && entry.getValue().complete(null));
+    detectionTimesNs.keySet().retainAll(replacementsByFencedBroker.keySet());
   }
 
   private void recordAffectedTopics(Broker failedBroker) {
@@ -136,6 +150,9 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     LOG.info(
         "Broker {} failed without closing its connections; making clients refresh their metadata",
         broker.brokerId());
+    synchronized (this) {
+      detectionTimesNs.put(broker, System.nanoTime());
+    }
     onUnresponsiveBroker.accept(replacement);
   }
 

@@ -25,7 +25,9 @@ final class BrokerDepartures implements Log.Listener {
     for (Broker previous : previousBrokers.values()) {
       Broker current = view.brokers().get(previous.brokerId());
       if (previous.isRunning()
-          && (current == null || !current.isRunning() || current.brokerEpoch() != previous.brokerEpoch())) {
+          && (current == null
+              || !current.isRunning()
+              || current.brokerEpoch() != previous.brokerEpoch())) {
         lastTimeNs = OptionalLong.of(System.nanoTime());
       }
     }

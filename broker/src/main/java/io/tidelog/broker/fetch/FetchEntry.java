@@ -178,7 +178,9 @@ final class FetchEntry {
       topic.getCounters().recordFetch(recordBytes);
       if (coldResult != null) {
         metrics.recordColdBytes(recordBytes);
-        reachedLostRange = coldResult.nextOffset() >= firstLostOffset && !EmptyBatchSkipper.hasRecords(coldResult.batches());
+        reachedLostRange =
+            coldResult.nextOffset() >= firstLostOffset
+                && !EmptyBatchSkipper.hasRecords(coldResult.batches());
       }
       discardColdRead();
     }

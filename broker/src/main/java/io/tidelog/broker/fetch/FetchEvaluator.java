@@ -144,7 +144,8 @@ final class FetchEvaluator {
   }
 
   /** Returns the first range that ends after {@code position} and that the client may not read. */
-  private @Nullable LostRange findNextLostRange(FetchEntry entry, long position, List<LostRange> ranges) {
+  private @Nullable LostRange findNextLostRange(
+      FetchEntry entry, long position, List<LostRange> ranges) {
     if (ranges.isEmpty()) {
       return null;
     }
@@ -159,9 +160,7 @@ final class FetchEvaluator {
         resetsToLogStart);
     return ranges.stream()
         .filter(
-            range ->
-                range.endOffset() > position
-                    && !tracker.isReadable(entry.partitionId, range))
+            range -> range.endOffset() > position && !tracker.isReadable(entry.partitionId, range))
         .min(Comparator.comparingLong(LostRange::startOffset))
         .orElse(null);
   }

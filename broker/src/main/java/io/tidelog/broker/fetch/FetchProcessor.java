@@ -101,7 +101,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     request.forcesRejoin =
         !session.getCandidates().isEmpty()
             && request.isFromKafkaJs(connection.getClient(), session.getCandidates().getFirst())
-            && rejoinTrigger.shouldRejoin(service.departures.getLastTimeNs(), startNs - lastResponseNs, startNs);
+            && rejoinTrigger.shouldRejoin(
+                service.departures.getLastTimeNs(), startNs - lastResponseNs, startNs);
     phase = Phase.WAITING;
     return this;
   }

@@ -259,7 +259,8 @@ final class FetchSession {
     return allKnown;
   }
 
-  private void readPosition(FetchEntry entry, FetchRequest request, boolean repeatedTopic, WireReader reader) {
+  private void readPosition(
+      FetchEntry entry, FetchRequest request, boolean repeatedTopic, WireReader reader) {
     short version = request.version;
     entry.expectedLeaderEpoch =
         version >= FetchRequest.FIRST_LEADER_EPOCH_VERSION ? reader.readInt() : NO_LEADER_EPOCH;

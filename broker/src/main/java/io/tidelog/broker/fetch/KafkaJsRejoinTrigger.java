@@ -18,7 +18,9 @@ final class KafkaJsRejoinTrigger {
 
   private OptionalLong handledDepartureNs = OptionalLong.empty();
 
-  /** Returns true at most once per departure. {@code pauseNs} is the time since the last response. */
+  /**
+   * Returns true at most once per departure. {@code pauseNs} is the time since the last response.
+   */
   boolean shouldRejoin(OptionalLong departureNs, long pauseNs, long nowNs) {
     if (pauseNs < MIN_PAUSE_NS
         || departureNs.equals(handledDepartureNs)

@@ -61,7 +61,7 @@ public final class LeaderHints {
     }
     var endpoints = new WireWriter();
     endpoints.wrapBuffer(Unpooled.buffer(), true);
-    ClusterNodes.writeNodes(endpoints, leaders, listenerName, host -> host, Broker::getRack);
+    ClusterNodes.writeNodes(endpoints, leaders, listenerName, (_, host) -> host, Broker::getRack);
     writer.writeTaggedFieldCount(1);
     writer.writeUnsignedVarint(0);
     writer.writeUnsignedVarint(endpoints.getBuffer().readableBytes());

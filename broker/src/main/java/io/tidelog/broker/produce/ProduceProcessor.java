@@ -209,13 +209,15 @@ final class ProduceProcessor implements RequestProcessor {
   }
 
   /**
-   * Refuses one batch without a leader hint. Clients that predate hints could not recover anyway.
+   * Refuses one batch without a leader hint. Of the clients that predate hints, only librdkafka can
+   * recover, and only idempotence keeps its order.
    */
   private void forceMetadataRefresh(ProduceRequest request) {
-    if (request.version >= ProduceRequest.FIRST_HINT_VERSION
-        && request.acks != 0
+    if (request.acks != 0
         && request.entryCount > 0
         && !request.entries[0].decided
+        && (request.version >= ProduceRequest.FIRST_HINT_VERSION
+            || (connection.getClient().isLibrdkafkaClient() && request.entries[0].producerId >= 0))
         && connection.getClient().consumeRefreshRequest()) {
       request.entries[0].setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }

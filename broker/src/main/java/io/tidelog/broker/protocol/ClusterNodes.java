@@ -8,8 +8,8 @@ import io.tidelog.metadata.model.ClusterView;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The brokers that clients are told about. */
@@ -54,7 +54,7 @@ public final class ClusterNodes {
       WireWriter writer,
       Collection<Broker> brokers,
       String listenerName,
-      UnaryOperator<String> formatHost,
+      BiFunction<Broker, String, String> formatHost,
       @Nullable Function<Broker, @Nullable String> getRack) {
     List<Broker> reachable =
         brokers.stream().filter(broker -> findAddress(broker, listenerName) != null).toList();
@@ -62,7 +62,7 @@ public final class ClusterNodes {
     for (Broker broker : reachable) {
       Address address = requireNonNull(findAddress(broker, listenerName));
       writer.getBuffer().writeInt(broker.brokerId());
-      writer.writeString(formatHost.apply(address.host()));
+      writer.writeString(formatHost.apply(broker, address.host()));
       writer.getBuffer().writeInt(address.port());
       if (getRack != null) {
         writer.writeString(getRack.apply(broker));

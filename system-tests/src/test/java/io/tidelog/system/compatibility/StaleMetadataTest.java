@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** Clients that keep using a former leader or coordinator. */
 class StaleMetadataTest {
-  private static final Path PLATFORMATIC = ClientProgram.NODE_MODULES.resolveSibling("platformatic");
+  private static final Path PLATFORMATIC =
+      ClientProgram.NODE_MODULES.resolveSibling("platformatic");
   private static KafkaFixture fixture;
 
   @BeforeAll
@@ -82,7 +83,8 @@ class StaleMetadataTest {
     var _ = fixture.findCoordinator(CoordinatorType.GROUP, topic);
     fixture.awaitPropagation(Topic.CONSUMER_OFFSETS, partitions -> !partitions.isEmpty());
     fixture.moveTopics(2, Topic.CONSUMER_OFFSETS);
-    try (CommandRun consumer = ClientProgram.KAFKAJS.startProgram("consume", fixture.getBootstrap())) {
+    try (CommandRun consumer =
+        ClientProgram.KAFKAJS.startProgram("consume", fixture.getBootstrap())) {
       sendRecord(topic, 0, "initial");
       awaitCommit(topic, 1);
 
@@ -100,13 +102,16 @@ class StaleMetadataTest {
   private static void awaitCommit(String topic, long offset) {
     TestCluster.waitUntil(
         "the consumer has committed offset " + offset,
-        () -> fixture.fetchCommittedOffsets(topic).values().stream().anyMatch(committed -> committed.offset() == offset));
+        () ->
+            fixture.fetchCommittedOffsets(topic).values().stream()
+                .anyMatch(committed -> committed.offset() == offset));
   }
 
   /** Creates {@code topic} with two partitions on broker 0. */
   private static CommandRun startPlatformatic(String mode, String topic) {
     Programs.requirePrecondition(
-        Files.exists(PLATFORMATIC), "@platformatic/kafka is not installed; see .ci/install-clients");
+        Files.exists(PLATFORMATIC),
+        "@platformatic/kafka is not installed; see .ci/install-clients");
     fixture.createTopic(topic, 2);
     fixture.moveTopics(0, topic);
     var builder =
@@ -122,7 +127,11 @@ class StaleMetadataTest {
 
   private static void moveSecondPartition(String topic) {
     var target = Optional.of(new NewPartitionReassignment(List.of(1)));
-    getResult(fixture.getAdmin().alterPartitionReassignments(Map.of(new TopicPartition(topic, 1), target)).all());
+    getResult(
+        fixture
+            .getAdmin()
+            .alterPartitionReassignments(Map.of(new TopicPartition(topic, 1), target))
+            .all());
     fixture.awaitPropagation(topic, partitions -> partitions.get(1).leaderId() == 1);
   }
 

@@ -9,11 +9,11 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
+import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.failover.RecordingProducer.Library;
 import io.tidelog.tools.client.ConsumerClient;
 import java.nio.charset.StandardCharsets;
-import io.tidelog.system.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -270,8 +270,16 @@ class AbandonWalTest {
   void reportsALostRangeBehindCompactedOffsetsToKafkaJs() throws Exception {
     Path nodeModules = Path.of("../.tools/node_modules").toAbsolutePath();
     Programs.requirePrecondition(
-        Files.exists(nodeModules.resolve("kafkajs")), "KafkaJS is not installed; see .ci/install-clients");
-    var settings = Map.of("flush.interval.ms", "200", "history.poll.interval.ms", "200", "history.index.interval.ms", "200");
+        Files.exists(nodeModules.resolve("kafkajs")),
+        "KafkaJS is not installed; see .ci/install-clients");
+    var settings =
+        Map.of(
+            "flush.interval.ms",
+            "200",
+            "history.poll.interval.ms",
+            "200",
+            "history.index.interval.ms",
+            "200");
     try (var fixture = new FailoverFixture(3, settings);
         var admin = fixture.cluster.createKafkaAdmin()) {
       fixture.restoreBrokers();
@@ -285,10 +293,21 @@ class AbandonWalTest {
           List.of(
               new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), OpType.SET),
               new AlterConfigOp(new ConfigEntry("max.compaction.lag.ms", "100"), OpType.SET));
-      admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, TOPIC), changes)).all().get();
-      TestCluster.waitUntil("offset 1 is compacted away", () -> !readRecords(fixture, 2).contains("1=replaced"));
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, TOPIC), changes))
+          .all()
+          .get();
+      TestCluster.waitUntil(
+          "offset 1 is compacted away", () -> !readRecords(fixture, 2).contains("1=replaced"));
 
-      var builder = new ProcessBuilder("node", "src/test/resources/clients/kafkajs_client.js", "consume", fixture.cluster.getBootstrap(), TOPIC);
+      var builder =
+          new ProcessBuilder(
+              "node",
+              "src/test/resources/clients/kafkajs_client.js",
+              "consume",
+              fixture.cluster.getBootstrap(),
+              TOPIC);
       builder.environment().put("NODE_PATH", nodeModules.toString());
       try (var consumer = CommandRun.startCommand(builder)) {
         consumer.waitForOutput("replaced");

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.local.LocalNode;
@@ -18,10 +19,14 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
@@ -178,6 +183,78 @@ class MetadataProtocolTest {
           }
         });
     FIXTURE.failover.restoreBrokers();
+  }
+
+  @Test
+  void namesNoKilledLeaderToFranzGo() {
+    FIXTURE.createTopic("killed-leader", 1).close();
+    FIXTURE.moveTopic("killed-leader", 1).close();
+    try (WireClient client = FIXTURE.connectTo(0);
+        WireClient leaderClient = FIXTURE.connectTo(1)) {
+      identifyClient(client, "kgo");
+      assertEquals(1, fetchLeaderId(client, "killed-leader"));
+      var kill = CompletableFuture.runAsync(FIXTURE.failover.getBroker(1)::killProcess);
+      try {
+        // Like franz-go, this refreshes as soon as the connection to the leader ends.
+        assertThrows(
+            RuntimeException.class,
+            () -> {
+              while (true) {
+                identifyClient(leaderClient, "kgo");
+              }
+            });
+        assertNotEquals(1, fetchLeaderId(client, "killed-leader"));
+      } finally {
+        kill.join();
+        FIXTURE.failover.restoreBrokers();
+      }
+    }
+  }
+
+  private static int fetchLeaderId(WireClient client, String topicName) {
+    return fetchMetadata(client, topicName, false)
+        .topics()
+        .find(topicName)
+        .partitions()
+        .getFirst()
+        .leaderId();
+  }
+
+  @Test
+  void renamesAFrozenBrokerForLibrdkafkaBeforeMetadata13() throws UnknownHostException {
+    FIXTURE.createTopic("frozen-leader", 1).close();
+    FIXTURE.moveTopic("frozen-leader", 1).close();
+    var request =
+        new MetadataRequestData()
+            .setTopics(
+                List.of(new MetadataRequestData.MetadataRequestTopic().setName("frozen-leader")));
+    LocalNode frozen = FIXTURE.failover.getBroker(1);
+    try (WireClient client = FIXTURE.connectTo(0);
+        WireClient otherClient = FIXTURE.connectTo(0)) {
+      identifyClient(client, "librdkafka");
+      String host = client.<MetadataResponseData>callBroker(request, 4).brokers().find(1).host();
+      frozen.pauseProcess();
+      FIXTURE.failover.admin.submitCommand(
+          new SupervisorCommand.FenceBroker(
+              1, FIXTURE.failover.admin.fetchView().brokers().get(1).brokerEpoch()));
+      var renamedHost = new AtomicReference<String>();
+      TestCluster.waitUntil(
+          "broker 1 is listed with another host",
+          () -> {
+            var broker = client.<MetadataResponseData>callBroker(request, 4).brokers().find(1);
+            renamedHost.set(broker == null ? host : broker.host());
+            return !host.equals(renamedHost.get());
+          });
+
+      assertEquals(InetAddress.getByName(host), InetAddress.getByName(renamedHost.get()));
+      assertNull(client.<MetadataResponseData>callBroker(request, 13).brokers().find(1));
+      assertNull(
+          client.<MetadataResponseData>callBroker(new MetadataRequestData(), 4).brokers().find(1));
+      assertNull(otherClient.<MetadataResponseData>callBroker(request, 4).brokers().find(1));
+    } finally {
+      frozen.resumeProcess();
+      FIXTURE.failover.restoreBrokers();
+    }
   }
 
   @Test
