@@ -160,6 +160,12 @@ final class ProducerHandlers {
    * transaction first gets a retriable error. See {@code journal/J15.md}.
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
+    if (failure != null
+        && Errors.maybeUnwrapException(failure) instanceof TransactionTimedOutException
+        && request.client().isLibrdkafkaClient()) {
+      // librdkafka completes the abort by requesting its new epoch. NONE would keep the old epoch.
+      return Errors.INVALID_PRODUCER_ID_MAPPING.code();
+    }
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
     short errorCode = toErrorCode(failure, request.getVersion() >= 2);
     boolean deferred =

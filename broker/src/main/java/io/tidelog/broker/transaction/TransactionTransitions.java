@@ -84,6 +84,12 @@ final class TransactionTransitions {
   /** Handles EndTxn before version 5, which keeps the epoch. */
   TransactionRecord endWithSameEpoch(
       @Nullable TransactionRecord record, ProducerIdentity producer, boolean commit) {
+    if (!commit
+        && record != null
+        && record.timedOut()
+        && producer.equals(record.previousProducer())) {
+      throw new TransactionTimedOutException(record.timeoutMs());
+    }
     TransactionRecord current = verifyProducer(record, producer);
     return current.state() == State.ONGOING
         ? prepareOutcome(current, commit, producer, producer, ProducerIdentity.NONE)

@@ -2,12 +2,15 @@ package io.tidelog.broker.transaction;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertThrowsExactly;
 
+import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.transaction.TransactionRecord.State;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -103,6 +106,22 @@ class TransactionTransitionsTest {
     assertEquals(aborted, rules.endWithNewEpoch(aborted, FIRST, false));
     assertError(Errors.PRODUCER_FENCED, () -> rules.endWithNewEpoch(aborted, FIRST, true));
     assertError(Errors.PRODUCER_FENCED, () -> rules.endWithSameEpoch(aborted, FIRST, true));
+  }
+
+  @Test
+  void distinguishesTimeoutFromFencingInAbortWithSameEpoch() {
+    TransactionRecord aborted = rules.abortAfterTimeout(ongoing).completeTransaction(0);
+    TransactionRecord replaced = rules.initializeProducer(aborted, ProducerIdentity.NONE, 1000);
+
+    assertThrowsExactly(
+        TransactionTimedOutException.class, () -> rules.endWithSameEpoch(aborted, FIRST, false));
+    assertThrowsExactly(
+        ProducerFencedException.class, () -> rules.endWithSameEpoch(aborted, FIRST, true));
+    assertThrowsExactly(
+        ProducerFencedException.class, () -> rules.endWithSameEpoch(replaced, FIRST, false));
+    assertEquals(
+        Errors.PRODUCER_FENCED,
+        CoordinatorTopic.toCoordinatorError(new TransactionTimedOutException(1000)));
   }
 
   @Test
