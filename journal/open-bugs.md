@@ -69,17 +69,15 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
-| bucket-6 | Fixed, except directly before a lost range: see [bucket-6.md](bucket-6.md) | None for the remaining case, which was found by reading |
 | J5, clients-6 | Fixed as reported. [J5.md](J5.md) and [clients-6.md](clients-6.md) name what remains | None |
 | clients-8 | Moves are fixed; see [clients-8.md](clients-8.md) | `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` |
-| J9 | Not tried | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
+| J9 | Partly fixed: see [J9.md](J9.md) | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
 | J19 | See [J19.md](J19.md) | `StalledProducerThreadTest.keepsTheProducerUsableAfterABatchWasOvertaken` |
 | J20 | Not tried | `findings/limits/timeout_after_purge_is_fatal.py` |
-| J10 | Not tried | None: the defect is in a client that CI does not install |
-| J28 | Not tried | None: it occurred only sometimes, and its trigger is unknown |
-| J11 | Not tried | None: CI does not install the Go clients |
-| J33 | Not tried | None: CI does not install franz-go, and the part about librdkafka was found by reading |
+| J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
+| J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
+| J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |
 | J7, J8, J21, J22, J26, J47, J48, J49 | Tried; each has a file in this directory | None: speed figures, or not reproduced. The README names their commands |
 | J4, J6, J39, J45, J46, J50, J53, J55 | Not tried | The same |
 
