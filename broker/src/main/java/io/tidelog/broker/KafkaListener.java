@@ -4,7 +4,6 @@ import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.discovery.ApiVersionsHandler;
-import io.tidelog.broker.discovery.DepartedBrokerAliases;
 import io.tidelog.broker.discovery.MetadataHandler;
 import io.tidelog.broker.discovery.StaleViewGuard;
 import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
@@ -58,7 +57,6 @@ public final class KafkaListener implements AutoCloseable {
   private final Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
 
   private final MetadataHandler metadataHandler;
-  private final DepartedBrokerAliases aliases;
   private final ApiAuthorizer authorizer;
   private final SocketServer server;
   private final FenceCheck fenceCheck;
@@ -85,7 +83,6 @@ public final class KafkaListener implements AutoCloseable {
             log::getView,
             brokerId,
             apis.getHandshakeListener());
-    aliases = new DepartedBrokerAliases(brokerId);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     server =
         new SocketServer(
@@ -94,7 +91,7 @@ public final class KafkaListener implements AutoCloseable {
         new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
     metadataHandler =
         new MetadataHandler(
-            log::getView, security.getAccessControl(), apis.getTopicCreator(), detector, aliases);
+            log::getView, security.getAccessControl(), apis.getTopicCreator(), detector);
 
     var directory =
         new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
@@ -118,7 +115,6 @@ public final class KafkaListener implements AutoCloseable {
 
     log.addListener(directory);
     log.addListener(detector);
-    log.addListener(aliases);
     log.addListener(
         new Log.Listener() {
           @Override
@@ -196,12 +192,7 @@ public final class KafkaListener implements AutoCloseable {
 
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
-    EncodingHandler viewGuard = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
-    EncodingHandler guarded =
-        (request, client) -> {
-          aliases.checkRequest(request);
-          return viewGuard.handleRequest(request, client);
-        };
+    EncodingHandler guarded = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
     ApiEndpoint previous =
         endpoints.put(
             apiKey,

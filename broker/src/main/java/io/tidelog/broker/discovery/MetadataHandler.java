@@ -73,15 +73,12 @@ public final class MetadataHandler implements EncodingHandler {
   private final TakeoverDelay takeoverDelay;
   private final LeaderProbes leaderProbes;
   private final UnresponsiveBrokerDetector detector;
-  private final DepartedBrokerAliases aliases;
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
       ApiRegistry.AutomaticTopicCreator topicCreator,
-      UnresponsiveBrokerDetector detector,
-      DepartedBrokerAliases aliases) {
-    this.aliases = aliases;
+      UnresponsiveBrokerDetector detector) {
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
@@ -188,8 +185,7 @@ public final class MetadataHandler implements EncodingHandler {
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     cache.setView(view);
     limitCacheSize(format);
-    List<Broker> brokers =
-        aliases.addAliases(request, ClusterNodes.listBrokers(view), System.nanoTime());
+    List<Broker> brokers = ClusterNodes.listBrokers(view);
     if (brokers.isEmpty()) {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");

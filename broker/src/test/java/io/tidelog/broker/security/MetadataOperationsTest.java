@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
-import io.tidelog.broker.discovery.DepartedBrokerAliases;
 import io.tidelog.broker.discovery.MetadataHandler;
 import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
 import io.tidelog.broker.network.ApiRegistry;
@@ -58,8 +57,7 @@ class MetadataOperationsTest {
             () -> view,
             access,
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
-            new UnresponsiveBrokerDetector(0, view, _ -> {}),
-            new DepartedBrokerAliases(0));
+            new UnresponsiveBrokerDetector(0, view, _ -> {}));
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
 
