@@ -7,3 +7,7 @@
 
 **Not reproduced.** One run of `findings/limits/librdkafka_departures.py` took 20 consumers with synchronous commits through 13 kills, 6 freezes that ended in a kill,
 and 6 scale-ins from five brokers to two. Each committed again within 2.2 s after the brokers had ended.
+
+**Reproduced** afterwards in 1 of the [7 aged runs](J39.md), with seed 62 at `61bef2ec`. The stack confirms a synchronous `rd_kafka_commit`. The thread's last log entry,
+8 minutes before the end, was a refused connection to its coordinator. The run noticed it only at the end, because the group's other member counts as progress.
+Two runs with `debug=cgrp,broker` did not show it.

@@ -16,3 +16,5 @@ receive the one response times out (by reading).
 whose address changes, is not restricted, and could take this broker's answer for the departed one's.
 
 **Tests.** `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader` fails without the fix. `DepartedBrokerAliasesTest` covers the evidence and the restriction.
+
+**Undone,** because it caused the wrong answers of [departures-1](departures-1.md). The test with the real client is an expected failure.

@@ -69,7 +69,12 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
-| J5, clients-6 | Fixed as reported. [J5.md](J5.md) and [clients-6.md](clients-6.md) name what remains | None |
+| J5 | Fixed as reported: see [J5.md](J5.md) | None for the rest, which was found by reading |
+| clients-6 | The fix was undone: see [departures-1.md](departures-1.md) | `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader` |
+| frameworks-5 | Partly fixed: see [frameworks-5.md](frameworks-5.md) | `findings/frameworks/abort-during-move.py` |
+| procedures-1 | Not tried | `findings/procedures/status_misses_lost_wal.py` |
+| monitoring-1 | Not tried | `findings/monitoring/recreated_topic_offsets.py` |
+| J4, J6 | Reproduced, and no fix was tried: see [J4.md](J4.md) and [J6.md](J6.md) | None: each showed once in 7 long runs |
 | clients-8 | Moves are fixed; see [clients-8.md](clients-8.md) | `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` |
 | J9 | Partly fixed: see [J9.md](J9.md) | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
@@ -79,7 +84,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |
 | J7, J8, J21, J22, J26, J47, J48, J49 | Tried; each has a file in this directory | None: speed figures, or not reproduced. The README names their commands |
-| J4, J6, J39, J45, J46, J50, J53, J55 | Not tried | The same |
+| J39, J50 | Not reproduced: see [J39.md](J39.md) and [J50.md](J50.md) | The same |
+| J45, J46, J53 | Not tried | The same |
 
 ## Gaps in the tests
 
@@ -87,7 +93,6 @@ These are defects of the tests and their reports, so no test of the product show
 
 | Id | Gap |
 |---|---|
-| J23 | The results in `docs/fault-test.md` omit the failures of aged seeds 51 and 62, which [open-findings.md](open-findings.md) has |
 | J56 | `COPIED_HISTORY` subtracts the broker's own count of maintenance reads, and allows a quarter of the stored bytes |
 | J57 | Below four cores, the aged run is skipped and the rate is quartered. Without user namespaces, the fault test is skipped |
 | J58 | The `load` profile has no retention and no stock clients, and two bounds on cost were loosened |

@@ -1,0 +1,9 @@
+# J4: a Java Admin client completed no call for 120 s
+
+**Found by** the aged fault test with seed 62, without a log of the client. That test now keeps the clients' logs and stacks.
+
+**Reproduced** in 1 of 3 [runs of that seed](J39.md), again after 574 faults. During the faults, an ApiVersions request to broker 1 got no answer, and then a metadata update failed.
+For 123 s the client logged no disconnect and completed no offset fetch or query, although the faults had ended and other clients continued. It resumed
+when it closed that connection, 127 s after the request.
+
+**No fix was tried.**
