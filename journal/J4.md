@@ -6,4 +6,7 @@
 For 123 s the client logged no disconnect and completed no offset fetch or query, although the faults had ended and other clients continued. It resumed
 when it closed that connection, 127 s after the request.
 
-**No fix was tried.**
+**Cause,** from that log and the source of Java 4.4. The Admin client gives ApiVersions a timeout of one hour. Without a ready connection, `leastLoadedNode` prefers
+one that is in its handshake to any new one. Every metadata update and coordinator lookup therefore waited for that connection. Probably the fault had dropped the broker's close.
+
+**No fix was tried.** The client sends nothing in that state, so no response can reach it.
