@@ -19,3 +19,6 @@ The fixes of outages and failover were measured in the same way:
 | `fada2820` | 21.7, 20.5, 23.9 | 11.5, 10.9, 12.7 | 22.1, 20.2, 26.4 | 62, 5, 69 |
 
 The medians of the CPU time are equal. Three brokers do not show what the probe connections between 120 would cost.
+
+With the fixes of clients and operations, and the batch checks of J38, the same comparison gave 21.1, 22.0 and 19.7 CPU s/GB, against 21.5, 19.2 and 20.3 for `8f42828f`.
+The acknowledgement p99 was 21.2, 24.2 and 20.7 ms, against 22.9, 18.4 and 20.1.
