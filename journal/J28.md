@@ -12,3 +12,5 @@ form of Fetch, a broker has left within 60 s, and it has paused for 200 ms, as i
 any move of its partitions, it then receives its uncommitted records again.
 
 **Test.** `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart`.
+
+**Undone,** because it probably caused [rejoin-1](rejoin-1.md). The test is an expected failure.

@@ -55,7 +55,7 @@ final class FetchEvaluator {
         return false;
       }
     }
-    if (request.mayBeFenced || request.forcesRejoin) {
+    if (request.mayBeFenced) {
       setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
       return false;
     }

@@ -48,7 +48,6 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final FetchRequest request = new FetchRequest();
   private final ColdReadScheduler coldReads;
   private final FetchPlan plan;
-  private final KafkaJsRejoinTrigger rejoinTrigger = new KafkaJsRejoinTrigger();
 
   private Phase phase = Phase.IDLE;
   private Errors sessionError = Errors.NONE;
@@ -98,11 +97,6 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
             : TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs);
     startNs = connection.getTimeNs();
     deadlineNs = startNs + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
-    request.forcesRejoin =
-        !session.getCandidates().isEmpty()
-            && request.isFromKafkaJs(connection.getClient(), session.getCandidates().getFirst())
-            && rejoinTrigger.shouldRejoin(
-                service.departures.getLastTimeNs(), startNs - lastResponseNs, startNs);
     phase = Phase.WAITING;
     return this;
   }

@@ -34,9 +34,6 @@ final class FetchRequest {
   /** Whether the broker lacks evidence that it still owns its partitions. */
   boolean mayBeFenced;
 
-  /** Whether the partitions must get an error that makes the consumer join its group again. */
-  boolean forcesRejoin;
-
   /**
    * Whether the connection belongs to a consumer of {@code @platformatic/kafka}. It sends no
    * ApiVersions there, repeats the topic for each partition, and sets the last fetched epoch.

@@ -29,7 +29,6 @@ public final class FetchService implements Log.Listener {
   final FenceCheck fenceCheck;
   final TrafficMetrics metrics;
   final int maxResponseBytes;
-  final BrokerDepartures departures;
   final FetchEntryBudget entryBudget = new FetchEntryBudget(HeapShare.getBytes(6));
   private final List<FetchLoop> loops;
   private final AtomicInteger lastSessionId = new AtomicInteger();
@@ -49,8 +48,6 @@ public final class FetchService implements Log.Listener {
         networkLoops.stream()
             .map(loop -> new FetchLoop(loop.getScheduler(), directory, pacer))
             .toList();
-    departures = new BrokerDepartures(directory.getLog().getView());
-    directory.getLog().addListener(departures);
     directory.getLog().addListener(this);
   }
 

@@ -74,6 +74,7 @@ class StaleMetadataTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "J28", deterministic = false)
   void kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart() {
     Programs.requirePrecondition(
         ClientProgram.KAFKAJS.isInstalled(), "KafkaJS is not installed; see .ci/install-clients");
