@@ -29,10 +29,10 @@ public final class Programs {
     return program.orElseThrow();
   }
 
-  /** Skips the test without user namespaces, also if CI is set: a CI host may forbid them. */
+  /** See {@link #requirePrecondition} for a machine without user namespaces. */
   public static void assumeUserNamespaces() throws IOException, InterruptedException {
     String command = "unshare --user --map-root-user --net --pid --fork --mount-proc true";
-    assumeTrue(
+    requirePrecondition(
         new ProcessBuilder(command.split(" ", -1)).start().waitFor() == 0,
         "This machine forbids user namespaces");
   }

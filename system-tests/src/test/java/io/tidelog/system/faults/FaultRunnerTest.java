@@ -3,15 +3,20 @@ package io.tidelog.system.faults;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
+import io.tidelog.tools.checker.Anomaly;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Assumptions;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,43 +25,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs {@code tidelog fault-test} briefly. Its files stay in {@code target/clusters}. */
 class FaultRunnerTest {
   private static final int TIMEOUT_MINUTES = 10;
-  private static final boolean HAS_FOUR_CORES = Runtime.getRuntime().availableProcessors() >= 4;
+  private static final int RECORDS_PER_SECOND = 1000;
+  private static final Pattern ANOMALY_COUNT = Pattern.compile("([A-Z_]+)=[0-9]+");
 
-  /** At the default rate, two cores delay a send beyond the 5 s limit of a move. */
-  private static final int RECORDS_PER_SECOND = HAS_FOUR_CORES ? 1000 : 250;
+  /** A loaded host can exceed the time limits that the checks of these anomalies assume. */
+  private static final Set<Anomaly> REPORT_ONLY_ANOMALIES =
+      Set.of(Anomaly.SLOW_REQUEST, Anomaly.FALSE_FENCING);
+
+  /** The two parameterized tests share one run of each profile. */
+  private static final Map<String, Path> DIRECTORIES_BY_PROFILE = new HashMap<>();
 
   @ParameterizedTest
   @ValueSource(strings = {"small", "aged"})
   void survivesOneRoundOfFaults(String profile) throws IOException, InterruptedException {
-    Programs.assumeUserNamespaces();
-    Assumptions.assumeTrue(
-        !profile.equals("aged") || HAS_FOUR_CORES,
-        "The aged profile saturates fewer than 4 cores before the first fault");
-    Path directory =
-        Files.createTempDirectory(
-            Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");
+    Path directory = runProfileOnce(profile);
 
-    try (CommandRun run =
-        CommandRun.startCommand(
-            Map.of(),
-            "fault-test",
-            "--profile",
-            profile,
-            "--faults",
-            8,
-            "--rate",
-            RECORDS_PER_SECOND,
-            "--output",
-            directory)) {
-      assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
-      run.assertExitCode(0);
-    }
-
-    assertTrue(Files.readString(directory.resolve("report.txt")).contains("No violation"));
+    String report = Files.readString(directory.resolve("report.txt"));
+    assertTrue(
+        REPORT_ONLY_ANOMALIES.containsAll(parseAnomalies(report)), directory + ": " + report);
     List<String> steps = Files.readAllLines(directory.resolve("faults.log"));
     assertTrue(
         steps.stream().filter(step -> step.contains(" heal ")).count() >= 8, steps::toString);
     assertTrue(Files.readString(directory.resolve("latency.svg")).contains("<polyline"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"small", "aged"})
+  @ExpectedFailure(bug = "J59", deterministic = false)
+  void delaysNoRequestAndFencesNoProducer(String profile) throws IOException, InterruptedException {
+    String report = Files.readString(runProfileOnce(profile).resolve("report.txt"));
+
+    assertTrue(
+        Collections.disjoint(REPORT_ONLY_ANOMALIES, parseAnomalies(report)),
+        () -> report.substring(report.indexOf("Violations: ")));
   }
 
   @Test
@@ -81,5 +82,48 @@ class FaultRunnerTest {
         .assertErrorContains("already holds a run");
 
     assertFalse(Files.exists(directory.resolve("faults.log")));
+  }
+
+  /** Returns the output directory. */
+  private static synchronized Path runProfileOnce(String profile)
+      throws IOException, InterruptedException {
+    Programs.assumeUserNamespaces();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    Programs.requirePrecondition(
+        coreCount >= 4, "The fault test requires 4 cores; coreCount=" + coreCount);
+    if (DIRECTORIES_BY_PROFILE.containsKey(profile)) {
+      return DIRECTORIES_BY_PROFILE.get(profile);
+    }
+    Path directory =
+        Files.createTempDirectory(
+            Files.createDirectories(Path.of("target", "clusters")), "FaultRunnerTest-");
+    try (CommandRun run =
+        CommandRun.startCommand(
+            Map.of(),
+            "fault-test",
+            "--profile",
+            profile,
+            "--faults",
+            8,
+            "--rate",
+            RECORDS_PER_SECOND,
+            "--output",
+            directory)) {
+      assertTrue(run.getProcess().waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES), run::toString);
+      Path reportFile = directory.resolve("report.txt");
+      assertTrue(Files.exists(reportFile), run::toString);
+      run.assertExitCode(parseAnomalies(Files.readString(reportFile)).isEmpty() ? 0 : 1);
+    }
+    DIRECTORIES_BY_PROFILE.put(profile, directory);
+    return directory;
+  }
+
+  private static List<Anomaly> parseAnomalies(String report) {
+    return report
+        .lines()
+        .filter(line -> line.startsWith("Violations: "))
+        .flatMap(line -> ANOMALY_COUNT.matcher(line).results())
+        .map(match -> Anomaly.valueOf(match.group(1)))
+        .toList();
   }
 }

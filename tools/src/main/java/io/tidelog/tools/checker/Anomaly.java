@@ -8,7 +8,7 @@ public enum Anomaly {
   CONFLICTING_OFFSET,
   /** One value was observed at two offsets: it was stored twice, or it moved. */
   DUPLICATE,
-  /** A partition without transactions has an unused offset. */
+  /** An offset was assigned to neither a record nor a transaction marker. */
   OFFSET_GAP,
   /** Offsets contradict one producer's order, or the real-time order of two sends. */
   REORDERED_WRITE,
@@ -46,6 +46,13 @@ public enum Anomaly {
   COPIED_HISTORY,
   /** With moves but no fault, a send took over 5 seconds, or failed in spite of retries. */
   SLOW_MOVE,
+  /**
+   * With moves but no fault, a fetch, an offset commit or a step of a transaction took over 5
+   * seconds, or that step failed.
+   */
+  SLOW_REQUEST,
+  /** A transactional producer was fenced without a successor or a transaction timeout. */
+  FALSE_FENCING,
   /** A client reported an error that no tolerated fault may cause, such as an offset reset. */
   CLIENT_ERROR,
   /** A client or node did not resume after the faults were healed. */

@@ -25,6 +25,10 @@ record CompactionChecks(
     Violations<Anomaly> violations) {
   void runChecks() {
     checkRemainingRecords();
+    // Compaction also removes transaction markers, whose number no client knows.
+    if (!WriteChecks.hasTransactions(sends)) {
+      checkOffsetCount();
+    }
     var lastEntriesByKey = new HashMap<Long, Entry>();
     read.entries().forEach(entry -> lastEntriesByKey.put(Values.getKey(entry.valueId()), entry));
     sends.stream()
@@ -48,6 +52,18 @@ record CompactionChecks(
                                 last);
                           }
                         }));
+  }
+
+  private void checkOffsetCount() {
+    long maxRecordCount = sends.stream().filter(send -> send.outcome() != Outcome.FAILED).count();
+    if (read.endOffset() > maxRecordCount) {
+      violations.addViolation(
+          Anomaly.OFFSET_GAP,
+          "%s has endOffset=%d after maxRecordCount=%d",
+          read.partition(),
+          read.endOffset(),
+          maxRecordCount);
+    }
   }
 
   private void checkRemainingRecords() {

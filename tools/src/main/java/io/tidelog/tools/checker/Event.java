@@ -144,11 +144,45 @@ public sealed interface Event {
   record Fault(String type, String description, long startNs, long endNs) implements Event {}
 
   /**
-   * An operation failed by a known defect of the client, which only a fault or a timeout may
-   * trigger.
+   * A sequence error for a batch at {@code baseSequence} ended a producer, by a known defect of the
+   * client that only a fault or a timeout may trigger. The producer writes one partition.
    */
-  record ClientDefect(String description, long startNs, long endNs, boolean mayHaveTimedOut)
+  record ClientDefect(
+      String producer, int baseSequence, long startNs, long endNs, boolean mayHaveTimedOut)
       implements Event {}
+
+  /** The blocking calls of a transactional producer. */
+  enum TransactionOperation {
+    INITIALIZE,
+    SEND_OFFSET,
+    COMMIT,
+    ABORT
+  }
+
+  /**
+   * One call of a transactional producer that writes {@code topic}.
+   *
+   * @param resent whether the client may have abandoned an attempt, which can take effect later
+   */
+  record TransactionCall(
+      String producer,
+      String topic,
+      TransactionOperation operation,
+      long startNs,
+      long endNs,
+      boolean succeeded,
+      boolean resent)
+      implements Event {}
+
+  /**
+   * The only producer of a transactional id was told that its epoch is stale.
+   *
+   * @param startNs the start of the transaction or the initialization that failed
+   */
+  record Fencing(String producer, String error, long startNs, long endNs) implements Event {}
+
+  /** The offsets of a partition's transaction markers, read after its {@link FinalRead}. */
+  record MarkerRead(TopicPartition partition, List<Long> offsets) implements Event {}
 
   /** A violation that needs no analysis, such as a crash or an exception in a client. */
   record Failure(Anomaly anomaly, String description, long timeNs) implements Event {}

@@ -52,7 +52,11 @@ record RecreationChecks(
     var read = new FinalRead(scan.partition(), false, 0, scan.endOffset(), scan.entries());
     var checks =
         new WriteChecks(ObservedLog.createLog(read, read, generationSends, List.of()), violations);
-    checks.runChecks(WriteChecks.hasTransactions(sends));
+    checks.runChecks();
+    // A scan does not read transaction markers.
+    if (!WriteChecks.hasTransactions(sends)) {
+      checks.checkOffsetsAreDense(List.of());
+    }
   }
 
   private static Send withUnknownOutcome(Send send) {

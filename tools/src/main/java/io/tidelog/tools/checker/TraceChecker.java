@@ -12,7 +12,6 @@ import io.tidelog.tools.checker.Event.KeyCompaction;
 import io.tidelog.tools.checker.Event.OffsetCommit;
 import io.tidelog.tools.checker.Event.OffsetFetch;
 import io.tidelog.tools.checker.Event.OffsetQuery;
-import io.tidelog.tools.checker.Event.Outcome;
 import io.tidelog.tools.checker.Event.Poll;
 import io.tidelog.tools.checker.Event.Send;
 import io.tidelog.tools.checker.Event.SizeLimit;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -31,10 +29,13 @@ import org.apache.kafka.common.TopicPartition;
 public final class TraceChecker {
   private record Position(String group, TopicPartition partition) {}
 
-  private static final long MAX_MOVE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
-
   /** A move may transfer producer state and heartbeats, which are far below this share. */
   private static final double MAX_MOVED_HISTORY_RATIO = 0.25;
+
+  /** The limit for a longer history is this constant plus {@link #MAX_MOVED_STATE_RATIO} of it. */
+  private static final long MAX_MOVE_OVERHEAD_BYTES = 2 << 20;
+
+  private static final double MAX_MOVED_STATE_RATIO = 0.02;
 
   private final ClientTrace trace;
   private final Violations<Anomaly> violations = new Violations<>();
@@ -57,11 +58,20 @@ public final class TraceChecker {
     checker.checkLogs(logs);
     checker.checkTransactionsAndOffsets(logs);
     checker.checkAppendTimes();
-    checker.checkClientDefects();
+    checker.checkClientDefects(logs);
     checker.checkLimitsWereReached();
-    checker.checkMoveDelays();
+    for (FaultFreePeriod period : trace.getEvents(FaultFreePeriod.class)) {
+      new MoveDelayChecks(trace, period, checker.violations).runChecks();
+    }
+    new FencingChecks(trace, checker.violations).runChecks();
     checker.checkMoveTraffic();
     return checker.violations;
+  }
+
+  /** Returns whether {@code move} received more bytes than a move without a copy may. */
+  public static boolean exceedsTrafficLimit(IdleMove move, ClientTrace trace) {
+    double storedBytes = (double) trace.countStoredBytes();
+return (double) move.receivedBytes() > Math.min(MAX_MOVED_HISTORY_RATIO * storedBytes, MAX_MOVE_OVERHEAD_BYTES + MAX_MOVED_STATE_RATIO * storedBytes);
   }
 
   private List<ObservedLog> createLogs() {
@@ -111,8 +121,15 @@ public final class TraceChecker {
     var limitsByPartition = groupEvents(SizeLimit.class, SizeLimit::partition);
     var expirationsByPartition = groupEvents(Expiration.class, Expiration::partition);
     List<Subscription> subscriptions = trace.getEvents(Subscription.class);
+    var markerReadsByPartition = groupEvents(Event.MarkerRead.class, Event.MarkerRead::partition);
     for (ObservedLog log : logs) {
-      new WriteChecks(log, violations).runChecks(WriteChecks.hasTransactions(log.sends()));
+      List<Long> markerOffsets =
+          markerReadsByPartition.getOrDefault(log.partition(), List.of()).stream()
+              .flatMap(read -> read.offsets().stream())
+              .toList();
+      var writeChecks = new WriteChecks(log, violations);
+      writeChecks.runChecks();
+      writeChecks.checkOffsetsAreDense(markerOffsets);
       var readChecks = new ReadChecks(log, violations);
       readChecks.checkPolls();
       TopicPartition partition = log.partition();
@@ -166,7 +183,7 @@ public final class TraceChecker {
     }
   }
 
-  private void checkClientDefects() {
+  private void checkClientDefects(List<ObservedLog> logs) {
     List<Event.Fault> faults = trace.getEvents(Event.Fault.class);
     for (Event.ClientDefect defect : trace.getEvents(Event.ClientDefect.class)) {
       if (!defect.mayHaveTimedOut()
@@ -175,6 +192,24 @@ public final class TraceChecker {
                   fault ->
                       fault.startNs() <= defect.endNs() && fault.endNs() >= defect.startNs())) {
         violations.addViolation(Anomaly.CLIENT_ERROR, "%s without a fault or a timeout", defect);
+      }
+      // The sequence error itself is right only for a batch that follows a gap.
+      long storedRecordCount =
+          logs.stream()
+              .flatMap(
+                  log ->
+                      log.sends().stream()
+                          .filter(
+                              send ->
+                                  send.producer().equals(defect.producer())
+                                      && log.offsetsByValue().containsKey(send.valueId())))
+              .count();
+      if (defect.baseSequence() <= storedRecordCount) {
+        violations.addViolation(
+            Anomaly.CLIENT_ERROR,
+            "%s has no sequence gap after storedRecordCount=%d",
+            defect,
+            storedRecordCount);
       }
     }
   }
@@ -189,31 +224,12 @@ public final class TraceChecker {
     }
   }
 
+  /** A copy recurs with every move, whereas a scheduled maintenance job reads its objects once. */
   private void checkMoveTraffic() {
-    for (IdleMove move : trace.getEvents(IdleMove.class)) {
-      long storedBytes = trace.countStoredBytes();
-      if ((double) move.receivedBytes() > MAX_MOVED_HISTORY_RATIO * (double) storedBytes) {
-        violations.addViolation(Anomaly.COPIED_HISTORY, "%s of storedBytes=%d", move, storedBytes);
-      }
-    }
-  }
-
-  /** A producer without retries may be refused, but it too must get its response in time. */
-  private void checkMoveDelays() {
-    var recreatedPartitions =
-        groupEvents(Event.TopicDeletion.class, Event.TopicDeletion::partition).keySet();
-    for (FaultFreePeriod period : trace.getEvents(FaultFreePeriod.class)) {
-      for (Send send : trace.getEvents(Send.class)) {
-        long deadlineNs = send.startNs() + MAX_MOVE_DELAY_NS;
-        if (send.transactionId() == Event.NO_TRANSACTION
-            && !recreatedPartitions.contains(send.partition())
-            && send.startNs() >= period.startNs()
-            && Math.min(deadlineNs, send.endNs()) <= period.endNs()
-            && (send.endNs() > deadlineNs
-                || (send.idempotent() && send.outcome() != Outcome.SUCCEEDED))) {
-          violations.addViolation(Anomaly.SLOW_MOVE, "%s", send);
-        }
-      }
+    List<IdleMove> moves = trace.getEvents(IdleMove.class);
+    if (!moves.isEmpty() && moves.stream().allMatch(move -> exceedsTrafficLimit(move, trace))) {
+      violations.addViolation(
+          Anomaly.COPIED_HISTORY, "%s of storedBytes=%d", moves, trace.countStoredBytes());
     }
   }
 

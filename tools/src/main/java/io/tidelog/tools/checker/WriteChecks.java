@@ -17,14 +17,10 @@ record WriteChecks(ObservedLog log, Violations<Anomaly> violations) {
     return sends.stream().anyMatch(send -> send.transactionId() != Event.NO_TRANSACTION);
   }
 
-  void runChecks(boolean hasTransactions) {
+  void runChecks() {
     checkOffsetsAreStable();
     checkSendOutcomes();
     checkOrder();
-    // Transaction markers use offsets that no consumer sees.
-    if (!hasTransactions) {
-      checkOffsetsAreDense();
-    }
   }
 
   private void checkOffsetsAreStable() {
@@ -105,11 +101,12 @@ record WriteChecks(ObservedLog log, Violations<Anomaly> violations) {
     }
   }
 
-  private void checkOffsetsAreDense() {
+  /** Transaction markers use offsets that no consumer sees. */
+  void checkOffsetsAreDense(List<Long> markerOffsets) {
+    Stream<Long> usedOffsets =
+        Stream.concat(log.valuesByOffset().keySet().stream(), markerOffsets.stream()).sorted();
     long expectedOffset = 0;
-    for (long offset :
-        Stream.concat(log.valuesByOffset().keySet().stream(), Stream.of(log.endOffset()))
-            .toList()) {
+    for (long offset : Stream.concat(usedOffsets, Stream.of(log.endOffset())).toList()) {
       if (offset != expectedOffset) {
         violations.addViolation(
             Anomaly.OFFSET_GAP,

@@ -17,11 +17,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,10 @@ public final class LibrdkafkaProducer implements ProducerClient {
   private static final int METADATA_TIMEOUT_MS = 60_000;
   private static final int TRANSACTION_CALL_TIMEOUT_MS = 15_000;
   private static final int VERSION_2_3 = 0x02030000;
+  private static final Pattern REWOUND_SEQUENCE_ERROR =
+      Pattern.compile("rewound sequence number.*?base seq ([0-9]+)");
+  private static final Set<String> FENCING_ERRORS =
+      Set.of("_FENCED", "PRODUCER_FENCED", "INVALID_PRODUCER_EPOCH");
   private static final long FULL_QUEUE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   // Constants of rdkafka.h, without the prefix RD_KAFKA_.
@@ -88,15 +97,21 @@ public final class LibrdkafkaProducer implements ProducerClient {
   }
 
   /**
-   * Returns whether a defect of librdkafka before 2.3 has ended this producer. Those versions count
-   * a batch that timed out as acknowledged, so a sequence error for its retry is fatal.
+   * Returns the base sequence of the batch at which a defect of librdkafka before 2.3 has ended
+   * this producer. Those versions count a batch that timed out as acknowledged, so a sequence error
+   * for its retry is fatal.
    */
-  public boolean hasRewoundSequenceDefect() {
+  public OptionalInt findRewoundSequence() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment text = arena.allocate(Librdkafka.ERROR_TEXT_SIZE_BYTES);
-      return library.callInt("version") < VERSION_2_3
-          && library.callInt("fatal_error", client, text, text.byteSize()) != 0
-          && text.getString(0).contains("rewound sequence number");
+      if (library.callInt("version") >= VERSION_2_3
+          || library.callInt("fatal_error", client, text, text.byteSize()) == 0) {
+        return OptionalInt.empty();
+      }
+      Matcher matcher = REWOUND_SEQUENCE_ERROR.matcher(text.getString(0));
+      return matcher.find()
+          ? OptionalInt.of(Integer.parseInt(matcher.group(1)))
+          : OptionalInt.empty();
     }
   }
 
@@ -236,7 +251,11 @@ public final class LibrdkafkaProducer implements ProducerClient {
     if (error.address() != 0) {
       String message = library.callString("error_string", error);
       boolean retriable = library.callInt("error_is_retriable", error) != 0;
+      boolean fenced = FENCING_ERRORS.contains(library.callString("error_name", error));
       library.callVoid("error_destroy", error);
+      if (fenced) {
+        throw new ProducerFencedException(message);
+      }
       throw retriable ? new TimeoutException(message) : new KafkaException(message);
     }
   }

@@ -21,9 +21,8 @@ final class BackgroundLoad implements Benchmark.Listener {
 
   private static final String ARGUMENTS =
       "--rate 22 --partitions 1000 --warmup 0 --duration 1000000 --timeout 300"
-          + " --client light --light-threads 2 --light-fetch-interval-ms 20"
-          + " --producers 4 --linger-ms 25 --consumers 2 --topic-prefix load"
-          + " --topic-config retention.ms=-1 --topic-config message.timestamp.after.max.ms="
+          + " --producers 8 --consumers 2 --topic-prefix load"
+          + " --topic-config retention.ms=180000 --topic-config message.timestamp.after.max.ms="
           + Long.MAX_VALUE;
 
   private final CompletableFuture<Void> firstSample = new CompletableFuture<>();

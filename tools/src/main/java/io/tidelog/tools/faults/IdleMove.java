@@ -9,18 +9,16 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
-import io.tidelog.tools.harness.ClusterHarness;
+import io.tidelog.tools.checker.TraceChecker;
 import io.tidelog.tools.workload.Workload;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /**
  * Moves every partition of a cluster without clients, and counts the bytes that the router delivers
- * to brokers meanwhile. A copy of the history would be among them, whatever its source. The reads
- * of maintenance jobs, which start on their own schedule, are subtracted, and so is the lowest rate
- * of heartbeats and polls before the move.
+ * to brokers meanwhile. A copy of the history would be among them, whatever its source. Only the
+ * lowest rate of heartbeats and polls before the move is subtracted.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
   private record Sample(long timeNs, long receivedBytes) {}
@@ -30,9 +28,22 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
 
   private static final Duration BASELINE_INTERVAL = Duration.ofMillis(700);
   private static final int BASELINE_COUNT = 3;
-  private static final Duration MAX_READ_DURATION = Duration.ofMillis(300);
 
+  /**
+   * A scheduled maintenance job can coincide with a move, so a move above the traffic limit is
+   * repeated, each time to a broker that the partition has not had in this measurement.
+   */
   void moveAllPartitions() {
+    for (int moveCount = 1; moveCount < cluster.getNodes(Role.BROKER).size(); moveCount++) {
+      Event.IdleMove move = measureMove();
+      trace.addEvent(move);
+      if (!TraceChecker.exceedsTrafficLimit(move, trace)) {
+        return;
+      }
+    }
+  }
+
+  private Event.IdleMove measureMove() {
     try (var admin = new ClusterAdmin(cluster.getCluster().getClientSettings())) {
       Polling.sleepFor(SETTLING_DURATION);
       ClusterView view = admin.fetchView();
@@ -72,9 +83,8 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
 
       Sample end = takeSample();
       long idleBytes = Math.round(idleBytesPerNs * (double) (end.timeNs() - start.timeNs()));
-      trace.addEvent(
-          new Event.IdleMove(
-              partitions.size(), end.receivedBytes() - start.receivedBytes() - idleBytes));
+      return new Event.IdleMove(
+          partitions.size(), end.receivedBytes() - start.receivedBytes() - idleBytes);
     }
   }
 
@@ -83,29 +93,8 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
     return current == null || current.leaderEpoch() > previous.leaderEpoch();
   }
 
-  /** Reads the interfaces' counters while no job reads, since a job counts only completed reads. */
   private Sample takeSample() {
-    var samples = new ArrayList<Sample>();
-    Polling.waitUntil(
-        "no maintenance job reads objects",
-        Workload.PROGRESS_TIMEOUT,
-        () -> {
-          long maintenanceBytes = countMaintenanceBytes();
-          samples.add(new Sample(trace.getTimeNs(), countReceivedBytes() - maintenanceBytes));
-          Polling.sleepFor(MAX_READ_DURATION);
-          return countMaintenanceBytes() == maintenanceBytes;
-        });
-    return samples.getLast();
-  }
-
-  private long countMaintenanceBytes() {
-    return (long)
-        cluster.getNodes(Role.BROKER).stream()
-            .mapToDouble(
-                node ->
-                    ClusterHarness.sumMetric(
-                        node, "tidelog_history_object_bytes_total", "\"maintenance\"", "\"get\""))
-            .sum();
+    return new Sample(trace.getTimeNs(), countReceivedBytes());
   }
 
   private long countReceivedBytes() {

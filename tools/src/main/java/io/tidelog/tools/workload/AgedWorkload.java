@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -183,19 +184,20 @@ public final class AgedWorkload {
             partition,
             Event.NO_TRANSACTION,
             () -> {
-              boolean hasDefect = client.hasRewoundSequenceDefect();
-              if (hasDefect) {
+              OptionalInt baseSequence = client.findRewoundSequence();
+              if (baseSequence.isPresent()) {
                 context
                     .getTrace()
                     .addEvent(
                         new Event.ClientDefect(
-                            name + " rewound its sequence",
+                            name,
+                            baseSequence.getAsInt(),
                             startNs,
                             context.getTimeNs(),
                             Duration.ofNanos(context.getTimeNs() - startNs).toMillis()
                                 >= timeoutMs));
               }
-              return !hasDefect;
+              return baseSequence.isEmpty();
             });
       }
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Consumes as a member of a group, and commits what it has received a few times per second. */
 final class GroupMember implements Actor {
-  private static final long COMMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long COMMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final WorkloadContext context;
   private final String group;

@@ -1,7 +1,10 @@
 package io.tidelog.tools.workload;
 
+import io.tidelog.tools.checker.Event.Fencing;
 import io.tidelog.tools.checker.Event.Outcome;
 import io.tidelog.tools.checker.Event.Transaction;
+import io.tidelog.tools.checker.Event.TransactionCall;
+import io.tidelog.tools.checker.Event.TransactionOperation;
 import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.Librdkafka;
 import io.tidelog.tools.client.ProducerClient;
@@ -12,6 +15,8 @@ import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +41,7 @@ final class TransactionWriter implements Actor {
   private final RecordFormat format;
   private final Map<String, ?> overrides;
   private @Nullable RecordingProducer currentProducer;
+  private long stepStartNs;
 
   TransactionWriter(
       WorkloadContext context,
@@ -58,10 +64,12 @@ final class TransactionWriter implements Actor {
   @Override
   public void runStep() throws InterruptedException {
     Thread.sleep(random.nextInt(40));
+    stepStartNs = context.getTimeNs();
     try {
       runTransaction(currentProducer == null ? initializeProducer() : currentProducer);
     } catch (KafkaException e) {
       LOG.info("{} replaces its producer after {}", name, e.toString());
+      reportFencing(e);
       abandonProducer();
     }
   }
@@ -73,7 +81,7 @@ final class TransactionWriter implements Actor {
     }
     config.putAll(overrides);
     currentProducer = context.createProducer(library, name, config).withFormat(format);
-    currentProducer.client().initTransactions();
+    recordCall(TransactionOperation.INITIALIZE, currentProducer.client()::initTransactions);
     return currentProducer;
   }
 
@@ -90,12 +98,14 @@ final class TransactionWriter implements Actor {
         recorder.sendRecord(
             partitions.get(random.nextInt(partitions.size())), transactionId, () -> false);
       }
-      producer.sendOffset(context.qualifyName(name), offsetPartition, transactionId);
+      recordCall(
+          TransactionOperation.SEND_OFFSET,
+          () -> producer.sendOffset(context.qualifyName(name), offsetPartition, transactionId));
       int percentile = random.nextInt(100);
       if (percentile < ABANDON_PERCENT) {
         abandonProducer();
       } else if (percentile < ABORT_PERCENT) {
-        producer.abortTransaction();
+        recordCall(TransactionOperation.ABORT, producer::abortTransaction);
       } else {
         commitRequestNs = context.getTimeNs();
         outcome = Outcome.UNKNOWN;
@@ -123,14 +133,48 @@ final class TransactionWriter implements Actor {
   /** Throws if the outcome is unknown. */
   private Outcome commitTransaction(ProducerClient producer) {
     try {
-      producer.commitTransaction();
+      recordCall(TransactionOperation.COMMIT, producer::commitTransaction);
       return Outcome.SUCCEEDED;
     } catch (TimeoutException e) {
       throw e;
     } catch (KafkaException e) {
       LOG.info("{} aborts after {}", name, e.toString());
-      producer.abortTransaction();
+      reportFencing(e);
+      recordCall(TransactionOperation.ABORT, producer::abortTransaction);
       return Outcome.FAILED;
+    }
+  }
+
+  private void recordCall(TransactionOperation operation, Runnable call) {
+    long startNs = context.getTimeNs();
+    boolean succeeded = false;
+    try {
+      call.run();
+      succeeded = true;
+    } finally {
+      context
+          .getTrace()
+          .addEvent(
+              new TransactionCall(
+                  name,
+                  partitions.getFirst().topic(),
+                  operation,
+                  startNs,
+                  context.getTimeNs(),
+                  succeeded,
+                  context.hasRequestTimeoutElapsed(startNs)));
+    }
+  }
+
+  private void reportFencing(KafkaException error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ProducerFencedException
+          || cause instanceof InvalidProducerEpochException) {
+        context
+            .getTrace()
+            .addEvent(new Fencing(name, cause.toString(), stepStartNs, context.getTimeNs()));
+        return;
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static io.tidelog.tools.client.ClientLibrary.JAVA;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientTrace;
+import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.Event.FinalRead;
 import io.tidelog.tools.checker.Event.Subscription;
 import io.tidelog.tools.client.ClientLibrary;
@@ -14,9 +15,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** Drives real Java and librdkafka clients against a cluster, and records what they observe. */
@@ -70,6 +73,7 @@ public final class Workload {
     workload.startTransactionWriters();
     workload.startDeletions();
     workload.startLongTimeoutWriter(options.getRecordsPerSecond());
+    workload.startLongTimeoutClients(options.getSeed());
     return workload;
   }
 
@@ -108,6 +112,12 @@ public final class Workload {
   public void finishRun() throws InterruptedException {
     writers.stopActors(PROGRESS_TIMEOUT.plus(context.getClients().maxOutage()));
     Map<TopicPartition, Long> lastOffsets = new ConcurrentHashMap<>();
+    Set<TopicPartition> transactionalPartitions =
+        trace.getEvents(Event.Send.class).stream()
+            .filter(send -> send.transactionId() != Event.NO_TRANSACTION)
+            .map(Event.Send::partition)
+            .filter(partition -> !cleanupTopics.getCompactedPartitions().contains(partition))
+            .collect(Collectors.toSet());
     var finalReaders = new ActorGroup(trace);
     for (TopicPartition partition : checkedPartitions) {
       finalReaders.startLoop(
@@ -116,6 +126,10 @@ public final class Workload {
           () -> {
             List<FinalRead> reads =
                 new PartitionReader(context, admin, partition).readInBothModes();
+            if (transactionalPartitions.contains(partition)) {
+              trace.addEvent(
+                  new MarkerReader(context, admin, partition).readMarkers(reads.getFirst()));
+            }
             reads.forEach(trace::addEvent);
             reads.getLast().entries().forEach(entry -> lastOffsets.put(partition, entry.offset()));
           });
@@ -253,6 +267,44 @@ public final class Workload {
         context.createProducer(JAVA, "java-long-timeout", config),
         context.getPlainPartitions(),
         recordsPerSecond / 10);
+  }
+
+  /** Shows a fetch, an offset commit or a transaction's request that got no response. */
+  private void startLongTimeoutClients(long seed) throws InterruptedException {
+    String group = context.qualifyName("long-timeout-reader");
+    var consumer =
+        new RecordingConsumer(
+            context,
+            JAVA,
+            group,
+            false,
+            Map.of("request.timeout.ms", LONG_REQUEST_TIMEOUT_MS, "group.id", group));
+    consumer.assignPartitions(context.getRetainedPartitions(), 0);
+    trace.addEvent(new Subscription(group, context.getRetainedPartitions()));
+    readers.startLoop(
+        group,
+        () -> {
+          long commitTimeNs = context.getTimeNs() + GroupMember.COMMIT_INTERVAL_NS;
+          while (context.getTimeNs() < commitTimeNs) {
+            consumer.pollRecords();
+          }
+          var _ = consumer.commitPositions();
+        },
+        consumer::close);
+
+    String name = "long-timeout-transactions";
+    startOffsetFetches(name);
+    // A generator from seeds would change the random choices of the aged clients.
+    writers.startActor(
+        name,
+        new TransactionWriter(
+            context,
+            name,
+            context.getTransactionalPartitions(),
+            JAVA,
+            RecordFormat.PLAIN,
+            Map.of("request.timeout.ms", LONG_REQUEST_TIMEOUT_MS),
+            new Random(seed)));
   }
 
   private void startTransactionWriters() throws InterruptedException {

@@ -19,6 +19,16 @@ import org.junit.jupiter.api.Test;
 /** The checks of deletion, retention, key compaction and re-created topics. */
 class CleanupChecksTest extends TraceFixture {
   @Test
+  void detectsCompactedPartitionWithMoreOffsetsThanSends() {
+    trace.addEvent(new Event.KeyCompaction(PARTITION));
+    addSend(101, Event.Outcome.SUCCEEDED, 1);
+    addFinalLog(1, 101);
+    assertAnomalies(Anomaly.OFFSET_GAP);
+    addSend(100, Event.Outcome.UNKNOWN, -1);
+    assertAnomalies();
+  }
+
+  @Test
   void acceptsRetentionAfterTheFinalRead() {
     addValidLog();
     trace.addEvent(new Event.Expiration(PARTITION, 100, 20));

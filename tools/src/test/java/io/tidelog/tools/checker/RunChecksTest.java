@@ -1,5 +1,6 @@
 package io.tidelog.tools.checker;
 
+import java.util.stream.LongStream;
 import static io.tidelog.tools.checker.Anomaly.CLIENT_ERROR;
 import static io.tidelog.tools.checker.Anomaly.NODE_CRASH;
 import static io.tidelog.tools.checker.Anomaly.NO_PROGRESS;
@@ -11,6 +12,8 @@ import static io.tidelog.tools.checker.Event.Outcome.UNKNOWN;
 import io.tidelog.tools.checker.Event.FaultFreePeriod;
 import io.tidelog.tools.checker.Event.Send;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks of moves and the validity of a run. */
 class RunChecksTest extends TraceFixture {
@@ -67,10 +70,18 @@ class RunChecksTest extends TraceFixture {
   @Test
   void detectsMoveThatTransfersTheRecords() {
     addValidLog();
+    for (int moveCount = 0; moveCount < 3; moveCount++) {
+      trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 3));
+      assertAnomalies(Anomaly.COPIED_HISTORY);
+    }
+  }
+
+  @Test
+  void acceptsTrafficThatDoesNotRecurWithTheNextMove() {
+    addValidLog();
+    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes()));
     trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 10));
     assertAnomalies();
-    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes()));
-    assertAnomalies(Anomaly.COPIED_HISTORY);
   }
 
   @Test
@@ -85,10 +96,29 @@ class RunChecksTest extends TraceFixture {
   @Test
   void acceptsClientDefectOnlyWithAFaultOrATimeout() {
     trace.addEvent(new Event.Fault("kill broker", "broker-0", 10, 20));
-    trace.addEvent(new Event.ClientDefect("defect", 15, 25, false));
-    trace.addEvent(new Event.ClientDefect("defect", 30, 40, true));
+    trace.addEvent(new Event.ClientDefect("purging", 2, 15, 25, false));
+    trace.addEvent(new Event.ClientDefect("purging", 2, 30, 40, true));
     assertAnomalies();
-    trace.addEvent(new Event.ClientDefect("defect", 21, 25, false));
+    trace.addEvent(new Event.ClientDefect("purging", 2, 21, 25, false));
     assertAnomalies(CLIENT_ERROR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void detectsSequenceErrorWithoutAGapDuringAFault(int baseSequence) {
+    addValidLog();
+    trace.addEvent(new Event.Fault("kill broker", "broker-0", 10, 20));
+    trace.addEvent(new Event.ClientDefect("producer-100", 2, 15, 25, true));
+    assertAnomalies();
+    trace.addEvent(new Event.ClientDefect("producer-100", baseSequence, 15, 25, true));
+    assertAnomalies(CLIENT_ERROR);
+  }
+
+  @Test
+  void detectsMoveThatCopiesAFifthOfALongHistory() {
+    long[] offsetsAndValues = LongStream.range(0, 200_000).map(index -> index / 2).toArray();
+    addFinalLog(offsetsAndValues);
+    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 5));
+    assertAnomalies(Anomaly.COPIED_HISTORY);
   }
 }

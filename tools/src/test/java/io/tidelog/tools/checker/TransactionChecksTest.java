@@ -14,6 +14,7 @@ import io.tidelog.tools.checker.Event.Outcome;
 import io.tidelog.tools.checker.Event.Poll;
 import io.tidelog.tools.checker.Event.Send;
 import io.tidelog.tools.checker.Event.Transaction;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,25 @@ class TransactionChecksTest extends TraceFixture {
   void detectsLostTransaction() {
     addTransaction(SUCCEEDED);
     assertAnomalies(TORN_TRANSACTION);
+  }
+
+  @Test
+  void detectsOffsetWithoutARecordOrAMarker() {
+    trace.addEvent(new Send("producer", true, PARTITION, 100, 7, 0, 10, SUCCEEDED, 0));
+    trace.addEvent(new Transaction(7, 50, SUCCEEDED));
+    addSend(101, SUCCEEDED, 3);
+    addFinalLog(0, 100, 3, 101);
+    trace.addEvent(new Event.MarkerRead(PARTITION, List.of(1L)));
+    assertAnomalies(Anomaly.OFFSET_GAP);
+    trace.addEvent(new Event.MarkerRead(PARTITION, List.of(2L)));
+    assertAnomalies();
+  }
+
+  @Test
+  void detectsMarkerAtTheOffsetOfARecord() {
+    addTransaction(SUCCEEDED, 0, 100, 1, 101);
+    trace.addEvent(new Event.MarkerRead(PARTITION, List.of(1L)));
+    assertAnomalies(Anomaly.OFFSET_GAP);
   }
 
   @Test
@@ -116,6 +136,7 @@ class TransactionChecksTest extends TraceFixture {
                     new Send(
                         "producer", true, PARTITION, 100 + offset, 7, 0, 10, SUCCEEDED, offset)));
     trace.addEvent(new Transaction(7, 50, outcome));
+    trace.addEvent(new Event.MarkerRead(PARTITION, List.of(2L)));
     trace.addEvent(new FinalRead(PARTITION, false, 0, 3, createEntries(0, 100, 1, 101)));
     trace.addEvent(new FinalRead(PARTITION, true, 0, 3, createEntries(visibleOffsetsAndValues)));
   }

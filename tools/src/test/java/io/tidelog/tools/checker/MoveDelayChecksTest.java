@@ -1,0 +1,113 @@
+package io.tidelog.tools.checker;
+
+import static io.tidelog.tools.checker.Anomaly.SLOW_REQUEST;
+import static io.tidelog.tools.checker.Event.Outcome.SUCCEEDED;
+
+import io.tidelog.tools.checker.Event.TransactionOperation;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The 5 s bound for fetches, offset commits and transactions, in a period of 12 s without faults.
+ */
+class MoveDelayChecksTest extends TraceFixture {
+  @BeforeEach
+  void addFaultFreePeriod() {
+    trace.addEvent(new Event.FaultFreePeriod(0, 12 * SECOND_NS));
+  }
+
+  @Test
+  void detectsSlowFetch() {
+    addPolls(1, 7);
+    assertAnomalies(SLOW_REQUEST);
+  }
+
+  @Test
+  void acceptsFetchAtTheLimit() {
+    addPolls(1, 6);
+    assertAnomalies();
+  }
+
+  @Test
+  void acceptsSlowFetchAfterARebalance() {
+    addPolls(-1, 7);
+    assertAnomalies();
+  }
+
+  @Test
+  void detectsSlowOffsetCommit() {
+    addOffsetCommit(0, 5);
+    addOffsetCommit(8, 20);
+    assertAnomalies();
+    addOffsetCommit(6, 20);
+    assertAnomalies(SLOW_REQUEST);
+  }
+
+  @Test
+  void detectsSlowTransactionalSend() {
+    trace.addEvent(
+        new Event.Send("producer", true, PARTITION, 100, 7, 0, 6 * SECOND_NS, SUCCEEDED, 0));
+    trace.addEvent(new Event.Transaction(7, 50, SUCCEEDED));
+    addFinalLog(0, 100);
+    assertAnomalies(SLOW_REQUEST);
+  }
+
+  @Test
+  void detectsSlowTransactionCallUnlessItsTopicIsDeleted() {
+    addTransactionCall(0, 5, true);
+    assertAnomalies();
+    addTransactionCall(0, 6, true);
+    assertAnomalies(SLOW_REQUEST);
+    trace.addEvent(new Event.TopicDeletion(PARTITION, 0));
+    assertAnomalies();
+  }
+
+  @Test
+  void detectsFailedTransactionCall() {
+    addTransactionCall(11, 13, false);
+    assertAnomalies();
+    addTransactionCall(1, 2, false);
+    assertAnomalies(SLOW_REQUEST);
+  }
+
+  /** Adds a poll of the first record after 1 s, and a second poll of the others. */
+  private void addPolls(long secondPosition, long secondTimeSeconds) {
+    addValidLog();
+    trace.addEvent(new Event.Subscription("reader", List.of(PARTITION)));
+    trace.addEvent(new Event.Poll("reader", PARTITION, true, SECOND_NS, 0, createEntries(0, 100)));
+    trace.addEvent(
+        new Event.Poll(
+            "reader",
+            PARTITION,
+            true,
+            secondTimeSeconds * SECOND_NS,
+            secondPosition,
+            createEntries(1, 101, 2, 102)));
+  }
+
+  private void addOffsetCommit(long startSeconds, long endSeconds) {
+    trace.addEvent(
+        new Event.OffsetCommit(
+            "group",
+            PARTITION,
+            1,
+            Event.NO_TRANSACTION,
+            startSeconds * SECOND_NS,
+            endSeconds * SECOND_NS,
+            SUCCEEDED,
+            true));
+  }
+
+  private void addTransactionCall(long startSeconds, long endSeconds, boolean succeeded) {
+    trace.addEvent(
+        new Event.TransactionCall(
+            "producer",
+            PARTITION.topic(),
+            TransactionOperation.COMMIT,
+            startSeconds * SECOND_NS,
+            endSeconds * SECOND_NS,
+            succeeded,
+            false));
+  }
+}
