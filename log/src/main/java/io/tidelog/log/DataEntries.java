@@ -3,6 +3,7 @@ package io.tidelog.log;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.wal.CorruptWalException;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * The payload of a data frame: entries of an 8-byte partition id and a record batch, whose header
@@ -50,6 +51,16 @@ final class DataEntries {
       }
       visitor.visitEntry(getKey(buffer, batchIndex), buffer, batchIndex);
       index = batchIndex + sizeBytes;
+    }
+  }
+
+  /** Detects a batch that changed before the checksum of its frame was computed. */
+  static void verifyBatch(ByteBuf buffer, int batchIndex) {
+    if (buffer.getByte(batchIndex + RecordBatches.MAGIC_OFFSET) != RecordBatch.MAGIC_VALUE_V2
+        || !RecordBatches.wrapBatch(buffer, batchIndex).isValid()) {
+      throw new CorruptWalException(
+          "Batch of %s at baseOffset=%d has an invalid magic byte or checksum",
+          getKey(buffer, batchIndex), RecordBatches.getBaseOffset(buffer, batchIndex));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.BatchRange;
 import io.tidelog.wal.CorruptWalException;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -103,6 +104,7 @@ final class TailReader {
             copyBatches(
                 segment.buffer(),
                 segment.findBatches(tail.key, offset, endOffset).toArray(),
+                offset,
                 maxBytes));
   }
 
@@ -128,7 +130,8 @@ final class TailReader {
     }
   }
 
-  private static PeerResponse copyBatches(ByteBuf buffer, int[] indexes, int maxBytes) {
+  private static PeerResponse copyBatches(
+      ByteBuf buffer, int[] indexes, long offset, int maxBytes) {
     if (indexes.length == 0) {
       throw new CorruptWalException("A segment lacks the batches that its tail's state lists");
     }
@@ -142,12 +145,28 @@ final class TailReader {
       batchCount++;
       totalBytes += sizeBytes;
     }
+    verifyBatches(buffer, Arrays.copyOf(indexes, batchCount), offset);
     ByteBuf output = Unpooled.wrappedBuffer(new byte[totalBytes]).clear();
     for (int batch = 0; batch < batchCount; batch++) {
       output.writeBytes(buffer, indexes[batch], RecordBatches.getSizeBytes(buffer, indexes[batch]));
     }
     return new PeerResponse.TailBatches(
         output.array(), RecordBatches.getEndOffset(buffer, indexes[batchCount - 1]));
+  }
+
+  /** Throws unless the batches are intact and consecutive, and the first has {@code offset}. */
+  private static void verifyBatches(ByteBuf buffer, int[] indexes, long offset) {
+    long expectedOffset = Math.min(offset, RecordBatches.getBaseOffset(buffer, indexes[0]));
+    for (int index : indexes) {
+      DataEntries.verifyBatch(buffer, index);
+      long baseOffset = RecordBatches.getBaseOffset(buffer, index);
+      if (baseOffset != expectedOffset) {
+        throw new CorruptWalException(
+            "Batch of %s has baseOffset=%d, expected %d",
+            DataEntries.getKey(buffer, index), baseOffset, expectedOffset);
+      }
+      expectedOffset = RecordBatches.getEndOffset(buffer, index);
+    }
   }
 
   private CompletableFuture<PeerResponse> searchRuns(WalTail tail, PeerRequest.SearchTail request) {
@@ -196,6 +215,7 @@ final class TailReader {
       if (search.canImprove(
           RecordBatches.getBaseOffset(buffer, index),
           RecordBatches.getMaxTimestamp(buffer, index))) {
+        DataEntries.verifyBatch(buffer, index);
         search.offerMatch(
             RecordBatches.findOffset(buffer, index, request.timestamp(), request.startOffset()));
       }

@@ -199,8 +199,10 @@ final class WalRecovery {
                 frame,
                 payloadIndex,
                 payloadSizeBytes,
-                (key, buffer, index) ->
-                    replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view));
+                (key, buffer, index) -> {
+                  DataEntries.verifyBatch(buffer, index);
+                  replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view);
+                });
     CompletableFuture<Long> end;
     if (committedEndPosition != Wal.UNKNOWN_END) {
       end =

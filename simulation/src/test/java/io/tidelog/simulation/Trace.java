@@ -63,9 +63,9 @@ final class Trace {
     isTolerated = CORRUPTION_REPORT.asPredicate();
   }
 
-  /** For tests in which any exception may be logged, as long as no node stops. */
-  void tolerateErrors() {
-    isTolerated = _ -> true;
+  /** Also tolerates the logged errors that contain a match of {@code regex}. */
+  void tolerateErrors(String regex) {
+    isTolerated = isTolerated.or(Pattern.compile(regex).asPredicate());
   }
 
   /** Records a violation, which ends the current event, unless a fault can explain the error. */

@@ -60,7 +60,7 @@ class WalContainmentTest {
     var inconsistent =
         new Partition(
             partition.partitionId(), partition.leaderEpoch(), partition.walEpoch(), null, 0, tails);
-    cluster.getTrace().tolerateErrors();
+    cluster.getTrace().tolerateErrors("has no state for Tail");
     recoverer.applyUpdate(
         new ClusterUpdate(
             view.version(),
@@ -87,7 +87,7 @@ class WalContainmentTest {
     SimulatedCluster cluster = scenario.cluster;
     SimulatedBroker recoverer = cluster.getBroker(RECOVERER_ID);
     scenario.produceBytes(scenario.createProducer(100), 10_000, 1_000);
-    cluster.getTrace().tolerateErrors();
+    cluster.getTrace().tolerateErrors("Injected lack of direct memory");
     recoverer.failNextTransfer();
     cluster.getBroker(0).killProcess(false);
 
@@ -107,7 +107,7 @@ class WalContainmentTest {
     scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);
     cluster.getScheduler().runFor(1_000);
     Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
-    cluster.getTrace().tolerateErrors();
+    cluster.getTrace().tolerateErrors("CorruptWalException|A flush has found a corrupt frame");
     cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
         .map(StoredFrame::new)
         .filter(frame -> frame.getChecksumSeed() == WalLayout.of(wal).dataRing().checksumSeed())
@@ -186,7 +186,14 @@ class WalContainmentTest {
 
     List<ReferenceLog> damagedReferences = List.copyOf(cluster.getReferences().subList(0, 2));
     cluster.getReferences().removeAll(damagedReferences);
-    cluster.getTrace().tolerateErrors();
+    cluster.getTrace().tolerateCorruption();
+    // The decoders of a snapshot leave their range checks to the JDK.
+    cluster
+        .getTrace()
+        .tolerateErrors(
+            "^Cannot recover walEpoch="
+                + wal.walEpoch()
+                + " .*(BufferUnderflow|IndexOutOfBounds|NoSuchElement|IllegalArgument)Exception");
     cluster.getObjects().setUnavailable(false);
     SimulatedBroker recoverer = cluster.getBroker(RECOVERER_ID);
     for (int round = 0; round < 4; round++) {

@@ -36,7 +36,7 @@ class WalFollowerTest {
   void keepsNoStateBeyondItsMemoryLimit(String maxMemoryBytes) {
     Scenario scenario =
         killWriterAndEraseStateRing(Map.of("wal.follower.memory.bytes", maxMemoryBytes));
-    scenario.cluster.getTrace().tolerateErrors();
+    scenario.cluster.getTrace().tolerateCorruption();
 
     scenario.runUntil(() -> getEventCount(scenario, LogEvent.WAL_CORRUPT) > 0);
 

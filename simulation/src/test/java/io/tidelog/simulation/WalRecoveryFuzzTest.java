@@ -8,6 +8,7 @@ import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,12 +35,23 @@ class WalRecoveryFuzzTest {
     ZEROED_BLOCK,
     RANDOM_BLOCK,
     MISDIRECTED_BLOCK,
-    /** Reaches the parsers behind the checksum. Wrong content cannot be detected then. */
+    /**
+     * Reaches the parsers behind the checksum. A changed field of the state ring may be
+     * undetectable.
+     */
     VALID_CHECKSUM
   }
 
   private enum Target {
     ANY_BLOCK,
+    /** Two to eight blocks, each selected as for {@link #ANY_BLOCK}. The markers stay intact. */
+    SEVERAL_BLOCKS,
+    /** Both marker blocks, and one of the {@link #LAST_FRAMES}. */
+    MARKERS_AND_LAST_FRAME,
+    /** The first block of any data frame, after the state ring has described them all. */
+    DATA_FRAME,
+    /** The first block of one of the last two state frames. */
+    STATE_FRAME,
     /** The last two data frames of a broker that is killed under load. */
     LAST_FRAMES
   }
@@ -72,13 +84,38 @@ class WalRecoveryFuzzTest {
     assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "VALID_CHECKSUM")
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void recoversEverythingOrReportsSeveralDamagedBlocks(Damage damage) {
+    Map<Outcome, Integer> counts = runCases(damage, Target.SEVERAL_BLOCKS, CASE_COUNT / 4);
+    assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
+  }
+
+  @Test
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void servesNoChangedBatchUnderAValidFrameChecksum() {
+    Map<Outcome, Integer> counts =
+        runCases(Damage.VALID_CHECKSUM, Target.DATA_FRAME, CASE_COUNT / 2);
+    assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
+    assertFalse(counts.containsKey(Outcome.WRONG_CONTENT), counts::toString);
+  }
+
   @Test
   @ExpectedFailure(bug = "J38", deterministic = false)
   @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void servesNoWrongContentUnderAValidChecksum() {
-    Map<Outcome, Integer> counts = runCases(Damage.VALID_CHECKSUM, Target.ANY_BLOCK, 50);
+    Map<Outcome, Integer> counts = runCases(Damage.VALID_CHECKSUM, Target.STATE_FRAME, 50);
 
     assertFalse(counts.containsKey(Outcome.WRONG_CONTENT), counts::toString);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J38", deterministic = false)
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged() {
+    Map<Outcome, Integer> counts = runCases(Damage.RANDOM_BLOCK, Target.MARKERS_AND_LAST_FRAME, 20);
+    assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
   }
 
   private static Map<Outcome, Integer> runCases(Damage damage, Target target, int caseCount) {
@@ -94,6 +131,7 @@ class WalRecoveryFuzzTest {
             || e.getMessage().startsWith("[no unexpected error]")) {
           throw new AssertionError("damage=" + damage + ", seed=" + seed, e);
         }
+        System.out.println("target=" + target + ", seed=" + seed + ": " + e.getMessage());
         outcome = Outcome.WRONG_CONTENT;
       }
       counts.merge(outcome, 1, Integer::sum);
@@ -118,11 +156,33 @@ class WalRecoveryFuzzTest {
     Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
     fillWal(scenario, random);
     // An idle broker rotates its snapshots too, and then writes no further state frame.
-    cluster.getScheduler().runFor(target == Target.LAST_FRAMES || random.nextBoolean() ? 0 : 1_500);
+    boolean killedUnderLoad =
+        switch (target) {
+          case LAST_FRAMES, MARKERS_AND_LAST_FRAME -> true;
+          case DATA_FRAME -> false;
+          case ANY_BLOCK, SEVERAL_BLOCKS, STATE_FRAME -> random.nextBoolean();
+        };
+    cluster.getScheduler().runFor(killedUnderLoad ? 0 : 1_500);
     cluster.getBroker(0).killProcess(true);
     cluster.getScheduler().runFor(10);
     Map<Long, byte[]> blocks = cluster.getVolumes().getStorage().getBlocks(wal.volumeId());
-    damageBlock(selectBlock(blocks, WalLayout.of(wal), target, random), blocks, damage, random);
+    List<byte[]> markerBlocks =
+        blocks.values().stream()
+            .filter(
+                block ->
+                    new StoredFrame(block).getChecksumSeed()
+                        == WalLayout.of(wal).markers().checksumSeed())
+            .toList();
+    for (int count = target == Target.SEVERAL_BLOCKS ? random.nextInt(2, 9) : 1;
+        count > 0;
+        count--) {
+      byte[] block = selectBlock(blocks, WalLayout.of(wal), target, random);
+      boolean preserved = target == Target.SEVERAL_BLOCKS && markerBlocks.contains(block);
+      damageBlock(preserved ? block.clone() : block, blocks, damage, random);
+    }
+    if (target == Target.MARKERS_AND_LAST_FRAME) {
+      markerBlocks.forEach(block -> damageBlock(block, blocks, damage, random));
+    }
 
     cluster.getTrace().tolerateCorruption();
     cluster.getObjects().setUnavailable(false);
@@ -161,14 +221,15 @@ class WalRecoveryFuzzTest {
   private static byte[] selectBlock(
       Map<Long, byte[]> blocks, WalLayout layout, Target target, RandomGenerator random) {
     List<byte[]> all = List.copyOf(blocks.values());
+    Ring ring = target == Target.STATE_FRAME ? layout.stateRing() : layout.dataRing();
     List<StoredFrame> lastFrames =
         all.stream()
             .map(StoredFrame::new)
-            .filter(frame -> frame.getChecksumSeed() == layout.dataRing().checksumSeed())
+            .filter(frame -> frame.getChecksumSeed() == ring.checksumSeed())
             .sorted(Comparator.comparingLong(StoredFrame::getPosition).reversed())
-            .limit(2)
+            .limit(target == Target.DATA_FRAME ? all.size() : 2)
             .toList();
-    if (target == Target.LAST_FRAMES && !lastFrames.isEmpty()) {
+    if (target != Target.ANY_BLOCK && target != Target.SEVERAL_BLOCKS && !lastFrames.isEmpty()) {
       return lastFrames.get(random.nextInt(lastFrames.size())).block();
     }
     // The markers and the state ring come first, and recovery reads much more of them.
