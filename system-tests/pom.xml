@@ -109,4 +109,31 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- .ci/run installs the release that UpgradeTest upgrades node by node. -->
+    <profile>
+      <id>rolling-upgrade</id>
+      <activation>
+        <property>
+          <name>!release.launcher</name>
+        </property>
+        <file>
+          <exists>${basedir}/../.tools/rolling-release/tidelog</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <rolling.release.launcher>${project.basedir}/../.tools/rolling-release/tidelog</rolling.release.launcher>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

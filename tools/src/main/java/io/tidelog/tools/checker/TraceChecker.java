@@ -71,7 +71,10 @@ public final class TraceChecker {
   /** Returns whether {@code move} received more bytes than a move without a copy may. */
   public static boolean exceedsTrafficLimit(IdleMove move, ClientTrace trace) {
     double storedBytes = (double) trace.countStoredBytes();
-return (double) move.receivedBytes() > Math.min(MAX_MOVED_HISTORY_RATIO * storedBytes, MAX_MOVE_OVERHEAD_BYTES + MAX_MOVED_STATE_RATIO * storedBytes);
+    return (double) move.receivedBytes()
+        > Math.min(
+            MAX_MOVED_HISTORY_RATIO * storedBytes,
+            MAX_MOVE_OVERHEAD_BYTES + MAX_MOVED_STATE_RATIO * storedBytes);
   }
 
   private List<ObservedLog> createLogs() {

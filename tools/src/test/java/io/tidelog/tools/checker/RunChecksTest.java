@@ -1,6 +1,5 @@
 package io.tidelog.tools.checker;
 
-import java.util.stream.LongStream;
 import static io.tidelog.tools.checker.Anomaly.CLIENT_ERROR;
 import static io.tidelog.tools.checker.Anomaly.NODE_CRASH;
 import static io.tidelog.tools.checker.Anomaly.NO_PROGRESS;
@@ -11,6 +10,7 @@ import static io.tidelog.tools.checker.Event.Outcome.UNKNOWN;
 
 import io.tidelog.tools.checker.Event.FaultFreePeriod;
 import io.tidelog.tools.checker.Event.Send;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
