@@ -66,7 +66,6 @@ class StateCapacityTest {
   void keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal() {
     var scenario = new Scenario(2, 1);
     SimulatedBroker broker = scenario.cluster.getBroker(0);
-    scenario.cluster.getTrace().tolerateErrors();
     broker
         .getFailures()
         .armFailure(FailureInjector.Site.SEGMENT_ALLOCATION, true, () -> broker.killProcess(false));
