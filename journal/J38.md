@@ -17,3 +17,5 @@ cache's index; it was not measured. An invalid batch in the scanned frames now k
 |---|---|---|
 | A field of a state frame changes under a valid checksum (4 of 62 cases), or the partition id or offset of a batch that no state record describes yet | The result is a WAL that a broker could have written | `servesNoWrongContentUnderAValidChecksum` |
 | The markers that cover the last frame are damaged together with it. The recovery then ends before acknowledged records | A crash that tears a marker and the next frame leaves the same blocks. Two invalid markers could be reported; that was not tried | `losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` |
+
+**Review.** The expected failure now changes only state frames. Contrary to the above, no test therefore shows a changed batch that no state record describes yet.

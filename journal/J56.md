@@ -9,3 +9,5 @@ scheduled job does not. The limit is the lower of a quarter of the stored bytes 
 A copy that only some moves make would pass.
 
 **Tests.** `RunChecksTest.detectsMoveThatTransfersTheRecords` and `detectsMoveThatCopiesAFifthOfALongHistory`.
+
+**Review.** The independent review found this weaker than both earlier checks, because a copy in only the first move passes. J56 stays open.

@@ -31,7 +31,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
-| J38 | Not tried | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum` |
+| J38 | [Fixed for batches](J38.md); open for state frames and markers | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` |
 | control-3 | See [control-3.md](control-3.md) | `findings/control/fast_clock_blocks_retention.py` |
 | procedures-2 | Not tried. It is the cost of [evidence-4](evidence-4.md) | `findings/procedures/containers_on_three_hosts_stop_retention.py` |
 | frameworks-4 | Not tried | None in CI: `findings/frameworks/migration-under-faults.py` downloads MirrorMaker |
@@ -79,7 +79,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J9 | Partly fixed: see [J9.md](J9.md) | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
 | J19 | See [J19.md](J19.md) | `StalledProducerThreadTest.keepsTheProducerUsableAfterABatchWasOvertaken` |
-| J20 | Not tried | `findings/limits/timeout_after_purge_is_fatal.py` |
+| J20 | The client's error was not tried; [the checker is stricter](J20.md) | `findings/limits/timeout_after_purge_is_fatal.py` |
 | J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
@@ -90,12 +90,11 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 
 ## Gaps in the tests
 
-These are defects of the tests and their reports, so no test of the product shows them. None was tried.
+These are defects of the tests and their reports, so no test of the product shows them.
 
 | Id | Gap |
 |---|---|
-| J56 | `COPIED_HISTORY` subtracts the broker's own count of maintenance reads, and allows a quarter of the stored bytes |
-| J57 | Below four cores, the aged run is skipped and the rate is quartered. Without user namespaces, the fault test is skipped |
-| J58 | The `load` profile has no retention and no stock clients, and two bounds on cost were loosened |
-| J59 | The 5 s bound is not checked for fetches, commits or transactions. Dense offsets are not checked with transactions or compaction. False fencing passes |
-| J60 | Amazon S3, EBS and the loss of a physical disk's write cache were never tested. The models and the takeover test on devices are outside CI |
+| J56 | The limit is tighter, but one passing move of three suffices, which the review called weaker. Idle traffic is subtracted |
+| J58 | Two bounds on cost remain loosened |
+| J59 | CI only reports `SLOW_REQUEST` and `FALSE_FENCING`. Dense offsets are not checked in transactional partitions that are compacted or re-created |
+| J60 | See [what is not tested](../docs/verification.md#not-tested) |
