@@ -157,7 +157,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
             sessionError,
             sessionError == Errors.NONE ? session.getSessionId() : 0,
             throttleMs > 0 ? throttleMs : guard.chargeBytes(sizeBytes),
-            connection.getClient().getListenerName());
+            connection.getClient());
     loop.responseWriter.writeResponse(output, request, header, entries);
     if (sessionError == Errors.NONE) {
       session.commitResponse(service.metrics, principalCounters);

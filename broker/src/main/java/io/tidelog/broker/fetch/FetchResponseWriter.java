@@ -3,11 +3,13 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.CachedSegment;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.ReadablePartition;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchResponseWriter implements HotReader.BatchConsumer {
   /** The fields of a response that precede its topics. */
-  record Header(Errors error, int sessionId, int throttleMs, String listenerName) {}
+  record Header(Errors error, int sessionId, int throttleMs, ClientState client) {}
 
   private static final int CURRENT_LEADER_TAG = 1;
   private static final int NO_READ_REPLICA = -1;
@@ -62,8 +64,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       buffer.writeShort(header.error().code()).writeInt(header.sessionId());
     }
     try {
-      writeTopics(entries);
-      hints.writeResponseTags(writer, header.listenerName());
+      writeTopics(entries, header.client());
+      hints.writeResponseTags(writer, header.client().getListenerName());
       writer.endResponse(startIndex);
       if (!insertions.isEmpty()) {
         buffer.setInt(startIndex, buffer.getInt(startIndex) + insertedBytes);
@@ -76,15 +78,11 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
 
   @Override
   public void acceptBatch(CachedSegment segment, int index, int sizeBytes) {
-    if (sizeBytes < MIN_UNCOPIED_BATCH_BYTES) {
-      writer.getBuffer().writeBytes(segment.getBuffer(), index, sizeBytes);
-    } else {
-      insertBytes(segment.getBuffer().slice(index, sizeBytes), segment);
-    }
+    writeBatch(segment.getBuffer(), index, sizeBytes, segment);
   }
 
   @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
-  private void writeTopics(List<FetchEntry> entries) {
+  private void writeTopics(List<FetchEntry> entries, ClientState client) {
     int topicCountIndex = writer.reserveLength();
     int topicCount = 0;
     for (int index = 0; index < entries.size(); ) {
@@ -98,7 +96,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       int partitionCount = 0;
       for (; index < entries.size() && entries.get(index).topic == topic; index++) {
         if (isListed(entries.get(index))) {
-          writeEntry(entries.get(index));
+          writeEntry(entries.get(index), client);
           partitionCount++;
         }
       }
@@ -116,7 +114,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         || entry.hasNewOffsets();
   }
 
-  private void writeEntry(FetchEntry entry) {
+  private void writeEntry(FetchEntry entry, ClientState client) {
     // After an error, this client repeats the whole request at one broker until it gives up. A read
     // replica that it does not know makes it refresh its metadata and regroup its partitions.
     boolean redirected = request.fromPlatformatic && entry.error == Errors.NOT_LEADER_OR_FOLLOWER;
@@ -133,7 +131,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     if (entry.recordBytes == 0) {
       beginRecords(List.of(), redirected ? UNKNOWN_READ_REPLICA : NO_READ_REPLICA, 0);
     } else if (coldResult == null) {
-      writeHotRecords(entry);
+      writeHotRecords(entry, client);
     } else {
       ByteBuf batches =
           coldResult.batches().slice(coldResult.batches().readerIndex(), entry.recordBytes);
@@ -144,7 +142,17 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         aborted = sorter.listTransactions();
       }
       beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
-      insertBytes(batches, null);
+      if (needsReplacement(entry, client, aborted)) {
+        var replacer = new AbortedBatchReplacer(aborted);
+        int lengthIndex = buffer.writerIndex() - Integer.BYTES;
+        for (int index = 0;
+            index < entry.recordBytes;
+            index += RecordBatches.getSizeBytes(batches, index)) {
+          writeOrReplaceBatch(replacer, lengthIndex, batches, index, null);
+        }
+      } else {
+        insertBytes(batches, null);
+      }
     }
     hints.writePartitionTags(
         writer,
@@ -153,7 +161,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         request.version >= FetchRequest.FIRST_HINT_VERSION ? entry.error : Errors.NONE);
   }
 
-  private void writeHotRecords(FetchEntry entry) {
+  private void writeHotRecords(FetchEntry entry, ClientState client) {
     ReadablePartition partition = requireNonNull(entry.partition);
     int startIndex = writer.getBuffer().writerIndex();
     List<AbortedTransaction> aborted =
@@ -173,11 +181,53 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       aborted = sorter.listTransactions();
     }
     beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
-    if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, this)) {
+    HotReader.BatchConsumer consumer = this;
+    if (needsReplacement(entry, client, aborted)) {
+      var replacer = new AbortedBatchReplacer(aborted);
+      int lengthIndex = writer.getBuffer().writerIndex() - Integer.BYTES;
+      consumer =
+          (segment, index, _) ->
+              writeOrReplaceBatch(replacer, lengthIndex, segment.getBuffer(), index, segment);
+    }
+    if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, consumer)) {
       // The batches were evicted after the plan. The next request starts a cold read.
       entry.recordBytes = 0;
       writer.getBuffer().writerIndex(startIndex);
       beginRecords(List.of(), NO_READ_REPLICA, 0);
+    }
+  }
+
+  private boolean needsReplacement(
+      FetchEntry entry, ClientState client, List<AbortedTransaction> aborted) {
+    return !aborted.isEmpty() && request.readCommitted && request.isFromKafkaJs(client, entry);
+  }
+
+  /**
+   * Corrects the records' length at {@code lengthIndex}, which has 4 bytes in KafkaJS's version.
+   */
+  private void writeOrReplaceBatch(
+      AbortedBatchReplacer replacer,
+      int lengthIndex,
+      ByteBuf source,
+      int index,
+      @Nullable CachedSegment segment) {
+    ByteBuf buffer = writer.getBuffer();
+    int startIndex = buffer.writerIndex();
+    int sizeBytes = RecordBatches.getSizeBytes(source, index);
+    if (replacer.tryWriteReplacement(source, index, buffer)) {
+      int replacementBytes = buffer.writerIndex() - startIndex;
+      buffer.setInt(lengthIndex, buffer.getInt(lengthIndex) - sizeBytes + replacementBytes);
+    } else {
+      writeBatch(source, index, sizeBytes, segment);
+    }
+  }
+
+  private void writeBatch(
+      ByteBuf source, int index, int sizeBytes, @Nullable CachedSegment segment) {
+    if (sizeBytes < MIN_UNCOPIED_BATCH_BYTES) {
+      writer.getBuffer().writeBytes(source, index, sizeBytes);
+    } else {
+      insertBytes(source.slice(index, sizeBytes), segment);
     }
   }
 
