@@ -3,7 +3,6 @@ package io.tidelog.broker.network;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +39,6 @@ public final class ClientState {
 
   private final InetSocketAddress address;
   private final String listenerName;
-  private final long openTimeNs = System.nanoTime();
   private final LostRangeTracker lostRanges = new LostRangeTracker();
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
@@ -55,7 +53,6 @@ public final class ClientState {
   private volatile boolean metadataAnswered;
   private volatile boolean idleCloseRequested;
   private volatile BooleanSupplier idleCloseCondition = () -> false;
-  private volatile OptionalLong closeTimeNs = OptionalLong.empty();
   private volatile boolean onlySetupRequests = true;
   private volatile long noticeTimeNs;
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
@@ -185,10 +182,6 @@ public final class ClientState {
     bootstrapConnection = true;
   }
 
-  public long getOpenTimeNs() {
-    return openTimeNs;
-  }
-
   void recordApi(ApiKeys apiKey) {
     if (!SETUP_APIS.contains(apiKey)) {
       onlySetupRequests = false;
@@ -198,19 +191,6 @@ public final class ClientState {
   /** Returns whether the connection has sent nothing but its handshake and Metadata. */
   public boolean hasOnlySetupRequests() {
     return onlySetupRequests;
-  }
-
-  /** Closes the connection between two requests once {@code timeNs} has passed. */
-  public void setCloseTimeNs(long timeNs) {
-    closeTimeNs = OptionalLong.of(timeNs);
-  }
-
-  public boolean hasCloseTime() {
-    return closeTimeNs.isPresent();
-  }
-
-  boolean isCloseDue(long nowNs) {
-    return nowNs - closeTimeNs.orElse(nowNs) > 0;
   }
 
   /**

@@ -318,8 +318,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         && (pendingResponses.isEmpty() || output.isDraining())) {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
     } else if (pendingResponses.isEmpty()
-        && ((client.isCloseDue(nowNs) && !output.isDraining())
-            || (lastActiveNs != nowNs && client.shouldCloseWhenIdle()))) {
+        && lastActiveNs != nowNs
+        && client.shouldCloseWhenIdle()) {
       closed = true; // Routine, so it is not logged.
       scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS && input.isHoldingScarceMemory()) {

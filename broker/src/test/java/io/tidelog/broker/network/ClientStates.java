@@ -30,8 +30,8 @@ public final class ClientStates {
         client);
   }
 
-  /** Returns whether a periodic check at {@code nowNs} closes the idle connection. */
-  public static boolean shouldClose(ClientState client, long nowNs) {
-    return client.isCloseDue(nowNs) || client.shouldCloseWhenIdle();
+  /** Returns whether a periodic check closes the idle connection. */
+  public static boolean shouldClose(ClientState client) {
+    return client.shouldCloseWhenIdle();
   }
 }

@@ -89,6 +89,6 @@ class StalledOffsetCommitsTest {
   }
 
   private boolean shouldClose(KafkaRequest request) {
-    return ClientStates.shouldClose(request.client(), nowNs);
+    return ClientStates.shouldClose(request.client());
   }
 }
