@@ -57,6 +57,7 @@ public final class ProblemFinder {
               "%d of %d partitions are unavailable"
                   .formatted(cluster.unavailablePartitionCount(), cluster.partitionCount())));
     }
+    checkSealedTails(cluster);
     checkBrokers(
         cluster, Kind.BROKER_UNRESPONSIVE, "There is no answer from", this::isUnresponsive);
     checkBrokers(
@@ -75,6 +76,24 @@ public final class ProblemFinder {
     cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
   }
 
+  /** A partition that has moved has an owner, but needs its former WAL until the upload. */
+  private void checkSealedTails(ClusterStatus cluster) {
+    List<String> walEpochs =
+        cluster.wals().stream()
+            .filter(status -> status.sealedPartitionCount() > 0)
+            .map(ClusterStatus.WalStatus::wal)
+            .filter(wal -> wal.awaitsRecovery() || wal.holderBrokerId() == Broker.NO_BROKER)
+            .map(wal -> "WAL " + wal.walEpoch())
+            .toList();
+    if (!walEpochs.isEmpty()) {
+      problems.add(
+          Problem.of(
+              Kind.PARTITIONS_UNAVAILABLE,
+              "Consumers cannot read the records in %s until a broker has recovered %s"
+                  .formatted(String.join(", ", walEpochs), walEpochs.size() == 1 ? "it" : "them")));
+    }
+  }
+
   private void checkWals(ClusterStatus cluster) {
     checkBrokers(
         cluster,
@@ -86,7 +105,7 @@ public final class ProblemFinder {
         Kind.UPLOADS_FAILING,
         "Uploads keep failing on",
         broker ->
-            broker.unuploadedBytes() > 0
+            sample.getUnuploadedBytes(broker) > 0
                 && getMetric(broker, "tidelog_history_consecutive_put_failures")
                     >= MIN_CONSECUTIVE_PUT_FAILURE_COUNT);
     checkBrokers(

@@ -54,6 +54,7 @@ public final class Supervisor implements AutoCloseable {
   private final TopicDeletionMonitor deletions;
   private final CapacityEstimator capacities;
   private final StallReports stalls;
+  private final UploadMonitor uploads;
   private final DegradationManager degradations;
   private LongPredicate mayRecoverLostWal = _ -> false;
   private long tickCount;
@@ -86,6 +87,7 @@ public final class Supervisor implements AutoCloseable {
     recoveries = new RecoveryManager(context, detector, loads, takeovers);
     var slowServices = new SlowVolumeServices(context, volumeManager);
     stalls = new StallReports(context);
+    uploads = new UploadMonitor(context);
     degradations =
         new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
     wals = new WalManager(context, detector, loads, takeovers, slowServices, stalls);
@@ -154,6 +156,10 @@ public final class Supervisor implements AutoCloseable {
       return;
     }
     switch (command) {
+      case HistoryCommand.CommitFlush flush -> {
+        uploads.recordFlush(flush.walEpoch());
+        return;
+      }
       case HistoryCommand _, BrokerCommand.AllocateProducerIds _ -> {
         return;
       }
@@ -257,10 +263,12 @@ public final class Supervisor implements AutoCloseable {
         status.wals(),
         status.volumes(),
         events.getEvents(),
-        Stream.concat(
-                FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds())
-                    .stream(),
-                Stream.concat(stateRings.listWarnings().stream(), status.warnings().stream()))
+        Stream.of(
+                FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds()),
+                uploads.listWarnings(),
+                stateRings.listWarnings(),
+                status.warnings())
+            .flatMap(List::stream)
             .toList());
   }
 

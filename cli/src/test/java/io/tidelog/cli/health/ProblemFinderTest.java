@@ -1,0 +1,80 @@
+package io.tidelog.cli.health;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.cli.health.Problem.Kind;
+import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.ClusterStatus.WalStatus;
+import io.tidelog.metadata.model.Wal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ProblemFinderTest {
+  @Test
+  void reportsTheSealedTailsOfAWalThatAwaitsItsRecovery() {
+    List<Problem> problems = findProblems(0, "", createRevokedWal(0, Wal.UNKNOWN_END, 2));
+
+    assertEquals(
+        List.of(
+            Problem.of(
+                Kind.PARTITIONS_UNAVAILABLE,
+                "Consumers cannot read the records in WAL 7 until a broker has recovered it")),
+        problems);
+  }
+
+  @Test
+  void reportsTheSealedTailsOfAWalThatHasLostItsRecoverer() {
+    assertEquals(
+        List.of(Kind.PARTITIONS_UNAVAILABLE),
+        listKinds(findProblems(0, "", createRevokedWal(Broker.NO_BROKER, 4096, 2))));
+  }
+
+  @Test
+  void ignoresARecoveredWalAndOneWithoutTails() {
+    assertEquals(
+        List.of(),
+        findProblems(
+            0,
+            "",
+            createRevokedWal(0, 4096, 2),
+            createRevokedWal(Broker.NO_BROKER, Wal.UNKNOWN_END, 0)));
+  }
+
+  @Test
+  void reportsFailingUploadsByTheBacklogInTheMetricsOfTheBroker() {
+    String metrics = "tidelog_history_consecutive_put_failures 3\ntidelog_log_unuploaded_bytes ";
+
+    // A newly elected leader has no report of the backlog.
+    assertEquals(List.of(Kind.UPLOADS_FAILING), listKinds(findProblems(0, metrics + "1000\n")));
+    assertEquals(List.of(), findProblems(1000, metrics + "0\n"));
+  }
+
+  private static WalStatus createRevokedWal(
+      int holderId, long endPosition, int sealedPartitionCount) {
+    var wal = new Wal(7, "volume", 1 << 26, Wal.Phase.REVOKED, holderId, 8, endPosition);
+    return new WalStatus(wal, 0, sealedPartitionCount, List.of());
+  }
+
+  private static List<Problem> findProblems(
+      long reportedUnuploadedBytes, String metrics, WalStatus... wals) {
+    var address = new Address("127.0.0.1", 1);
+    var broker = new Broker(0, 1, "host", address, address, Broker.Phase.ACTIVE);
+    var status = new BrokerStatus(broker, true, 2, reportedUnuploadedBytes, 0, 0, 0, 0);
+    var cluster =
+        new ClusterStatus(
+            "cluster", 9, 1, 2, 0, 0, 1, List.of(status), List.of(wals), List.of(), List.of(), List.of());
+    return ProblemFinder.findProblems(
+        new HealthSample(
+            cluster, List.of(), List.of(), Map.of(0, MetricSamples.parseSamples(metrics)), Map.of()),
+        true);
+  }
+
+  private static List<Kind> listKinds(List<Problem> problems) {
+    return problems.stream().map(Problem::kind).toList();
+  }
+}
