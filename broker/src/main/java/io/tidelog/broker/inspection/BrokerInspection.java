@@ -24,7 +24,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.Deserializer;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
@@ -114,15 +116,23 @@ public final class BrokerInspection {
         .orElse(null);
   }
 
-  private static void addCommittedOffset(KeyedRecord record, ClusterView view, Offsets offsets) {
+  static void addCommittedOffset(KeyedRecord record, ClusterView view, Offsets offsets) {
     if (record.producerId() >= 0 || record.value() == null) {
       return;
     }
-    CoordinatorRecord decoded =
-        new GroupCoordinatorRecordSerde()
-            .deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value()));
+    CoordinatorRecord decoded;
+    try {
+      decoded =
+          new GroupCoordinatorRecordSerde()
+              .deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value()));
+    } catch (Deserializer.UnknownRecordTypeException
+        | Deserializer.UnknownRecordVersionException _) {
+      // The record of LoadedTimers, or one of a later release.
+      return;
+    }
     if (decoded.key() instanceof OffsetCommitKey key
-        && decoded.value().message() instanceof OffsetCommitValue value) {
+        && decoded.value().message() instanceof OffsetCommitValue value
+        && matchesCurrentTopic(view, key.topic(), value.topicId())) {
       long partitionId = TopicLookup.findPartitionId(view, key.topic(), key.partition());
       if (partitionId != TopicLookup.NO_PARTITION && value.offset() >= 0) {
         offsets
@@ -131,5 +141,13 @@ public final class BrokerInspection {
             .put(partitionId, value.offset());
       }
     }
+  }
+
+  /** As in OffsetFetch, an offset without a topic id applies to any topic of that name. */
+  private static boolean matchesCurrentTopic(ClusterView view, String topicName, Uuid topicId) {
+    Topic topic = view.topicsByName().get(topicName);
+    return topic != null
+        && (topicId.equals(Uuid.ZERO_UUID)
+            || topicId.equals(TopicLookup.toKafkaId(topic.topicId())));
   }
 }

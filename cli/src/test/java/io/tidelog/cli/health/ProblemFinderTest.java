@@ -67,10 +67,25 @@ class ProblemFinderTest {
     var status = new BrokerStatus(broker, true, 2, reportedUnuploadedBytes, 0, 0, 0, 0);
     var cluster =
         new ClusterStatus(
-            "cluster", 9, 1, 2, 0, 0, 1, List.of(status), List.of(wals), List.of(), List.of(), List.of());
+            "cluster",
+            9,
+            1,
+            2,
+            0,
+            0,
+            1,
+            List.of(status),
+            List.of(wals),
+            List.of(),
+            List.of(),
+            List.of());
     return ProblemFinder.findProblems(
         new HealthSample(
-            cluster, List.of(), List.of(), Map.of(0, MetricSamples.parseSamples(metrics)), Map.of()),
+            cluster,
+            List.of(),
+            List.of(),
+            Map.of(0, MetricSamples.parseSamples(metrics)),
+            Map.of()),
         true);
   }
 

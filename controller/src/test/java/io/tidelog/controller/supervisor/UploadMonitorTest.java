@@ -3,8 +3,8 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.List;
@@ -40,8 +40,11 @@ class UploadMonitorTest {
       fleet.scheduler.runFor(20_000);
       assertEquals(List.of(), listWarnings());
       long holderEpoch = fleet.state.getFleet().findWal(walEpoch).holderEpoch();
-      var object = new HistoryCommand.NewObject(new ObjectId(holderEpoch, flushCount), 1000, false, 1000);
-      var flush = new HistoryCommand.CommitFlush(walEpoch, holderEpoch, 0, List.of(object), List.of(), 0, 0);
+      var object =
+          new HistoryCommand.NewObject(new ObjectId(holderEpoch, flushCount), 1000, false, 1000);
+      var flush =
+          new HistoryCommand.CommitFlush(
+              walEpoch, holderEpoch, 0, List.of(object), List.of(), 0, 0);
       assertEquals(CommandResult.Status.OK, fleet.applyCommand(flush).status());
     }
   }
