@@ -2,8 +2,9 @@
 
 **Found by** the independent test of clients and connectors. With `read_committed`, both read the first record of every control batch, and raised an exception.
 
-**Cause, fix and remainder.** Those of [pipelines-2](pipelines-2.md).
+**Cause and fix.** Those of [pipelines-2](pipelines-2.md). The previous release has already stored such batches, so a cold read
+also replaces each with a plain empty batch of the same offsets.
 
-**Test.** `KeyCompactionTest.keepsTheRecordOfAnExpiredMarkerAtTheEnd`.
+**Cost.** A cold read visits the header of each batch that it returns.
 
-`KeyCompactionTest.servesNoControlBatchWithoutARecord` shows a remaining case, and is expected to fail.
+**Tests.** `KeyCompactionTest.keepsTheRecordOfAnExpiredMarkerAtTheEnd` and `servesNoControlBatchWithoutARecord`.

@@ -111,9 +111,22 @@ class KeyCompactionTest {
     assertEquals(1, markerCount);
   }
 
+  @Test
+  void keepsARecordWithoutAKeyWhileItIsTheLastRecord() {
+    PartitionModel model = fixture.createPartition(EAGER);
+    model.appendRecords(Compression.NONE, createRecord("a", "1"));
+    model.appendRecords(Compression.NONE, new SimpleRecord(Utils.utf8("no key")));
+    flushAndRun(40_000);
+    assertEquals(
+        List.of(new Visible(0, "a", "1"), new Visible(1, null, "no key")), readCommitted(model));
+
+    model.appendRecords(Compression.NONE, createRecord("b", "1"));
+    flushAndRun(40_000);
+    assertEquals(List.of(new Visible(0, "a", "1"), new Visible(2, "b", "1")), readCommitted(model));
+  }
+
   /** The broker answers a read without a batch with an empty one, after which kafka-go rewinds. */
   @Test
-  @ExpectedFailure(bug = "pipelines-2")
   void keepsTheLastRecordBeforeAnOpenTransaction() {
     PartitionModel model = fixture.createPartition(EAGER);
     model.appendRecords(Compression.NONE, createRecord("a", "1"));
@@ -135,7 +148,6 @@ class KeyCompactionTest {
 
   /** The previous release stored such a batch in place of an expired last marker. */
   @Test
-  @ExpectedFailure(bug = "pipelines-3")
   void servesNoControlBatchWithoutARecord() {
     PartitionModel model = fixture.createPartition(EAGER);
     model.appendTransactional(7, createRecord("a", "aborted"));
@@ -161,6 +173,8 @@ class KeyCompactionTest {
         fixture.scheduler.awaitResult(fixture.startRead(fixture.members.getLast(), model, 1, 500));
     RecordBatch batch = RecordBatches.wrapBatch(result.batches(), 0);
     boolean isEmptyMarker = batch.isControlBatch() && batch.countOrNull() == 0;
+    batch.ensureValid();
+    assertEquals(2, batch.nextOffset());
     result.batches().release();
     assertFalse(isEmptyMarker, "A control batch has no record");
   }
@@ -412,7 +426,7 @@ class KeyCompactionTest {
           records.add(
               new Visible(
                   record.offset(),
-                  Utils.utf8(record.key()),
+                  record.hasKey() ? Utils.utf8(record.key()) : null,
                   record.hasValue() ? Utils.utf8(record.value()) : null));
         }
       }

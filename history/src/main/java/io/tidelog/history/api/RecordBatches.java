@@ -123,6 +123,34 @@ public final class RecordBatches {
     return Unpooled.wrappedBuffer(batch.array());
   }
 
+  /**
+   * Replaces each control batch that has no record with a plain empty batch of the same size and
+   * offsets. Earlier key compactions stored such batches, at which kafka-python and aiokafka fail.
+   * Consumes {@code batches}, whose memory is not modified.
+   */
+  public static ByteBuf replaceEmptyMarkers(ByteBuf batches) {
+    ByteBuf copy = null;
+    int startIndex = batches.readerIndex();
+    for (int index = startIndex;
+        index < batches.writerIndex();
+        index += getSizeBytes(batches, index)) {
+      if (isControl(batches, index) && getSizeBytes(batches, index) == HEADER_SIZE_BYTES) {
+        copy = copy == null ? batches.copy() : copy;
+        copy.setBytes(
+            index - startIndex,
+            createEmptyBatch(
+                getBaseOffset(batches, index),
+                getEndOffset(batches, index),
+                batches.getInt(index + LEADER_EPOCH_OFFSET)));
+      }
+    }
+    if (copy == null) {
+      return batches;
+    }
+    batches.release();
+    return copy;
+  }
+
   /** Returns Kafka's view of the batch, which shares the buffer's memory. */
   public static RecordBatch wrapBatch(ByteBuf buffer, int index) {
     return MemoryRecords.readableRecords(buffer.nioBuffer(index, getSizeBytes(buffer, index)))

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The second pass of key compaction, with Kafka's rules. It removes aborted batches, records
  * without a key and records that a later one supersedes. A tombstone, or the marker of a
  * transaction that has no record left, gets a delete horizon, and is removed by the first pass
- * after that time. The last record stays, as in Kafka's active segment: several clients fail or
- * rewind at a log that ends with an empty batch.
+ * after that time. The last record before {@code limitOffset} stays, as in Kafka's active segment,
+ * because a read may end there: several clients fail or rewind at a result without a record.
  */
 final class KeyFilter {
 
@@ -98,7 +98,10 @@ final class KeyFilter {
       return true;
     }
     ByteBuffer hash = cursor.readKeyHash();
-    if (hash == null || cursor.getOffset() < offsets.getOffset(hash)) {
+    if (hash == null) {
+      return isLastMappedRecord(cursor);
+    }
+    if (cursor.getOffset() < offsets.getOffset(hash)) {
       return false;
     }
     // A horizon covers the whole batch, so it starts only once every key of the batch is mapped.
@@ -107,10 +110,14 @@ final class KeyFilter {
         || retainUntilHorizon(batch, cursor);
   }
 
+  private boolean isLastMappedRecord(StreamingRecordReader cursor) {
+    return cursor.getOffset() == limitOffset - 1;
+  }
+
   private boolean retainUntilHorizon(RecordBatch batch, StreamingRecordReader cursor) {
     OptionalLong horizonMs = batch.deleteHorizonMs();
     if (horizonMs.isPresent() && horizonMs.getAsLong() <= timeMs) {
-      return cursor.getOffset() == endOffset - 1;
+      return isLastMappedRecord(cursor);
     }
     batchNeedsHorizon = horizonMs.isEmpty();
     horizonAssigned |= batchNeedsHorizon;

@@ -136,7 +136,9 @@ final class BatchReader {
     return addAbortedTransactions(
         entries,
         range,
-        Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new)),
+        Unpooled.wrappedBuffer(
+            parts.size(),
+            parts.stream().map(RecordBatches::replaceEmptyMarkers).toArray(ByteBuf[]::new)),
         nextOffset);
   }
 
