@@ -8,6 +8,12 @@ but this one had none.
 
 **Fix.** The coordinator remembers the topic ids of transactional offsets. Such a key gets its tombstone if no transaction has named a topic of that name that still exists.
 
-**Limit,** by reading. The offset stays if a transaction reaches the new topic before the coordinator has applied the deletion, and then aborts.
+That left the offset if a transaction reached the new topic before the coordinator had applied the deletion, and then aborted. At its load, the coordinator now notes the id
+of each topic that has such an offset. Until it has applied that topic's deletion, TxnOffsetCommit for another id of that name gets `COORDINATOR_LOAD_IN_PROGRESS`.
 
-**Test.** `CorrectedShardTest.deletesAnOffsetWithoutTopicIdBesideAPendingOne`, which fails without the fix.
+**Rejected.** Storing the old offset again with the deleted topic's id: Kafka prefers the later record, so it would override the transaction's commit.
+
+**Cost.** One retry of such a request.
+
+**Tests** in `CorrectedShardTest`, which fail without the fix: `deletesAnOffsetWithoutTopicIdBesideAPendingOne` and
+`refusesATransactionInARecreatedTopicUntilAnOffsetWithoutTopicIdIsDeleted`.

@@ -81,6 +81,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public void onLoaded(CoordinatorMetadataImage image) {
     loadedTimers.loadTimers(() -> super.onLoaded(image));
+    offsets.resolveMissingTopicIds(image);
     sizes.publishSizes();
     budget.setUsage(partitionIndex, sizes);
   }

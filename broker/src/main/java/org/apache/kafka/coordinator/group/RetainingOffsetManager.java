@@ -8,11 +8,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
@@ -35,6 +40,12 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   /** Includes the topic id of every pending offset. A topic's deletion removes its id. */
   private final Map<String, Set<Uuid>> transactionalTopicIdsByName = new HashMap<>();
 
+  /**
+   * For each topic with an offset that the previous release stored without a topic id, its id at
+   * the load, or zero if it had none. A topic's deletion removes its entry.
+   */
+  private final Map<String, Uuid> presumedTopicIdsByName = new HashMap<>();
+
   RetainingOffsetManager(
       SnapshotRegistry snapshots,
       LogContext logContext,
@@ -51,6 +62,30 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
 
   EmptyGroupTimes getEmptyGroupTimes() {
     return emptyGroupTimes;
+  }
+
+  void resolveMissingTopicIds(CoordinatorMetadataImage image) {
+    presumedTopicIdsByName.replaceAll(
+        (name, _) -> image.topicMetadata(name).map(TopicMetadata::id).orElse(Uuid.ZERO_UUID));
+  }
+
+  /**
+   * A pending offset of a re-created topic would prevent the tombstone of an offset without a topic
+   * id, so the client must retry until {@link #onTopicsDeleted} has run.
+   */
+  @Override
+  public CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord>
+      commitTransactionalOffset(
+          AuthorizableRequestContext context, TxnOffsetCommitRequestData request) {
+    for (var topic : request.topics()) {
+      Uuid presumedId = presumedTopicIdsByName.getOrDefault(topic.name(), Uuid.ZERO_UUID);
+      if (!presumedId.equals(Uuid.ZERO_UUID) && !presumedId.equals(topic.topicId())) {
+        throw new CoordinatorLoadInProgressException(
+            "The offsets of topic=%s with topicId=%s are not deleted yet"
+                .formatted(topic.name(), presumedId));
+      }
+    }
+    return super.commitTransactionalOffset(context, request);
   }
 
   /**
@@ -117,7 +152,12 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   public void replay(
       long recordOffset, long producerId, OffsetCommitKey key, @Nullable OffsetCommitValue value) {
     super.replay(recordOffset, producerId, key, value);
-    if (producerId >= 0 && value != null && !value.topicId().equals(Uuid.ZERO_UUID)) {
+    if (value == null) {
+      return;
+    }
+    if (value.topicId().equals(Uuid.ZERO_UUID)) {
+      presumedTopicIdsByName.putIfAbsent(key.topic(), Uuid.ZERO_UUID);
+    } else if (producerId >= 0) {
       transactionalTopicIdsByName
           .computeIfAbsent(key.topic(), _ -> new HashSet<>())
           .add(value.topicId());
@@ -132,6 +172,7 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   @Override
   public List<CoordinatorRecord> onTopicsDeleted(List<DeletedTopic> deletedTopics) {
     for (DeletedTopic topic : deletedTopics) {
+      presumedTopicIdsByName.remove(topic.name(), topic.id());
       transactionalTopicIdsByName.computeIfPresent(
           topic.name(), (_, ids) -> ids.remove(topic.id()) && ids.isEmpty() ? null : ids);
     }

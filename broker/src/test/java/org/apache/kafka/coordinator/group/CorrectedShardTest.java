@@ -2,6 +2,7 @@ package org.apache.kafka.coordinator.group;
 
 import static org.apache.kafka.coordinator.group.ShardFixture.RETENTION_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -14,6 +15,12 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.coordinator.common.runtime.KRaftCoordinatorMetadataImage;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.MetadataProvenance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +159,41 @@ class CorrectedShardTest {
     fixture.endTransaction(result);
 
     assertEquals(expectedOffset, fixture.fetchOffset());
+  }
+
+  /** The broker resolves a request's topic before the shard receives the deletion. */
+  @Test
+  void refusesATransactionInARecreatedTopicUntilAnOffsetWithoutTopicIdIsDeleted() {
+    loadOffsetWithoutTopicId();
+    fixture.topicId = NEW_TOPIC_ID;
+    assertThrows(
+        CoordinatorLoadInProgressException.class, () -> fixture.sendTransactionalOffset(7));
+
+    fixture.storeRecords(fixture.shard.onTopicsDeleted(List.of(oldTopic)));
+    fixture.sendTransactionalOffset(7);
+    fixture.endTransaction(TransactionResult.ABORT);
+
+    assertEquals(-1, fixture.fetchOffset());
+  }
+
+  @Test
+  void acceptsATransactionInTheTopicOfAnOffsetWithoutTopicId() {
+    loadOffsetWithoutTopicId();
+    fixture.topicId = oldTopic.id();
+    fixture.sendTransactionalOffset(7);
+    fixture.endTransaction(TransactionResult.COMMIT);
+
+    assertEquals(7, fixture.fetchOffset());
+  }
+
+  private void loadOffsetWithoutTopicId() {
+    fixture.topicId = Uuid.ZERO_UUID;
+    fixture.commitOffset(1000, -1);
+    fixture.expireOffsets(0);
+    MetadataDelta delta = new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
+    delta.replay(new TopicRecord().setName(oldTopic.name()).setTopicId(oldTopic.id()));
+    fixture.shard.onLoaded(
+        new KRaftCoordinatorMetadataImage(delta.apply(MetadataProvenance.EMPTY)));
   }
 
   private void assertExpiresAfter(long durationMs) {
