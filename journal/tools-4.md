@@ -14,11 +14,21 @@ of a heartbeat that was lost. That happens at most ten times, so a restore also 
 
 **Test.** `MirrorTest.aRestoreBesideALiveClusterRefusesAfterAPauseOfTheVolumes`.
 
-**What remains.** `MirrorCheck` has the same cause: a copy of the controllers' directories compares two reads of the leader's heartbeat, and
-takes the mirror over if the volumes pause between them.
+## A copy of the controllers' directories
 
-`MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` shows a remaining case, and is expected to fail.
+The same mistake, found by reading, let such a copy take the mirror over: `MirrorCheck` compared two reads that were 1 s apart. A first fix
+observed again only after a slow read, and missed shorter pauses. A live cluster also writes no leader heartbeat while it replaces a paused leader.
 
-**The same mistake** let a copy of the controllers take the mirror over in `MirrorCheck`. After a read that takes over 1 s, it now observes for another 9 s, once.
-That delays only a leader that no majority of verified peers confirms, as after a full stop. `MirrorTakeoverTest.aCopyDoesNotServeAfterAPauseOfTheVolumes` fails without it.
-By reading, a copy still takes over if a pause covers its whole observation and ends within 1 s after it, or recurs at the end of the second one.
+**Fix.** Both checks use `HeartbeatObserver`. A controller with peers observes for five more election timeouts, 3 s in all by default.
+
+**Cost.** After a restart of a majority of three or five controllers, the leader serves 2 s later. If every read takes 1 s, it observes for about a minute.
+
+**Tests** in `MirrorTakeoverTest`: `aCopyDoesNotServeAfterAPauseOfTheVolumes`, `aCopyDoesNotServeAfterAShortPauseOfTheVolumes` and
+`aCopyDoesNotServeWhileTheLiveControllersReplaceTheirLeader`.
+
+**What remains, and why.** The copy takes over if the live cluster has no leader that reaches the mirror during the whole observation.
+Pause every live controller, or kill every one, and start a block-level copy of their disks. In both cases it reads the same bytes from its disks, the volumes and the bucket,
+and no former controller answers. After the kill it must serve, because that is a restart after a power loss. It therefore also serves during a pause
+that outlasts its observation, whatever that lasts. The [claims](J13.md) then stop the original leader, so no decision is lost.
+
+`MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused` is expected to fail.

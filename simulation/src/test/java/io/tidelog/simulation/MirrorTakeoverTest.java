@@ -35,6 +35,7 @@ class MirrorTakeoverTest {
 
   private final SimulatedCluster cluster = new Scenario(1, 1).cluster;
   private final SimulatedController controller = cluster.getController();
+  private long failoverDurationMs;
 
   /** Without a broker, the controller makes no decision of its own. */
   @BeforeEach
@@ -70,6 +71,51 @@ class MirrorTakeoverTest {
 
     assertNull(copy.submit, "The copy serves");
     assertEquals(0, allocateProducerId());
+  }
+
+  /** No read takes a second, and the delayed heartbeat arrives just after the pause. */
+  @Test
+  void aCopyDoesNotServeAfterAShortPauseOfTheVolumes() throws IOException {
+    var leaderHost = controller.getLastLeader().volumeHost;
+    leaderHost.setPartitioned(true);
+    var copy = new CopiedController();
+    cluster.getScheduler().runFor(100);
+    copy.volumeHost.setPartitioned(true);
+    cluster.getScheduler().runFor(1_500);
+    copy.volumeHost.setPartitioned(false);
+    cluster.getScheduler().runFor(300);
+    leaderHost.setPartitioned(false);
+    cluster.getScheduler().runFor(20_000);
+
+    assertNull(copy.submit, "The copy serves");
+    assertEquals(0, allocateProducerId());
+  }
+
+  /** The simulation has no follower, so the leader's own heartbeats stand for its successor's. */
+  @Test
+  void aCopyDoesNotServeWhileTheLiveControllersReplaceTheirLeader() throws IOException {
+    failoverDurationMs = 2_000;
+    controller.getProcess().setPaused(true);
+    var copy = new CopiedController();
+    cluster.getScheduler().runFor(failoverDurationMs);
+    controller.getProcess().setPaused(false);
+    cluster.getScheduler().runFor(20_000);
+
+    assertNull(copy.submit, "The copy serves");
+    assertEquals(0, allocateProducerId());
+  }
+
+  /** The copy reads the same bytes as a controller that restarts after a crash. */
+  @Test
+  @ExpectedFailure(bug = "tools-4")
+  void aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused() throws IOException {
+    controller.getProcess().setPaused(true);
+    var copy = new CopiedController();
+    cluster.getScheduler().runFor(60_000);
+    controller.getProcess().setPaused(false);
+    cluster.getScheduler().runFor(10_000);
+
+    assertNull(copy.submit, "The copy serves");
   }
 
   @Test
@@ -265,6 +311,11 @@ class MirrorTakeoverTest {
     @Override
     public CompletableFuture<Void> confirmNoPeerLeads() {
       return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public long getFailoverDurationMs() {
+      return failoverDurationMs;
     }
 
     @Override

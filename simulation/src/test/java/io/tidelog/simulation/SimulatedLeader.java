@@ -159,6 +159,11 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
         : CompletableFuture.completedFuture(null);
   }
 
+  @Override
+  public long getFailoverDurationMs() {
+    return 0;
+  }
+
   /** The simulation has no follower that could reach the mirror instead. */
   @Override
   public void requestStepDown() {}

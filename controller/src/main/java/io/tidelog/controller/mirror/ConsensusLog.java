@@ -25,6 +25,9 @@ public interface ConsensusLog {
    */
   CompletableFuture<Void> confirmNoPeerLeads();
 
+  /** Returns how long the other controllers may take to replace a leader, or 0 without any. */
+  long getFailoverDurationMs();
+
   /** Ends the term if another controller reaches the mirror. */
   void requestStepDown();
 }

@@ -6,8 +6,6 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,48 +93,44 @@ final class MirrorCheck implements AutoCloseable {
 
   private CompletableFuture<Void> checkVolume(MirrorVolume volume) {
     var idle = new CompletableFuture<Void>();
-    scope.onSuccess(
-        volume.readLeaderHeartbeat(), heartbeat -> waitUntilIdle(volume, heartbeat, 0, idle));
+    waitUntilIdle(volume, 0, idle);
     return idle.thenCompose(_ -> compareFrames(volume));
   }
 
   /** {@code foreignCount} counts the successive heartbeats that no peer can have written. */
-  private void waitUntilIdle(
-      MirrorVolume volume, long previousHeartbeat, int foreignCount, CompletableFuture<Void> idle) {
+  private void waitUntilIdle(MirrorVolume volume, int foreignCount, CompletableFuture<Void> idle) {
     if (foreignCount == FOREIGN_HEARTBEAT_COUNT) {
       idle.completeExceptionally(new MirrorConflictException(OTHER_LEADER_PROBLEM));
       return;
     }
-    Consumer<Long> compareHeartbeat =
-        heartbeat -> {
-          otherLeaderActive = heartbeat != previousHeartbeat;
-          if (otherLeaderActive) {
+    scope.onSuccess(
+        observeLeaderHeartbeat(volume),
+        written -> {
+          otherLeaderActive = written;
+          if (written) {
             scope.onCompletion(
                 consensus.confirmNoPeerLeads(),
-                _ -> waitUntilIdle(volume, heartbeat, foreignCount + 1, idle),
-                _ -> waitUntilIdle(volume, heartbeat, 0, idle));
+                _ -> waitUntilIdle(volume, foreignCount + 1, idle),
+                _ -> waitUntilIdle(volume, 0, idle));
           } else {
             idle.complete(null);
-          }
-        };
-    long startTimeNs = scope.getTimeNs();
-    readHeartbeatAfter(
-        OBSERVATION_MS,
-        volume,
-        heartbeat -> {
-          long elapsedMs = TimeUnit.NANOSECONDS.toMillis(scope.getTimeNs() - startTimeNs);
-          // The cause of a slow read may have delayed the heartbeats too.
-          if (heartbeat == previousHeartbeat
-              && elapsedMs > OBSERVATION_MS + MirrorVolume.HEARTBEAT_INTERVAL_MS) {
-            readHeartbeatAfter(MirrorReader.OBSERVATION_AFTER_STALL_MS, volume, compareHeartbeat);
-          } else {
-            compareHeartbeat.accept(heartbeat);
           }
         });
   }
 
-  private void readHeartbeatAfter(long delayMs, MirrorVolume volume, Consumer<Long> onHeartbeat) {
-    scope.scheduleMs(delayMs, () -> scope.onSuccess(volume.readLeaderHeartbeat(), onHeartbeat));
+  /** A live cluster writes no leader heartbeat while it replaces its leader. */
+  private CompletableFuture<Boolean> observeLeaderHeartbeat(MirrorVolume volume) {
+    return volume
+        .readLeaderHeartbeat()
+        .thenCompose(
+            firstHeartbeat ->
+                HeartbeatObserver.observeWrites(
+                    scope,
+                    OBSERVATION_MS + consensus.getFailoverDurationMs(),
+                    () ->
+                        volume
+                            .readLeaderHeartbeat()
+                            .thenApply(heartbeat -> !heartbeat.equals(firstHeartbeat))));
   }
 
   /** Fails if {@code volume} is fenced, or differs from the log after the last applied frame. */

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Replays the mirror onto a state from the bucket, and follows each switch to the next pair. */
@@ -36,13 +34,6 @@ final class MirrorReader {
 
   private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
 
-  /** After an outage, a controller may first have to time out a heartbeat that was lost. */
-  static final long OBSERVATION_AFTER_STALL_MS = MirrorVolume.OPERATION_TIMEOUT_MS + OBSERVATION_MS;
-
-  /** Lets an observation end on volumes that are always slow. */
-  private static final int MAX_OBSERVATION_RESTART_COUNT = 10;
-
-  private static final long HEARTBEAT_POLL_INTERVAL_MS = 250;
   private static final long MISSING_CHECK_INTERVAL_MS = 250;
 
   /** A process that is exiting may still hold its lock. */
@@ -55,7 +46,6 @@ final class MirrorReader {
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private final List<String> missingVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
-  private int observationRestartCount;
   private long lockedDurationMs;
 
   private MirrorReader(MirrorContext context, MirroredState state, boolean fences) {
@@ -183,34 +173,12 @@ final class MirrorReader {
       return;
     }
     scope.onSuccess(
-        readEachVolume(MirrorVolume::readHeartbeat),
-        heartbeats -> observeHeartbeats(heartbeats, OBSERVATION_MS, result));
-  }
-
-  /**
-   * Counts only the intervals between answered reads toward {@code remainingMs}. A slow read
-   * restarts the observation, because its cause may have delayed the heartbeats too.
-   */
-  private void observeHeartbeats(List<Long> heartbeats, long remainingMs, Outcome result) {
-    long startTimeNs = scope.getTimeNs();
-    Consumer<Boolean> continueObservation =
-        written -> {
-          long elapsedMs = TimeUnit.NANOSECONDS.toMillis(scope.getTimeNs() - startTimeNs);
-          if (written) {
-            reportOutcome(Outcome.IN_USE);
-          } else if (elapsedMs > MirrorVolume.HEARTBEAT_INTERVAL_MS
-              && observationRestartCount < MAX_OBSERVATION_RESTART_COUNT) {
-            observationRestartCount++;
-            observeHeartbeats(heartbeats, OBSERVATION_AFTER_STALL_MS, result);
-          } else if (remainingMs > HEARTBEAT_POLL_INTERVAL_MS) {
-            observeHeartbeats(heartbeats, remainingMs - HEARTBEAT_POLL_INTERVAL_MS, result);
-          } else {
-            reportOutcome(result);
-          }
-        };
-    scope.scheduleMs(
-        HEARTBEAT_POLL_INTERVAL_MS,
-        () -> scope.onSuccess(detectWrites(heartbeats), continueObservation));
+        readEachVolume(MirrorVolume::readHeartbeat)
+            .thenCompose(
+                heartbeats ->
+                    HeartbeatObserver.observeWrites(
+                        scope, OBSERVATION_MS, () -> detectWrites(heartbeats))),
+        written -> reportOutcome(written ? Outcome.IN_USE : result));
   }
 
   /** A new frame may be a switch, after which the heartbeats go to another pair. */

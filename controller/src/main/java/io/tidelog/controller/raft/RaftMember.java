@@ -48,6 +48,9 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private static final long BUCKET_PROBE_TIMEOUT_MS = 5000;
   private static final long SUSPENDED_ELECTION_TIMEOUT_COUNT = 5;
 
+  /** Covers three elections, each of which starts after at most 1.5 election timeouts. */
+  private static final long FAILOVER_ELECTION_TIMEOUT_COUNT = 5;
+
   private final ReplicatedState state;
 
   private final RaftOptions options;
@@ -239,6 +242,13 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   @Override
   public CompletableFuture<Void> confirmNoPeerLeads() {
     return Completions.awaitAll(peers.getRemoteIds().stream().map(this::confirmFollower).toList());
+  }
+
+  @Override
+  public long getFailoverDurationMs() {
+    return peers.getRemoteIds().isEmpty()
+        ? 0
+        : FAILOVER_ELECTION_TIMEOUT_COUNT * options.electionTimeoutMs();
   }
 
   private CompletableFuture<Void> confirmFollower(int peerId) {
