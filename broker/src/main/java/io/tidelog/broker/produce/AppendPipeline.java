@@ -27,6 +27,7 @@ final class AppendPipeline implements Log.Listener {
   private final Log log;
   private final Scheduler scheduler;
   private final RequestAppender appender;
+  private final AppendTimeLookups appendTimes;
   private final TrafficMetrics metrics;
   private final MemoryBudget memory;
   private final LargeAppendWindow largeAppends;
@@ -54,6 +55,7 @@ final class AppendPipeline implements Log.Listener {
     largeAppends =
         new LargeAppendWindow(
             sequence -> log.getCommitStatus(sequence) == Log.CommitStatus.PENDING);
+    appendTimes = new AppendTimeLookups(log);
     appender =
         new RequestAppender(directory, verifier, metrics, pacer, this::retryBlockedOperations);
   }
@@ -167,6 +169,7 @@ final class AppendPipeline implements Log.Listener {
     ProduceRequest request = operation.request;
     long commitSequence = ProduceEntry.NO_COMMIT;
     boolean confirmed = true;
+    boolean needsAppendTimes = false;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.commitSequence != commitSequence) {
@@ -179,9 +182,19 @@ final class AppendPipeline implements Log.Listener {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
         entry.setError(Errors.REQUEST_TIMED_OUT);
       }
+      needsAppendTimes |= entry.needsStoredAppendTime;
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);
-    returnOperation(operation);
+    if (needsAppendTimes && request.acks != 0) {
+      appendTimes.resolveAppendTimes(
+          request,
+          () -> {
+            returnOperation(operation);
+            finishTask();
+          });
+    } else {
+      returnOperation(operation);
+    }
   }
 
   private void returnOperation(ProduceOperation operation) {

@@ -58,6 +58,10 @@ final class ProduceEntry {
   long commitSequence;
   long baseOffset;
   long logAppendTimeMs;
+
+  /** Whether the batch is a duplicate on a LogAppendTime topic. See {@link AppendTimeLookups}. */
+  boolean needsStoredAppendTime;
+
   long logStartOffset;
 
   ProduceEntry(WireTopic topic) {
@@ -83,6 +87,7 @@ final class ProduceEntry {
     commitSequence = NO_COMMIT;
     baseOffset = -1;
     logAppendTimeMs = -1;
+    needsStoredAppendTime = false;
     logStartOffset = -1;
   }
 
@@ -92,6 +97,7 @@ final class ProduceEntry {
     duplicateEvidence = DuplicateEvidence.NONE;
     baseOffset = -1;
     logAppendTimeMs = -1;
+    needsStoredAppendTime = false;
   }
 
   void rejectBatch(BatchRejectedException rejection) {

@@ -169,7 +169,9 @@ final class RequestAppender {
       entry.baseOffset = result.getBaseOffset();
       entry.resumed = result.isResumed();
       if (entry.logAppendTimeMs >= 0) {
-        entry.logAppendTimeMs = RecordBatches.getMaxTimestamp(buffer, batchIndex);
+        entry.needsStoredAppendTime = result.getStatus() == AppendResult.Status.DUPLICATE;
+        entry.logAppendTimeMs =
+            entry.needsStoredAppendTime ? -1 : RecordBatches.getMaxTimestamp(buffer, batchIndex);
       }
       batchCount++;
       batchBytes += entry.batchSizeBytes;

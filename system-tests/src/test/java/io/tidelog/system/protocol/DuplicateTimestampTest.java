@@ -3,28 +3,65 @@ package io.tidelog.system.protocol;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.common.ExpectedFailure;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class DuplicateTimestampTest {
+  private static final Map<String, String> CONFIGS =
+      Map.of("message.timestamp.type", "LogAppendTime");
+
+  @AutoClose
+  private static final ProtocolFixture FIXTURE =
+      new ProtocolFixture(2, Map.of("flush.interval.ms", "100"));
+
   @Test
-  @ExpectedFailure(bug = "J54", deterministic = false)
   void answersARetryWithTheStoredAppendTime() {
-    try (var fixture = new ProtocolFixture(1, Map.of());
-        var client =
-            fixture.createTopic("timed", 1, Map.of("message.timestamp.type", "LogAppendTime"))) {
-      var batch = Batches.createIdempotentBatch(1, 0, 0, "value");
-      var original = produceBatch(client, "timed", batch);
-      Polling.sleepFor(Duration.ofMillis(200));
+    try (var client = FIXTURE.createTopic("timed", 1, CONFIGS)) {
+      long firstTimeMs = sendBatch(client, "timed", 0);
+      Polling.sleepFor(Duration.ofMillis(100));
+      long secondTimeMs = sendBatch(client, "timed", 1);
+      Polling.sleepFor(Duration.ofMillis(100));
 
-      var retry = produceBatch(client, "timed", batch);
-
-      assertAppended(0, retry);
-      assertEquals(original.logAppendTimeMs(), retry.logAppendTimeMs(), "logAppendTimeMs");
+      assertTrue(firstTimeMs > 0 && secondTimeMs > firstTimeMs, firstTimeMs + ", " + secondTimeMs);
+      assertEquals(firstTimeMs, sendBatch(client, "timed", 0));
+      assertEquals(secondTimeMs, sendBatch(client, "timed", 1));
     }
+  }
+
+  @Test
+  void answersARetryAfterAMoveWithoutATimeUntilTheBatchIsReadable() {
+    long storedTimeMs;
+    try (var client = FIXTURE.createTopic("moved", 1, CONFIGS)) {
+      storedTimeMs = sendBatch(client, "moved", 0);
+    }
+    TestCluster.waitUntil(
+        "broker 0 has uploaded its WAL",
+        () -> FIXTURE.getMetric(0, "tidelog_log_unuploaded_bytes") == 0);
+    FIXTURE.failover.setObjectStoreAvailable(false);
+    try (var client = FIXTURE.moveTopic("moved", 1)) {
+      assertEquals(-1, sendBatch(client, "moved", 0));
+
+      FIXTURE.failover.setObjectStoreAvailable(true);
+      TestCluster.waitUntil(
+          "a retry gets the stored time", () -> sendBatch(client, "moved", 0) == storedTimeMs);
+    } finally {
+      FIXTURE.failover.setObjectStoreAvailable(true);
+    }
+  }
+
+  /** Returns the append time in the response. */
+  private static long sendBatch(WireClient client, String topic, int sequence) {
+    MemoryRecords batch = Batches.createIdempotentBatch(1, 0, sequence, "value");
+    var result = produceBatch(client, topic, batch);
+    assertAppended(sequence, result);
+    return result.logAppendTimeMs();
   }
 }
