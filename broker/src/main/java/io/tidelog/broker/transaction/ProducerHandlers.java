@@ -101,8 +101,7 @@ final class ProducerHandlers {
             findConnectionId(request))
         .handle(
             (_, failure) -> {
-              errors.replaceAll(
-                  (_, _) -> Errors.forCode(toErrorCode(failure, request.getVersion() >= 2)));
+              errors.replaceAll((_, _) -> Errors.forCode(toTransactionErrorCode(request, failure)));
               return buildAddPartitionsResponse(errors);
             });
   }
@@ -131,7 +130,7 @@ final class ProducerHandlers {
         .handle(
             (_, failure) ->
                 new AddOffsetsToTxnResponseData()
-                    .setErrorCode(toErrorCode(failure, request.getVersion() >= 2)));
+                    .setErrorCode(toTransactionErrorCode(request, failure)));
   }
 
   CompletableFuture<EndTxnResponseData> endTransaction(KafkaRequest request) {
@@ -160,14 +159,8 @@ final class ProducerHandlers {
    * transaction first gets a retriable error. See {@code journal/J15.md}.
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
-    if (failure != null
-        && Errors.maybeUnwrapException(failure) instanceof TransactionTimedOutException
-        && request.client().isLibrdkafkaClient()) {
-      // librdkafka completes the abort by requesting its new epoch. NONE would keep the old epoch.
-      return Errors.INVALID_PRODUCER_ID_MAPPING.code();
-    }
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
-    short errorCode = toErrorCode(failure, request.getVersion() >= 2);
+    short errorCode = toTransactionErrorCode(request, failure);
     boolean deferred =
         errorCode == Errors.INVALID_TXN_STATE.code()
             && data.committed()
@@ -177,6 +170,18 @@ final class ProducerHandlers {
                 .client()
                 .tryDeferCommit(new ProducerIdentity(data.producerId(), data.producerEpoch()));
     return deferred ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code() : errorCode;
+  }
+
+  /**
+   * A fenced librdkafka producer is unusable. After INVALID_PRODUCER_ID_MAPPING it requires an
+   * abort, which it completes by requesting its new epoch.
+   */
+  private static short toTransactionErrorCode(KafkaRequest request, @Nullable Throwable failure) {
+    return failure != null
+            && Errors.maybeUnwrapException(failure) instanceof TransactionTimedOutException
+            && request.client().isLibrdkafkaClient()
+        ? Errors.INVALID_PRODUCER_ID_MAPPING.code()
+        : toErrorCode(failure, request.getVersion() >= 2);
   }
 
   /** Returns null unless the client is known to retry EndTxn on the same connection. */

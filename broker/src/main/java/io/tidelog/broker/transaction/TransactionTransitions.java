@@ -84,12 +84,6 @@ final class TransactionTransitions {
   /** Handles EndTxn before version 5, which keeps the epoch. */
   TransactionRecord endWithSameEpoch(
       @Nullable TransactionRecord record, ProducerIdentity producer, boolean commit) {
-    if (!commit
-        && record != null
-        && record.timedOut()
-        && producer.equals(record.previousProducer())) {
-      throw new TransactionTimedOutException(record.timeoutMs());
-    }
     TransactionRecord current = verifyProducer(record, producer);
     return current.state() == State.ONGOING
         ? prepareOutcome(current, commit, producer, producer, ProducerIdentity.NONE)
@@ -127,6 +121,9 @@ final class TransactionTransitions {
   /** Returns {@code current} if it belongs to {@code producer}. */
   static TransactionRecord verifyProducer(
       @Nullable TransactionRecord current, ProducerIdentity producer) {
+    if (current != null && current.timedOut() && producer.equals(current.previousProducer())) {
+      throw new TransactionTimedOutException(current.timeoutMs());
+    }
     if (current == null || current.producer().id() != producer.id()) {
       throw Errors.INVALID_PRODUCER_ID_MAPPING.exception();
     }

@@ -116,7 +116,11 @@ class TransactionTransitionsTest {
     assertThrowsExactly(
         TransactionTimedOutException.class, () -> rules.endWithSameEpoch(aborted, FIRST, false));
     assertThrowsExactly(
-        ProducerFencedException.class, () -> rules.endWithSameEpoch(aborted, FIRST, true));
+        TransactionTimedOutException.class, () -> rules.endWithSameEpoch(aborted, FIRST, true));
+    assertThrowsExactly(
+        TransactionTimedOutException.class, () -> rules.addPartitions(aborted, FIRST, List.of(3L)));
+    assertThrowsExactly(
+        ProducerFencedException.class, () -> rules.endWithSameEpoch(replaced, FIRST, true));
     assertThrowsExactly(
         ProducerFencedException.class, () -> rules.endWithSameEpoch(replaced, FIRST, false));
     assertEquals(

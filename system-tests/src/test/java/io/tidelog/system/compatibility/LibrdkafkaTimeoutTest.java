@@ -1,0 +1,49 @@
+package io.tidelog.system.compatibility;
+
+import static io.tidelog.system.KafkaClients.getResult;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.Programs;
+import io.tidelog.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A librdkafka producer that could not reach its coordinator until its transaction timed out. */
+class LibrdkafkaTimeoutTest {
+  @AutoClose private static final KafkaFixture FIXTURE = new KafkaFixture();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"commit", "produce", "offsets"})
+  void abortsAndContinuesAfterTheTimeout(String call) throws IOException {
+    Path python = Path.of("../.tools/python/bin/python");
+    Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
+    FIXTURE.createTopic(call, 2);
+    try (var client =
+        CommandRun.startCommand(
+            new ProcessBuilder(
+                python.toString(),
+                ClientProgram.SCRIPTS.resolve("exceed_transaction_timeout.py").toString(),
+                FIXTURE.getBootstrap(),
+                call))) {
+      client.waitForOutput("open");
+      TestCluster.waitUntil(
+          "the transaction has timed out",
+          () ->
+              getResult(FIXTURE.getAdmin().describeTransactions(List.of(call)).description(call))
+                      .state()
+                  == TransactionState.COMPLETE_ABORT);
+
+      client.getProcess().outputWriter().append(call + "\n").flush();
+
+      var _ = client.assertExitCode(0);
+      assertEquals(List.of("committed"), FIXTURE.readCommittedValues(call));
+    }
+  }
+}
