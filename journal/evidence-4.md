@@ -6,6 +6,6 @@
 
 **Fix.** A boot id that is not a file of the kernel counts as unknown. The script of tools-3 now models a machine with the kernel's `random/uuid`.
 
-**Cost.** In such containers, tools-3 returns unless `host.id` is set.
+**Cost.** In such containers, tools-3 returned unless `host.id` was set: see [procedures-2](procedures-2.md).
 
 **Test.** `BootIdTest`.

@@ -130,12 +130,16 @@ final class ClockAgreement {
     Map<String, TimeBounds> timesByHostId = new TreeMap<>();
     long wallTimeMs = scheduler.getWallTimeMs();
     timesByHostId.put(leaderHostId, new TimeBounds(wallTimeMs, wallTimeMs));
-    Map<String, String> bootIdsByHostId = new TreeMap<>(Map.of(leaderHostId, leaderBootId));
+    long bootTimeMs = wallTimeMs - TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
+    Map<String, KernelIdentity> kernelsByHostId = new TreeMap<>();
+    kernelsByHostId.put(leaderHostId, new KernelIdentity(leaderBootId, bootTimeMs, wallTimeMs));
     for (Report report : reports) {
-      bootIdsByHostId.put(report.hostId(), report.bootId());
+      kernelsByHostId.put(
+          report.hostId(),
+          new KernelIdentity(report.bootId(), report.bootTimeMs(), report.wallTime().lowerMs()));
       timesByHostId.merge(report.hostId(), report.wallTime(), TimeBounds::mergeBounds);
     }
-    var votes = new ClockVotes(timesByHostId, bootIdsByHostId);
+    var votes = new ClockVotes(timesByHostId, kernelsByHostId);
     if (votes.hasMajority()) {
       return new Agreement(timesByHostId, votes, votes.computeMedians(), true);
     }

@@ -23,6 +23,7 @@ final class ClockReports {
       int reporterId,
       String hostId,
       String bootId,
+      long bootTimeMs,
       TimeBounds wallTime,
       long steadyTimeMs,
       @Nullable TimeBounds reference,
@@ -33,6 +34,7 @@ final class ClockReports {
           reporterId,
           hostId,
           bootId,
+          bootTimeMs,
           wallTime.addElapsedTime(elapsedMs),
           steadyTimeMs == 0 ? 0 : steadyTimeMs + elapsedMs,
           reference == null ? null : reference.addElapsedTime(elapsedMs),
@@ -75,6 +77,7 @@ final class ClockReports {
             request.reporterId(),
             hostId,
             request.bootId(),
+            request.bootTimeMs(),
             addDelay(
                 new TimeBounds(request.wallTimeMs(), request.wallTimeMs()),
                 delayMs,

@@ -1,6 +1,7 @@
 package io.tidelog.controller;
 
-import io.tidelog.common.BootId;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.regex.Pattern;
 /**
  * The reported wall times, with one vote for each host. A default host.id identifies a node, not
  * its host, and a host may run a controller and a broker. Such a pair therefore shares a vote
- * unless its times or its boot ids differ.
+ * unless its times or its kernels differ.
  */
 final class ClockVotes {
   /** This many clocks outvote a wrong one in either direction. */
@@ -24,18 +25,19 @@ final class ClockVotes {
   private final List<TimeBounds> votes = new ArrayList<>();
   private final int minHostCount;
 
-  ClockVotes(Map<String, TimeBounds> timesByHostId, Map<String, String> bootIdsByHostId) {
-    List<String> controllerBootIds = listBootIds(bootIdsByHostId, DEFAULT_CONTROLLER_HOST_ID);
-    List<String> brokerBootIds = listBootIds(bootIdsByHostId, DEFAULT_BROKER_HOST_ID);
+  ClockVotes(Map<String, TimeBounds> timesByHostId, Map<String, KernelIdentity> kernelsByHostId) {
+    List<KernelIdentity> controllerKernels =
+        listKernels(kernelsByHostId, DEFAULT_CONTROLLER_HOST_ID);
+    List<KernelIdentity> brokerKernels = listKernels(kernelsByHostId, DEFAULT_BROKER_HOST_ID);
     List<TimeBounds> controllerTimes = new ArrayList<>();
     List<TimeBounds> brokerTimes = new ArrayList<>();
     for (Map.Entry<String, TimeBounds> entry : timesByHostId.entrySet()) {
-      String bootId = bootIdsByHostId.getOrDefault(entry.getKey(), BootId.UNKNOWN);
+      KernelIdentity kernel = requireNonNull(kernelsByHostId.get(entry.getKey()));
       if (DEFAULT_CONTROLLER_HOST_ID.matcher(entry.getKey()).matches()
-          && mayShareHost(bootId, brokerBootIds)) {
+          && mayShareHost(kernel, brokerKernels)) {
         controllerTimes.add(entry.getValue());
       } else if (DEFAULT_BROKER_HOST_ID.matcher(entry.getKey()).matches()
-          && mayShareHost(bootId, controllerBootIds)) {
+          && mayShareHost(kernel, controllerKernels)) {
         brokerTimes.add(entry.getValue());
       } else {
         votes.add(entry.getValue());
@@ -87,16 +89,16 @@ final class ClockVotes {
     return votes.stream().reduce(TimeBounds::mergeBounds).orElseThrow();
   }
 
-  private static List<String> listBootIds(
-      Map<String, String> bootIdsByHostId, Pattern hostIdPattern) {
-    return bootIdsByHostId.entrySet().stream()
+  private static List<KernelIdentity> listKernels(
+      Map<String, KernelIdentity> kernelsByHostId, Pattern hostIdPattern) {
+    return kernelsByHostId.entrySet().stream()
         .filter(entry -> hostIdPattern.matcher(entry.getKey()).matches())
         .map(Map.Entry::getValue)
         .toList();
   }
 
-  private static boolean mayShareHost(String bootId, List<String> otherBootIds) {
-    return otherBootIds.stream().anyMatch(other -> BootId.mayBeSameKernel(bootId, other));
+  private static boolean mayShareHost(KernelIdentity kernel, List<KernelIdentity> otherKernels) {
+    return otherKernels.stream().anyMatch(kernel::mayBeSameKernel);
   }
 
   /** Returns whether the delay of a report can explain the difference. */

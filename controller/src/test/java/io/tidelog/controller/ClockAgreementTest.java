@@ -59,6 +59,44 @@ final class ClockAgreementTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 8", "0, -8", "2, 8", "2, -8"})
+  void ignoresOneWrongClockOfThreeHostsWithMountedBootIds(int wrongIndex, long skewDays) {
+    fixture = ClockFixture.createWithMountedBootIds(1, 1, 2);
+    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
+    fixture.scheduler.runFor(300);
+    for (int term = 0; term < 2; term++) {
+      fixture.electLeader(0);
+      assertErrorsFor(15_000, 0, 0);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "procedures-2")
+  void ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether() {
+    fixture = ClockFixture.createWithMountedBootIds(1, 1, 2);
+    fixture.uptimeOffsetsMs[1] = -70_000;
+    fixture.skewsMs[2] = 8 * DAY_MS;
+    fixture.scheduler.runFor(300);
+
+    assertErrorsFor(15_000, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void countsTheContainersOfOneHostOnceThroughStepsOfItsClock(long skewDays) {
+    fixture = ClockFixture.createWithMountedBootIds(1, 0, 1);
+    fixture.skewsMs[0] = skewDays * DAY_MS;
+    assertSafeBoundsFor(10_000, 0);
+    // After a step, the two nodes report different boot times until both have reported again.
+    for (long stepMs : List.of(3000L, 9000L, -9000L, 40_000L, -40_000L, skewDays * DAY_MS)) {
+      fixture.skewsMs[0] += stepMs;
+      fixture.startBroker(0, 0);
+      assertSafeBoundsFor(10_300, 0);
+    }
+    assertSafeBoundsFor(900_000, 0);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, h1", "-1, h0"})
   void boundsTheTimeByTwoClocksAndRecoversOnceOneIsCorrected(long skewDays, String laterHostId) {
     fixture = new ClockFixture(1, 1);
@@ -362,6 +400,12 @@ final class ClockAgreementTest {
     assertSafeBoundsUnderFaults(seed, ClockFixture::createWithBootIds, List.of(1));
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void containsTheTrueTimeThroughFaultsWithMountedBootIds(int seed) {
+    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithMountedBootIds, List.of(0, 1));
+  }
+
   private void assertSafeBoundsUnderFaults(
       int seed,
       BiFunction<Integer, int[], ClockFixture> fixtureFactory,
@@ -411,7 +455,7 @@ final class ClockAgreementTest {
     return fixture
         .getLeader()
         .answerQuery(
-            new ClockQuery.ExchangeTime(brokerId, wallTimeMs, wallTimeMs, "", null, null, ""));
+            new ClockQuery.ExchangeTime(brokerId, wallTimeMs, wallTimeMs, "", null, null, "", 0));
   }
 
   /** Runs for {@code durationMs}, and checks each bound's difference from the true time. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -30,6 +31,9 @@ final class ClockFixture {
   /** By host index. */
   final long[] skewsMs = new long[8];
 
+  /** Added to the monotonic clock, by host index. */
+  final long[] uptimeOffsetsMs = new long[8];
+
   /** Called for each request and each response, except on the leader's own host. */
   LongSupplier messageDelayMs = () -> 0;
 
@@ -37,7 +41,7 @@ final class ClockFixture {
   private final Map<Integer, Node> nodesByReporterId = new TreeMap<>();
   private final List<Runnable> waitingRequests = new ArrayList<>();
   private final boolean usesDefaultHostIds;
-  private final boolean reportsBootIds;
+  private final IntFunction<String> bootIdByHostIndex;
   private final int controllerCount;
   private ClockAgreement leader;
   private int leaderId;
@@ -45,26 +49,31 @@ final class ClockFixture {
 
   /** Starts the controllers, of which the first leads, and broker N on the Nth given host. */
   ClockFixture(int controllerCount, int... brokerHostIndexes) {
-    this(false, false, controllerCount, brokerHostIndexes);
+    this(false, _ -> BootId.UNKNOWN, controllerCount, brokerHostIndexes);
   }
 
   /** Like the constructor, but no node's host.id identifies its host. */
   static ClockFixture createWithDefaultHostIds(int controllerCount, int... brokerHostIndexes) {
-    return new ClockFixture(true, false, controllerCount, brokerHostIndexes);
+    return new ClockFixture(true, _ -> BootId.UNKNOWN, controllerCount, brokerHostIndexes);
   }
 
   /** Like {@link #createWithDefaultHostIds}, but each host has its own boot id. */
   static ClockFixture createWithBootIds(int controllerCount, int... brokerHostIndexes) {
-    return new ClockFixture(true, true, controllerCount, brokerHostIndexes);
+    return new ClockFixture(true, index -> "boot-" + index, controllerCount, brokerHostIndexes);
+  }
+
+  /** Like {@link #createWithDefaultHostIds}, but in containers. The hosts booted 70 s apart. */
+  static ClockFixture createWithMountedBootIds(int controllerCount, int... brokerHostIndexes) {
+    return new ClockFixture(true, _ -> BootId.MOUNTED, controllerCount, brokerHostIndexes);
   }
 
   private ClockFixture(
       boolean usesDefaultHostIds,
-      boolean reportsBootIds,
+      IntFunction<String> bootIdByHostIndex,
       int controllerCount,
       int[] brokerHostIndexes) {
     this.usesDefaultHostIds = usesDefaultHostIds;
-    this.reportsBootIds = reportsBootIds;
+    this.bootIdByHostIndex = bootIdByHostIndex;
     this.controllerCount = controllerCount;
     IntStream.range(0, controllerCount).forEach(this::startController);
     for (int brokerId = 0; brokerId < brokerHostIndexes.length; brokerId++) {
@@ -161,7 +170,7 @@ final class ClockFixture {
   }
 
   private String getBootId(int hostIndex) {
-    return reportsBootIds ? "boot-" + hostIndex : BootId.UNKNOWN;
+    return bootIdByHostIndex.apply(hostIndex);
   }
 
   private long getBrokerEpoch(int brokerId) {
@@ -210,7 +219,7 @@ final class ClockFixture {
 
     @Override
     public long getTimeNs() {
-      return scheduler.getTimeNs() + hostIndex * 70_000_000_000L;
+      return scheduler.getTimeNs() + (hostIndex * 70_000L + uptimeOffsetsMs[hostIndex]) * 1_000_000;
     }
 
     @Override

@@ -121,16 +121,19 @@ public final class SynchronizedClock implements ClusterClock {
             : new LeaderTime(
                 leaderTime.value().termStartTimeNs(),
                 leaderTime.value().termAgeMs() + getAgeMs(leaderTime));
+    long wallTimeMs = scheduler.getWallTimeMs();
+    long bootTimeMs = wallTimeMs - TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
     scheduler.onCompletion(
         controller.runQuery(
             new ClockQuery.ExchangeTime(
                 reporterId,
-                scheduler.getWallTimeMs(),
+                wallTimeMs,
                 steadyClock == null ? 0 : steadyClock.readTimeMs(),
                 hostId,
                 sentLeaderTime,
                 reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)),
-                bootId)),
+                bootId,
+                bootTimeMs)),
         answer -> {
           long delayMs = applyAnswer(answer, sendTimeNs) ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS;
           LeaderTime answered = answer.leaderTime();

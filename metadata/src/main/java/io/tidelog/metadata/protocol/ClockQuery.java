@@ -51,7 +51,8 @@ public sealed interface ClockQuery<R> extends Query<R> {
    * @param leaderTime that of the previous answer, advanced by the monotonic clock. It limits the
    *     age of this report
    * @param reference the last confirmed bounds, advanced by the monotonic clock
-   * @param bootId that of the node's kernel, or empty if unknown
+   * @param bootId that of the node's kernel, or one of the constants of BootId
+   * @param bootTimeMs {@code wallTimeMs} less the monotonic clock
    */
   @Tag(301)
   record ExchangeTime(
@@ -61,7 +62,8 @@ public sealed interface ClockQuery<R> extends Query<R> {
       String hostId,
       @Nullable LeaderTime leaderTime,
       @Nullable TimeBounds reference,
-      String bootId)
+      String bootId,
+      long bootTimeMs)
       implements ClockQuery<AgreedTime> {
     @Override
     public Class<AgreedTime> getResultType() {
