@@ -5,6 +5,7 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.GroupCommitter;
+import io.tidelog.wal.MarkerLossCheck;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
 import io.tidelog.wal.WalLayout;
@@ -43,6 +44,7 @@ final class WalRecovery {
   private final BlockVolume volume;
   private final WalLayout layout;
   private final Executor worker;
+  private final MarkerLossCheck markerLossCheck;
   private TailReplay replay = new TailReplay();
   private StateRecordReader recordReader;
 
@@ -63,6 +65,7 @@ final class WalRecovery {
     this.volume = volume;
     this.layout = layout;
     this.worker = worker;
+    markerLossCheck = new MarkerLossCheck(layout);
     recordReader = new StateRecordReader(layout.stateRing().getSizeBytes(), replay::addRecord);
   }
 
@@ -115,6 +118,12 @@ final class WalRecovery {
     var stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
     var dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
     return applyMarkers(view)
+        // The first read may have been damaged in transit.
+        .thenCompose(
+            markers ->
+                markers.isAbsent()
+                    ? applyMarkers(view)
+                    : CompletableFuture.completedFuture(markers))
         .thenCompose(
             markers ->
                 replayState(stateReader, view)
@@ -123,7 +132,7 @@ final class WalRecovery {
                         _ ->
                             wal.isWritable()
                                 ? replayDurableBatches(dataReader, view)
-                                : replayBatches(dataReader, markers, wal.endPosition(), view)))
+                                : replayFinalBatches(stateReader, dataReader, markers, wal, view)))
         .thenApply(
             endPosition ->
                 new Result(
@@ -188,21 +197,40 @@ final class WalRecovery {
                     view));
   }
 
+  /** Returns the end of a WAL whose writer can confirm nothing more. */
+  private CompletableFuture<Long> replayFinalBatches(
+      RingReader stateReader,
+      RingReader dataReader,
+      WalMarkers markers,
+      Wal wal,
+      ClusterView view) {
+    CompletableFuture<Long> end = replayBatches(dataReader, markers, wal.endPosition(), view);
+    return markers.isAbsent()
+        ? end.thenCompose(
+            endPosition ->
+                markerLossCheck
+                    .verifyNoMarkerWasWritten(stateReader, replay.getScanPosition())
+                    .thenApply(_ -> endPosition))
+        : end;
+  }
+
   /** Returns the end of the data ring. */
   private CompletableFuture<Long> replayBatches(
       RingReader dataReader, WalMarkers markers, long committedEndPosition, ClusterView view) {
     long scanPosition = replay.getScanPosition();
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
-        (position, frame, payloadIndex, payloadSizeBytes) ->
-            DataEntries.visitEntries(
-                frame,
-                payloadIndex,
-                payloadSizeBytes,
-                (key, buffer, index) -> {
-                  DataEntries.verifyBatch(buffer, index);
-                  replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view);
-                });
+        (position, frame, payloadIndex, payloadSizeBytes) -> {
+          markerLossCheck.visitDataFrame(frame, payloadIndex);
+          DataEntries.visitEntries(
+              frame,
+              payloadIndex,
+              payloadSizeBytes,
+              (key, buffer, index) -> {
+                DataEntries.verifyBatch(buffer, index);
+                replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view);
+              });
+        };
     CompletableFuture<Long> end;
     if (committedEndPosition != Wal.UNKNOWN_END) {
       end =

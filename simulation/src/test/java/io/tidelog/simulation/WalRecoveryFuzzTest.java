@@ -8,6 +8,7 @@ import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.wal.Frames;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalLayout;
 import java.nio.ByteBuffer;
@@ -42,12 +43,14 @@ class WalRecoveryFuzzTest {
     VALID_CHECKSUM
   }
 
-  private enum Target {
+  enum Target {
     ANY_BLOCK,
     /** Two to eight blocks, each selected as for {@link #ANY_BLOCK}. The markers stay intact. */
     SEVERAL_BLOCKS,
     /** Both marker blocks, and one of the {@link #LAST_FRAMES}. */
     MARKERS_AND_LAST_FRAME,
+    /** The marker block with the higher durable position, and one of the {@link #LAST_FRAMES}. */
+    LAST_MARKER_AND_LAST_FRAME,
     /** The first block of any data frame, after the state ring has described them all. */
     DATA_FRAME,
     /** The first block of one of the last two state frames. */
@@ -101,20 +104,30 @@ class WalRecoveryFuzzTest {
     assertFalse(counts.containsKey(Outcome.WRONG_CONTENT), counts::toString);
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"ANY_BLOCK", "STATE_FRAME", "LAST_FRAMES"})
   @ExpectedFailure(bug = "J38", deterministic = false)
   @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void servesNoWrongContentUnderAValidChecksum() {
-    Map<Outcome, Integer> counts = runCases(Damage.VALID_CHECKSUM, Target.STATE_FRAME, 50);
+  void servesNoWrongContentUnderAValidChecksum(Target target) {
+    Map<Outcome, Integer> counts = runCases(Damage.VALID_CHECKSUM, target, 50);
 
     assertFalse(counts.containsKey(Outcome.WRONG_CONTENT), counts::toString);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RANDOM_BLOCK", "ZEROED_BLOCK", "INVERTED_BIT"})
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged(Damage damage) {
+    Map<Outcome, Integer> counts = runCases(damage, Target.MARKERS_AND_LAST_FRAME, 20);
+    assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
   }
 
   @Test
   @ExpectedFailure(bug = "J38", deterministic = false)
   @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged() {
-    Map<Outcome, Integer> counts = runCases(Damage.RANDOM_BLOCK, Target.MARKERS_AND_LAST_FRAME, 20);
+  void losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged() {
+    Map<Outcome, Integer> counts =
+        runCases(Damage.RANDOM_BLOCK, Target.LAST_MARKER_AND_LAST_FRAME, 20);
     assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
   }
 
@@ -158,7 +171,7 @@ class WalRecoveryFuzzTest {
     // An idle broker rotates its snapshots too, and then writes no further state frame.
     boolean killedUnderLoad =
         switch (target) {
-          case LAST_FRAMES, MARKERS_AND_LAST_FRAME -> true;
+          case LAST_FRAMES, MARKERS_AND_LAST_FRAME, LAST_MARKER_AND_LAST_FRAME -> true;
           case DATA_FRAME -> false;
           case ANY_BLOCK, SEVERAL_BLOCKS, STATE_FRAME -> random.nextBoolean();
         };
@@ -182,6 +195,12 @@ class WalRecoveryFuzzTest {
     }
     if (target == Target.MARKERS_AND_LAST_FRAME) {
       markerBlocks.forEach(block -> damageBlock(block, blocks, damage, random));
+    } else if (target == Target.LAST_MARKER_AND_LAST_FRAME) {
+      markerBlocks.stream()
+          .max(
+              Comparator.comparingLong(
+                  block -> ByteBuffer.wrap(block).getLong(Frames.HEADER_SIZE_BYTES)))
+          .ifPresent(block -> damageBlock(block, blocks, damage, random));
     }
 
     cluster.getTrace().tolerateCorruption();

@@ -79,6 +79,14 @@ public final class Frames {
         && buffer.getLong(index + POSITION_OFFSET) == position;
   }
 
+  static boolean isVersion1(ByteBuf buffer, int index) {
+    return buffer.getShort(index + VERSION_OFFSET) == 1;
+  }
+
+  static long getPosition(ByteBuf buffer, int index) {
+    return buffer.getLong(index + POSITION_OFFSET);
+  }
+
   static int getPayloadSizeBytes(ByteBuf buffer, int index) {
     return buffer.getInt(index + PAYLOAD_SIZE_OFFSET);
   }

@@ -258,7 +258,7 @@ public final class RingReader {
     }
   }
 
-  private CompletableFuture<ByteBuf> readSegment(long position) {
+  CompletableFuture<ByteBuf> readSegment(long position) {
     return readBytes(position, ring.getRemainingBytes(position));
   }
 

@@ -31,6 +31,11 @@ public record WalMarkers(long stateStartPosition, long durablePosition) {
             });
   }
 
+  /** Returns whether neither block was valid: no writer stores two positions of 0. */
+  public boolean isAbsent() {
+    return stateStartPosition == 0 && durablePosition == 0;
+  }
+
   /** Consecutive values of {@code writeNumber} select alternate blocks. */
   CompletableFuture<Void> writeMarker(BlockVolume volume, Ring ring, long writeNumber) {
     long position = ring.getSegmentPosition(writeNumber % ring.segmentCount());
