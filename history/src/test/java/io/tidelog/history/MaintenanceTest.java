@@ -226,7 +226,20 @@ class MaintenanceTest {
   }
 
   @Test
+  void makesOneQueryPerPollAndNoWriteWhenIdle() {
+    // No index reaches half of this delay, the age at which its owner refreshes it.
+    var slowDeletion = new HistoryFixture(1, 2, Map.of("history.delete.delay.ms", "600000"));
+    // Each of the 2 brokers sends one FindJob per second.
+    verifyIdleCost(slowDeletion, 2 * 50);
+  }
+
+  @Test
   void makesTwoQueriesPerPollAndNoWriteWhenIdle() {
+    // With a delay of 100 ms, each broker also refreshes its indexes once per second.
+    verifyIdleCost(fixture, 2 * 2 * 50);
+  }
+
+  private static void verifyIdleCost(HistoryFixture fixture, int maxQueryCount) {
     PartitionModel model = fixture.createPartition(Map.of());
     fixture.appendBatches(model, 300, 200);
     fixture.uploadFlush();
@@ -235,8 +248,8 @@ class MaintenanceTest {
     long queryCount = fixture.controller.getQueryCount();
     fixture.scheduler.runFor(50_000);
     assertEquals(counters, fixture.store.getCounters());
-    // Each of the 2 brokers sends one FindJob and one refresh of its indexes per second.
-    assertTrue(fixture.controller.getQueryCount() - queryCount <= 2 * 2 * 50);
+    long idleQueryCount = fixture.controller.getQueryCount() - queryCount;
+    assertTrue(idleQueryCount <= maxQueryCount, "idleQueryCount=" + idleQueryCount);
   }
 
   private String putObject(ObjectId objectId) {

@@ -71,8 +71,10 @@ class TimestampLookupTest {
     long finishedCount = HistoryFixture.getCounter(member, "object_requests", "read");
     fixture.scheduler.runFor(10_000);
     // Only the 256 requests in flight still complete.
+    long readCount = HistoryFixture.getCounter(member, "object_requests", "read");
+    assertTrue(readCount <= finishedCount + 256, "readCount=" + readCount);
     assertTrue(finishedCount < 500, "finishedCount=" + finishedCount);
-    assertTrue(HistoryFixture.getCounter(member, "object_requests", "read") <= finishedCount + 256);
+    assertTrue(readCount < 750, "readCount=" + readCount);
   }
 
   @Test
