@@ -11,11 +11,26 @@ cache's index; it was not measured. An invalid batch in the scanned frames now k
 
 **Tests.** `WalRecoveryFuzzTest.servesNoChangedBatchUnderAValidFrameChecksum` and `recoversEverythingOrReportsSeveralDamagedBlocks`.
 
+## Both markers
+
+**Cause.** Recovery took two invalid markers for a WAL that had not written one, so a damaged last frame looked like a torn write.
+
+**Fix.** One marker write is in flight at a time, so once the first is complete, a crash leaves a valid block. If two reads find none,
+`MarkerLossCheck` looks for proof of that first marker: a confirmed data frame, described data, or a wrapped state ring. With one, the WAL is corrupt.
+The format and the writer are unchanged. The takeover of a WAL without a marker reads 8 KiB and one state segment (4 MiB) more.
+A WAL with two damaged markers now stays offline even if its frames are intact.
+
+**Tests.** `WalRecoveryFuzzTest.losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` failed at seed 2 without the fix.
+`MarkerLossCheckTest` also covers a torn first marker, a reused volume and format version 1.
+
 ## Still open
 
-| Damage | Why it is undetected | Expected failure in `WalRecoveryFuzzTest` |
-|---|---|---|
-| A field of a state frame changes under a valid checksum (4 of 62 cases), or the partition id or offset of a batch that no state record describes yet | The result is a WAL that a broker could have written | `servesNoWrongContentUnderAValidChecksum` |
-| The markers that cover the last frame are damaged together with it. The recovery then ends before acknowledged records | A crash that tears a marker and the next frame leaves the same blocks. Two invalid markers could be reported; that was not tried | `losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` |
+No reader can detect these, since each volume is also the result of a run without damage.
 
-**Review.** The expected failure now changes only state frames. Contrary to the above, no test therefore shows a changed batch that no state record describes yet.
+| Damage | The other run | Expected failure in `WalRecoveryFuzzTest` |
+|---|---|---|
+| A field changes under a valid checksum: in a state frame (4 of 62 cases), or the partition id or offset of a batch that no state record describes yet | A broker writes that value | `servesNoWrongContentUnderAValidChecksum`, for any block, the state frames and the last data frames. Only the state frames fail with the present seeds |
+| The newest marker and a frame that only it covers. The recovery then ends before acknowledged records | A power loss tears that frame, and a marker that covers only earlier frames | `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
+| Both markers and one of a WAL's first frames, before any frame records a confirmation | A power loss tears the first marker and that frame | None |
+
+A second marker write before each acknowledgement would cover the second row, at one more sequential write per commit. It was not built.

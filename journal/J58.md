@@ -5,5 +5,8 @@
 **Fix.** The profile has 8 Java producers, Java consumers and 180 s of retention again. On 32 shared cores,
 `--profile load --faults 60 --duration 380` delivered 8,184,026 records through 215 faults, at most 100 s late, without a violation.
 
-Two bounds on cost are unchanged. That of `MaintenanceTest` is the exact number of two polls per broker and second, and that of
-`TimestampLookupTest` is the limit of 256 reads in flight. Lower bounds would need changes to the product.
+Two bounds on cost had been loosened too. Both are restored beside their replacements, and run in simulated time.
+
+- `TimestampLookupTest` again requires fewer than 750 reads. It counts 468.
+- `MaintenanceTest.makesOneQueryPerPollAndNoWriteWhenIdle` again allows one query per broker and poll. The second query refreshes indexes
+  that are half as old as `history.delete.delay.ms`, which is 100 ms in the fixture, so this test sets 10 minutes.
