@@ -22,6 +22,7 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.security.authorizer.AclEntry;
@@ -105,6 +106,7 @@ class DifferentialTest {
         IntStream.rangeClosed(api.minVersion(), api.maxVersion())
             .forEach(version -> untestedVersions.add(apiKey + " " + version));
       }
+      List.of(tidelog, kafka).forEach(DifferentialTest::verifyGroupOfARefusedCommit);
       int versionCount = untestedVersions.size();
       for (long seed = FIRST_SEED; seed < FIRST_SEED + SEQUENCE_COUNT; seed++) {
         runSequence(seed, apis, List.of(tidelog, kafka));
@@ -120,6 +122,21 @@ class DifferentialTest {
                 count, difference, examplesByDifference.getOrDefault(difference, "")));
     assertEquals(Set.of(), examplesByDifference.keySet());
     assertEquals(Set.of(), untestedVersions);
+  }
+
+  /** The group of a refused commit appears with the next write of another group. */
+  private static void verifyGroupOfARefusedCommit(ServerUnderTest server) {
+    var names = new Namespace("s0-", 0);
+    String group = names.getGroup(0);
+    server.beginSequence(names, List.of());
+    TestCluster.waitUntil(
+        "the commit is refused",
+        () -> server.commitOffset(group, "x".repeat(5000)) == Errors.OFFSET_METADATA_TOO_LARGE);
+    server.awaitPropagation();
+    assertEquals("Dead", server.getGroupState(group));
+    server.publishGroups();
+    assertEquals("Empty", server.getGroupState(group));
+    server.endSequence();
   }
 
   private void runSequence(
@@ -177,6 +194,10 @@ class DifferentialTest {
             .toList();
     if (ASYNCHRONOUS_API.matcher(apiKey.name()).matches()) {
       awaitPropagation(servers);
+    }
+    if (apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.TXN_OFFSET_COMMIT) {
+      // Otherwise an earlier sequence's timer could publish a group on only one server.
+      servers.forEach(ServerUnderTest::publishGroups);
     }
     Map<String, String> actual = flattenResponse(responses.get(0), names, servers.get(0));
     Map<String, String> expected = flattenResponse(responses.get(1), names, servers.get(1));

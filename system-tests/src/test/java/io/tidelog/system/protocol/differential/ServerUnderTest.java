@@ -27,13 +27,20 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
@@ -57,6 +64,7 @@ final class ServerUnderTest implements AutoCloseable {
           "COORDINATOR_NOT_AVAILABLE",
           "NOT_COORDINATOR",
           "CONCURRENT_TRANSACTIONS");
+  private static final String PROBE_TOPIC = "propagation-probe";
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -86,6 +94,7 @@ final class ServerUnderTest implements AutoCloseable {
                         PRIVILEGED_HOST,
                         AclOperation.ALL))
             .toList());
+    getResult(admin.createTopics(List.of(new NewTopic(PROBE_TOPIC, 1, (short) 1))).all());
     for (byte keyType = 0; keyType < 2; keyType++) {
       var request = new FindCoordinatorRequestData().setKey("key").setKeyType(keyType);
       TestCluster.waitUntil(
@@ -167,6 +176,40 @@ final class ServerUnderTest implements AutoCloseable {
 
     var request = new MetadataRequestData().setTopics(null);
     state.recordResponse(request, observer.callBroker(request, 12));
+  }
+
+  /**
+   * Writes to the offsets partition of each group. Kafka's coordinator creates a group in memory
+   * even for a commit that stores nothing, and reads find it after the partition's next write.
+   */
+  void publishGroups() {
+    for (int index = 0; index < Namespace.NAME_COUNT; index++) {
+      String group = names.getGroup(index);
+      // This name is outside the namespace, and has the same hash code.
+      String probeGroup =
+          "%c%c%s".formatted(group.charAt(0) - 1, group.charAt(1) + 31, group.substring(2));
+      TestCluster.waitUntil(
+          "the probe's offset is committed", () -> commitOffset(probeGroup, "") == Errors.NONE);
+    }
+  }
+
+  Errors commitOffset(String group, String metadata) {
+    var partition = new OffsetCommitRequestPartition().setCommittedMetadata(metadata);
+    var topic =
+        new OffsetCommitRequestTopic().setName(PROBE_TOPIC).setPartitions(List.of(partition));
+    OffsetCommitResponseData response =
+        observer.callBroker(
+            new OffsetCommitRequestData().setGroupId(group).setTopics(List.of(topic)), 8);
+    return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  String getGroupState(String group) {
+    var request = new DescribeGroupsRequestData().setGroups(List.of(group));
+    return observer
+        .<DescribeGroupsResponseData>callBroker(request, 5)
+        .groups()
+        .getFirst()
+        .groupState();
   }
 
   /**
