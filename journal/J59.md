@@ -10,5 +10,20 @@
 | False fencing | `FALSE_FENCING`, unless the transaction timed out or an abandoned initialization may have arrived late | `FencingChecksTest` |
 | Simulation tests tolerated every logged error | Each names the errors that it expects | `WalContainmentTest`, `WalFollowerTest` |
 
-One run of each profile, with 376 faults in all and a load average near 60 on 32 cores, had no violation. A loaded host can still
-exceed the time limits of `SLOW_REQUEST` and `FALSE_FENCING`, so `FaultRunnerTest.delaysNoRequestAndFencesNoProducer` only reports them.
+One run of each profile, with 376 faults in all and a load average near 60 on 32 cores, had no violation.
+
+## In CI
+
+CI first only reported `SLOW_REQUEST` and `FALSE_FENCING`, which the review rejected. Their violations are now divided by cause.
+Each kind fails `tidelog fault-test`.
+
+| Anomaly | Condition | In `FaultRunnerTest` |
+|---|---|---|
+| `FALSE_FENCING` | No timeout, and no earlier initialization that timed out. A slow host only adds such excuses | Fails |
+| `SLOW_REQUEST` | Over 5 s plus three times the slowest concurrent plain send, or a step that fails before any request timeout | Fails |
+| `SLOW_ABORT` | An abort of librdkafka takes over 5 s | Expected failure of [frameworks-5](frameworks-5.md) |
+| `SLOW_REQUEST_UNDER_LOAD` | Any other request over 5 s, or failed step | Reported |
+| `LATE_FENCING` | A fencing over 15 s after an initialization that timed out, and after the faults that could delay it | Reported |
+
+The last two cannot fail CI without a dependence on the host's speed: a correct cluster yields the same trace if its host is descheduled
+for that long. The plain sends measure the host, and `SLOW_MOVE` limits them to 5 s in CI.

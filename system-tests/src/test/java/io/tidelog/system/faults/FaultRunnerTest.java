@@ -30,9 +30,9 @@ class FaultRunnerTest {
 
   /** A loaded host can exceed the time limits that the checks of these anomalies assume. */
   private static final Set<Anomaly> REPORT_ONLY_ANOMALIES =
-      Set.of(Anomaly.SLOW_REQUEST, Anomaly.FALSE_FENCING);
+      Set.of(Anomaly.SLOW_REQUEST_UNDER_LOAD, Anomaly.LATE_FENCING);
 
-  /** The two parameterized tests share one run of each profile. */
+  /** The parameterized tests share one run of each profile. */
   private static final Map<String, Path> DIRECTORIES_BY_PROFILE = new HashMap<>();
 
   @ParameterizedTest
@@ -42,7 +42,11 @@ class FaultRunnerTest {
 
     String report = Files.readString(directory.resolve("report.txt"));
     assertTrue(
-        REPORT_ONLY_ANOMALIES.containsAll(parseAnomalies(report)), directory + ": " + report);
+        parseAnomalies(report).stream()
+            .allMatch(
+                anomaly ->
+                    anomaly == Anomaly.SLOW_ABORT || REPORT_ONLY_ANOMALIES.contains(anomaly)),
+        directory + ": " + report);
     List<String> steps = Files.readAllLines(directory.resolve("faults.log"));
     assertTrue(
         steps.stream().filter(step -> step.contains(" heal ")).count() >= 8, steps::toString);
@@ -57,6 +61,17 @@ class FaultRunnerTest {
 
     assertTrue(
         Collections.disjoint(REPORT_ONLY_ANOMALIES, parseAnomalies(report)),
+        () -> report.substring(report.indexOf("Violations: ")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"small", "aged"})
+  @ExpectedFailure(bug = "frameworks-5", deterministic = false)
+  void delaysNoAbortOfLibrdkafka(String profile) throws IOException, InterruptedException {
+    String report = Files.readString(runProfileOnce(profile).resolve("report.txt"));
+
+    assertFalse(
+        parseAnomalies(report).contains(Anomaly.SLOW_ABORT),
         () -> report.substring(report.indexOf("Violations: ")));
   }
 

@@ -51,8 +51,14 @@ public enum Anomaly {
    * seconds, or that step failed.
    */
   SLOW_REQUEST,
+  /** A SLOW_REQUEST that the latency of concurrent sends or a request's timeout can explain. */
+  SLOW_REQUEST_UNDER_LOAD,
+  /** A SLOW_REQUEST that is an abort of librdkafka, or a send for which that abort waited. */
+  SLOW_ABORT,
   /** A transactional producer was fenced without a successor or a transaction timeout. */
   FALSE_FENCING,
+  /** A FALSE_FENCING unless an abandoned initialization took over 15 seconds to arrive. */
+  LATE_FENCING,
   /** A client reported an error that no tolerated fault may cause, such as an offset reset. */
   CLIENT_ERROR,
   /** A client or node did not resume after the faults were healed. */

@@ -96,8 +96,12 @@ public sealed interface Event {
   /** A change of retention.ms, after which records up to {@code maxValueId} may be deleted. */
   record Expiration(TopicPartition partition, long maxValueId, long startNs) implements Event {}
 
-  /** A move of all partitions after the final reads, and the bytes that brokers received. */
-  record IdleMove(int partitionCount, long receivedBytes) implements Event {}
+  /**
+   * A move of all partitions after the final reads, and the bytes that brokers received.
+   *
+   * @param maintenanceBytes the part of receivedBytes that brokers attribute to maintenance jobs
+   */
+  record IdleMove(int partitionCount, long receivedBytes, long maintenanceBytes) implements Event {}
 
   /** A whole partition, read by a new consumer after the faults and the writes have ended. */
   record FinalRead(
@@ -171,7 +175,8 @@ public sealed interface Event {
       long startNs,
       long endNs,
       boolean succeeded,
-      boolean resent)
+      boolean resent,
+      boolean usesLibrdkafka)
       implements Event {}
 
   /**

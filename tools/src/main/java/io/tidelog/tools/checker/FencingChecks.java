@@ -24,21 +24,30 @@ record FencingChecks(ClientTrace trace, Violations<Anomaly> violations) {
             .filter(call -> call.operation() == TransactionOperation.INITIALIZE && call.resent())
             .toList();
     for (Fencing fencing : trace.getEvents(Fencing.class)) {
-      if (fencing.endNs() - fencing.startNs() < TRANSACTION_TIMEOUT_NS
-          && abandonedCalls.stream().noneMatch(call -> mayHaveCaused(call, fencing))) {
+      if (fencing.endNs() - fencing.startNs() >= TRANSACTION_TIMEOUT_NS) {
+        continue;
+      }
+      List<TransactionCall> earlierCalls =
+          abandonedCalls.stream()
+              .filter(
+                  call ->
+                      call.producer().equals(fencing.producer())
+                          && call.startNs() <= fencing.endNs())
+              .toList();
+      if (earlierCalls.isEmpty()) {
         violations.addViolation(Anomaly.FALSE_FENCING, "%s", fencing);
+      } else if (earlierCalls.stream().noneMatch(call -> isWithinDeliveryDelay(call, fencing))) {
+        violations.addViolation(Anomaly.LATE_FENCING, "%s", fencing);
       }
     }
   }
 
-  private boolean mayHaveCaused(TransactionCall call, Fencing fencing) {
+  private boolean isWithinDeliveryDelay(TransactionCall call, Fencing fencing) {
     long delayEndNs =
         trace.getEvents(Fault.class).stream()
             .filter(fault -> fault.startNs() <= call.endNs())
             .mapToLong(Fault::endNs)
             .reduce(call.endNs(), Math::max);
-    return call.producer().equals(fencing.producer())
-        && call.startNs() <= fencing.endNs()
-        && fencing.startNs() <= delayEndNs + MAX_DELIVERY_DELAY_NS;
+    return fencing.startNs() <= delayEndNs + MAX_DELIVERY_DELAY_NS;
   }
 }

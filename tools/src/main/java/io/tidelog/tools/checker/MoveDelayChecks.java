@@ -10,6 +10,7 @@ import io.tidelog.tools.checker.Event.Poll;
 import io.tidelog.tools.checker.Event.Send;
 import io.tidelog.tools.checker.Event.Subscription;
 import io.tidelog.tools.checker.Event.TransactionCall;
+import io.tidelog.tools.checker.Event.TransactionOperation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ final class MoveDelayChecks {
   private record ReaderKey(String reader, TopicPartition partition) {}
 
   private static final long MAX_MOVE_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The sequential requests of one call: a lookup, and one to each of two coordinators. */
+  private static final int MAX_ROUND_TRIP_COUNT = 3;
 
   private final ClientTrace trace;
   private final FaultFreePeriod period;
@@ -55,7 +59,12 @@ final class MoveDelayChecks {
       if (send.transactionId() != Event.NO_TRANSACTION) {
         // An abort fails the unsent records of its transaction, so only the delay is checked.
         if (delayed) {
-          violations.addViolation(Anomaly.SLOW_REQUEST, "%s", send);
+          violations.addViolation(
+              isAwaitedBySlowAbort(send)
+                  ? Anomaly.SLOW_ABORT
+                  : classifyDelay(send.startNs(), send.endNs()),
+              "%s",
+              send);
         }
       } else if (delayed
           || (send.idempotent()
@@ -99,7 +108,7 @@ final class MoveDelayChecks {
       long startNs = Math.max(previousPollNs, acknowledgementNs);
       if (isDelayed(startNs, poll.timeNs())) {
         violations.addViolation(
-            Anomaly.SLOW_REQUEST,
+            classifyDelay(startNs, poll.timeNs()),
             "%s fetched %s at position=%d from startNs=%d to endNs=%d",
             poll.reader(),
             poll.partition(),
@@ -116,7 +125,7 @@ final class MoveDelayChecks {
       if (commit.transactionId() == Event.NO_TRANSACTION
           && !recreatedTopics.contains(commit.partition().topic())
           && isDelayed(commit.startNs(), commit.endNs())) {
-        violations.addViolation(Anomaly.SLOW_REQUEST, "%s", commit);
+        violations.addViolation(classifyDelay(commit.startNs(), commit.endNs()), "%s", commit);
       }
     }
   }
@@ -127,11 +136,53 @@ final class MoveDelayChecks {
         continue;
       }
       if (isDelayed(call.startNs(), call.endNs())) {
-        violations.addViolation(Anomaly.SLOW_REQUEST, "%s", call);
+        violations.addViolation(
+            isSlowAbort(call) ? Anomaly.SLOW_ABORT : classifyDelay(call.startNs(), call.endNs()),
+            "%s",
+            call);
       } else if (!call.succeeded() && isInPeriod(call.startNs(), call.endNs())) {
-        violations.addViolation(Anomaly.SLOW_REQUEST, "%s failed in spite of retries", call);
+        violations.addViolation(
+            call.resent() ? Anomaly.SLOW_REQUEST_UNDER_LOAD : Anomaly.SLOW_REQUEST,
+            "%s failed in spite of retries",
+            call);
       }
     }
+  }
+
+  /** A host that is too slow for the bound delays the concurrent plain sends as well. */
+  private Anomaly classifyDelay(long startNs, long endNs) {
+    long faultFreeEndNs = Math.min(endNs, period.endNs());
+    long maxSendLatencyNs =
+        trace.getEvents(Send.class).stream()
+            .filter(
+                send ->
+                    send.transactionId() == Event.NO_TRANSACTION
+                        && !recreatedTopics.contains(send.partition().topic())
+                        && send.startNs() <= faultFreeEndNs
+                        && send.endNs() >= startNs)
+            .mapToLong(send -> Math.min(send.endNs(), period.endNs()) - send.startNs())
+            .max()
+            .orElse(0);
+    return faultFreeEndNs - startNs > MAX_MOVE_DELAY_NS + MAX_ROUND_TRIP_COUNT * maxSendLatencyNs
+        ? Anomaly.SLOW_REQUEST
+        : Anomaly.SLOW_REQUEST_UNDER_LOAD;
+  }
+
+  private boolean isAwaitedBySlowAbort(Send send) {
+    return trace.getEvents(TransactionCall.class).stream()
+        .anyMatch(
+            call ->
+                isSlowAbort(call)
+                    && call.producer().equals(send.producer())
+                    && send.startNs() <= call.startNs()
+                    && call.startNs() <= send.endNs());
+  }
+
+  /** During an abort, librdkafka waits for a batch that a move refused, but does not resend it. */
+  private static boolean isSlowAbort(TransactionCall call) {
+    return call.usesLibrdkafka()
+        && call.operation() == TransactionOperation.ABORT
+        && call.endNs() - call.startNs() > MAX_MOVE_DELAY_NS;
   }
 
   private boolean isDelayed(long startNs, long endNs) {

@@ -227,10 +227,18 @@ public final class TraceChecker {
     }
   }
 
-  /** A copy recurs with every move, whereas a scheduled maintenance job reads its objects once. */
+  /**
+   * Every move is limited without the reads that the brokers attribute to maintenance jobs. One
+   * move is limited with them: a copy by a job recurs, whereas a scheduled job reads once.
+   */
   private void checkMoveTraffic() {
     List<IdleMove> moves = trace.getEvents(IdleMove.class);
-    if (!moves.isEmpty() && moves.stream().allMatch(move -> exceedsTrafficLimit(move, trace))) {
+    double limitBytes = MAX_MOVED_HISTORY_RATIO * (double) trace.countStoredBytes();
+    if (moves.stream()
+            .anyMatch(
+                move -> (double) (move.receivedBytes() - move.maintenanceBytes()) > limitBytes)
+        || (!moves.isEmpty()
+            && moves.stream().allMatch(move -> exceedsTrafficLimit(move, trace)))) {
       violations.addViolation(
           Anomaly.COPIED_HISTORY, "%s of storedBytes=%d", moves, trace.countStoredBytes());
     }

@@ -10,8 +10,10 @@ import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
 import io.tidelog.tools.checker.TraceChecker;
+import io.tidelog.tools.harness.ClusterHarness;
 import io.tidelog.tools.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -21,13 +23,18 @@ import java.util.stream.Collectors;
  * lowest rate of heartbeats and polls before the move is subtracted.
  */
 record IdleMove(SandboxCluster cluster, ClientTrace trace) {
-  private record Sample(long timeNs, long receivedBytes) {}
+  private record Sample(long timeNs, long receivedBytes, long maintenanceBytes) {
+    long getOtherBytes() {
+      return receivedBytes - maintenanceBytes;
+    }
+  }
 
   /** Longer than the flush and the compaction that follow the last write, or a move. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
   private static final Duration BASELINE_INTERVAL = Duration.ofMillis(700);
   private static final int BASELINE_COUNT = 3;
+  private static final Duration MAX_READ_DURATION = Duration.ofMillis(300);
 
   /**
    * A scheduled maintenance job can coincide with a move, so a move above the traffic limit is
@@ -60,7 +67,7 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
         start = takeSample();
         idleBytesPerNs =
             Math.clamp(
-                (double) (start.receivedBytes() - previous.receivedBytes())
+                (double) (start.getOtherBytes() - previous.getOtherBytes())
                     / (double) (start.timeNs() - previous.timeNs()),
                 0,
                 idleBytesPerNs);
@@ -84,7 +91,9 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
       Sample end = takeSample();
       long idleBytes = Math.round(idleBytesPerNs * (double) (end.timeNs() - start.timeNs()));
       return new Event.IdleMove(
-          partitions.size(), end.receivedBytes() - start.receivedBytes() - idleBytes);
+          partitions.size(),
+          end.receivedBytes() - start.receivedBytes() - idleBytes,
+          end.maintenanceBytes() - start.maintenanceBytes());
     }
   }
 
@@ -93,8 +102,29 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
     return current == null || current.leaderEpoch() > previous.leaderEpoch();
   }
 
+  /** Reads the interfaces' counters while no job reads, since a job counts only completed reads. */
   private Sample takeSample() {
-    return new Sample(trace.getTimeNs(), countReceivedBytes());
+    var samples = new ArrayList<Sample>();
+    Polling.waitUntil(
+        "no maintenance job reads objects",
+        Workload.PROGRESS_TIMEOUT,
+        () -> {
+          long maintenanceBytes = countMaintenanceBytes();
+          samples.add(new Sample(trace.getTimeNs(), countReceivedBytes(), maintenanceBytes));
+          Polling.sleepFor(MAX_READ_DURATION);
+          return countMaintenanceBytes() == maintenanceBytes;
+        });
+    return samples.getLast();
+  }
+
+  private long countMaintenanceBytes() {
+    return (long)
+        cluster.getNodes(Role.BROKER).stream()
+            .mapToDouble(
+                node ->
+                    ClusterHarness.sumMetric(
+                        node, "tidelog_history_object_bytes_total", "\"maintenance\"", "\"get\""))
+            .sum();
   }
 
   private long countReceivedBytes() {

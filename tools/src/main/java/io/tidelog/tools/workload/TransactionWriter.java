@@ -162,7 +162,8 @@ final class TransactionWriter implements Actor {
                   startNs,
                   context.getTimeNs(),
                   succeeded,
-                  context.hasRequestTimeoutElapsed(startNs)));
+                  context.hasRequestTimeoutElapsed(startNs),
+                  library instanceof Librdkafka));
     }
   }
 

@@ -30,7 +30,7 @@ class FencingChecksTest extends TraceFixture {
   void acceptsLateInitializationOnlyWhileAFaultCanDelayIt() {
     addInitialization("producer", true);
     addFencing(40, 41);
-    assertAnomalies(FALSE_FENCING);
+    assertAnomalies(Anomaly.LATE_FENCING);
     trace.addEvent(new Event.Fault("pause broker", "broker-0", 0, 39 * SECOND_NS));
     assertAnomalies();
   }
@@ -44,7 +44,8 @@ class FencingChecksTest extends TraceFixture {
             0,
             3 * SECOND_NS,
             true,
-            resent));
+            resent,
+            false));
   }
 
   private void addFencing(long startSeconds, long endSeconds) {

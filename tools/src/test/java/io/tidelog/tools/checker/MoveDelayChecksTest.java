@@ -7,6 +7,8 @@ import io.tidelog.tools.checker.Event.TransactionOperation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The 5 s bound for fetches, offset commits and transactions, in a period of 12 s without faults.
@@ -71,6 +73,37 @@ class MoveDelayChecksTest extends TraceFixture {
     assertAnomalies(SLOW_REQUEST);
   }
 
+  @Test
+  void attributesOnlyThreeLatenciesOfAConcurrentSendToTheLoad() {
+    trace.addEvent(
+        new Event.Send(
+            "producer", true, PARTITION, 100, Event.NO_TRANSACTION, 0, SECOND_NS, SUCCEEDED, 0));
+    addFinalLog(0, 100);
+    addTransactionCall(0, 8, true);
+    assertAnomalies(Anomaly.SLOW_REQUEST_UNDER_LOAD);
+    addTransactionCall(0, 9, true);
+    assertAnomalies(SLOW_REQUEST, Anomaly.SLOW_REQUEST_UNDER_LOAD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ABORT, true, SLOW_ABORT",
+    "ABORT, false, SLOW_REQUEST",
+    "COMMIT, true, SLOW_REQUEST"
+  })
+  void distinguishesOnlyTheAbortOfLibrdkafka(
+      TransactionOperation operation, boolean usesLibrdkafka, Anomaly expected) {
+    long endNs = 60 * SECOND_NS;
+    trace.addEvent(
+        new Event.Send("producer", true, PARTITION, 200, 7, 0, endNs, Event.Outcome.UNKNOWN, -1));
+    trace.addEvent(new Event.Transaction(7, Long.MAX_VALUE, Event.Outcome.FAILED));
+    addValidLog();
+    trace.addEvent(
+        new Event.TransactionCall(
+            "producer", PARTITION.topic(), operation, 1, endNs, true, true, usesLibrdkafka));
+    assertAnomalies(expected);
+  }
+
   /** Adds a poll of the first record after 1 s, and a second poll of the others. */
   private void addPolls(long secondPosition, long secondTimeSeconds) {
     addValidLog();
@@ -108,6 +141,7 @@ class MoveDelayChecksTest extends TraceFixture {
             startSeconds * SECOND_NS,
             endSeconds * SECOND_NS,
             succeeded,
+            false,
             false));
   }
 }

@@ -71,16 +71,26 @@ class RunChecksTest extends TraceFixture {
   void detectsMoveThatTransfersTheRecords() {
     addValidLog();
     for (int moveCount = 0; moveCount < 3; moveCount++) {
-      trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 3));
+      trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 3, 0));
       assertAnomalies(Anomaly.COPIED_HISTORY);
     }
   }
 
   @Test
-  void acceptsTrafficThatDoesNotRecurWithTheNextMove() {
+  void detectsCopyInOnlyTheFirstMove() {
     addValidLog();
-    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes()));
-    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 10));
+    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 3, 0));
+    trace.addEvent(new Event.IdleMove(1, 0, 0));
+    assertAnomalies(Anomaly.COPIED_HISTORY);
+  }
+
+  @Test
+  void acceptsMaintenanceReadsOnlyIfTheyDoNotRecurWithTheNextMove() {
+    addValidLog();
+    long storedBytes = trace.countStoredBytes();
+    trace.addEvent(new Event.IdleMove(1, storedBytes, storedBytes));
+    assertAnomalies(Anomaly.COPIED_HISTORY);
+    trace.addEvent(new Event.IdleMove(1, storedBytes / 10, 0));
     assertAnomalies();
   }
 
@@ -118,7 +128,7 @@ class RunChecksTest extends TraceFixture {
   void detectsMoveThatCopiesAFifthOfALongHistory() {
     long[] offsetsAndValues = LongStream.range(0, 200_000).map(index -> index / 2).toArray();
     addFinalLog(offsetsAndValues);
-    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 5));
+    trace.addEvent(new Event.IdleMove(1, trace.countStoredBytes() / 5, 0));
     assertAnomalies(Anomaly.COPIED_HISTORY);
   }
 }
