@@ -14,6 +14,11 @@ already run `8f42828f`.
 
 **Cost.** After a broker's restart, its staged objects are rewritten once, and the footers of its objects that no table lists yet are read once.
 
-**Limit**, by reading. An object that `8f42828f` has already moved into a usage table without a mark is compared only at its next release.
+**After an upgrade through `8f42828f`,** such an object may already be in a usage table without a mark. A table now says whether its rows count every release, by
+a padded first varint that `8f42828f` reads as the same value. A flag in the shard's header would have changed the effect of a command. The first update of a table
+without the padding marks every row, and a quiet shard is updated once after its table's writer has ended.
 
-**Test.** `ErasureTest.erasesBlocksWhoseReleaseWasNotCounted` failed in all three cases before the fix.
+**Cost.** After the upgrade from `8f42828f`, the footer of every object is read once, in about four requests. A quiet shard's root is rewritten once after its writer ends.
+
+**Tests.** `ErasureTest.erasesBlocksWhoseReleaseWasNotCounted` failed in all three cases before the first fix, and
+`erasesUncountedBlocksOfAnObjectThatIsAlreadyInAUsageTable` before the second.

@@ -2,6 +2,7 @@ package io.tidelog.history;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBufUtil;
@@ -9,6 +10,14 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.BlockPayload;
+import io.tidelog.history.format.ObjectBuilder;
+import io.tidelog.history.format.ObjectFooter;
+import io.tidelog.history.format.UsageTable;
+import io.tidelog.history.format.ObjectKeys;
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.SmallExtentObject;
@@ -122,6 +131,34 @@ class ErasureTest {
     fixture.scheduler.runFor(DEADLINE_MS);
     assertFalse(isStored(secret));
     assertEquals(0, fixture.getPartition(after).logStartOffset());
+    fixture.verifyPartition(after);
+    fixture.verifyBucket();
+
+    long putCount = fixture.store.getCounters().putCount();
+    fixture.scheduler.runFor(2 * DEADLINE_MS);
+    assertEquals(putCount, fixture.store.getCounters().putCount());
+  }
+
+  /** The previous release moved such an object into a usage table, and did not compare it. */
+  @Test
+  void erasesUncountedBlocksOfAnObjectThatIsAlreadyInAUsageTable() {
+    SimpleRecord secret = createKeyedRecord();
+    deleted.appendRecords(Compression.NONE, secret);
+    fixture.appendBatches(deleted, 39, 100);
+    fixture.appendBatches(after, 40, 900);
+    fixture.uploadFlush();
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runUntil(
+        () -> fixture.controller.createSnapshot().partitions().size() == 1, DEADLINE_MS);
+    fixture.controller.loadSnapshot(
+        storePreviousUsageTables(clearReleasedBytes(fixture.controller.createSnapshot(), true)));
+    List.copyOf(fixture.controller.getBrokers())
+        .forEach(broker -> fixture.restartMember(broker.brokerEpoch()));
+    fixture.controller.revokeWal(fixture.getPartition(after).tails().getFirst().walEpoch(), 0);
+    assertTrue(isStored(secret));
+
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertFalse(isStored(secret));
     fixture.verifyPartition(after);
     fixture.verifyBucket();
 
@@ -306,6 +343,36 @@ class ErasureTest {
         snapshot.partitions(),
         new HistorySnapshot.ObjectTable(
             changes, stagedObjects, objects.unlinkedObjects(), objects.commitBoundaries()),
+        snapshot.jobs());
+  }
+
+  /** Moves the pending changes into usage tables, as the previous release's index update did. */
+  private HistorySnapshot storePreviousUsageTables(HistorySnapshot snapshot) {
+    HistorySnapshot.ObjectTable objects = snapshot.objects();
+    List<ShardHeader> shards = new ArrayList<>(snapshot.shards());
+    long sequence = 1000;
+    for (UsageEntry change : objects.usageChanges()) {
+      int shard = change.objectId().getShard(shards.size());
+      assertNull(shards.get(shard).usageTable());
+      UsageTable table = UsageTable.EMPTY.applyChanges(List.of(change), 0, _ -> {});
+      var objectId = new ObjectId(change.objectId().writerEpoch(), sequence++);
+      var builder = new ObjectBuilder(objectId, ObjectFooter.Kind.ROOT_PAGES);
+      BlockLocation location = builder.addBlock(BlockPayload.wrapBytes(table.payload()));
+      fixture.scheduler.awaitResult(
+          fixture.store.putObject(
+              ObjectKeys.formatKey("test-cluster", objectId), builder.finishObject().openBody()));
+      shards.set(
+          shard,
+          shards
+              .get(shard)
+              .withUsageTable(location)
+              .withReleaseTimes(table.computeReleaseTimes(shards.size())));
+    }
+    return new HistorySnapshot(
+        shards,
+        snapshot.partitions(),
+        new HistorySnapshot.ObjectTable(
+            List.of(), List.of(), objects.unlinkedObjects(), objects.commitBoundaries()),
         snapshot.jobs());
   }
 

@@ -8,6 +8,7 @@ import io.tidelog.metadata.history.VarintReader;
 import io.tidelog.metadata.history.VarintWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
@@ -18,8 +19,9 @@ import java.util.function.Consumer;
 /**
  * The live objects of one shard, in id order. Each row is four varints: the writerEpoch as a delta,
  * the sequence (a delta within one epoch), the size, and the size minus the live bytes. If blocks
- * await erasure, a zero, their size and their release time precede the size. Iteration throws
- * {@link CorruptDataException} on invalid input.
+ * await erasure, a zero, their size and their release time precede the size. The first varint has a
+ * redundant last byte of zero if the rows count every release. Earlier releases read the same value,
+ * and write none. Iteration throws {@link CorruptDataException} on invalid input.
  */
 public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
   /**
@@ -29,6 +31,7 @@ public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
 
   public static final UsageTable EMPTY = new UsageTable(new byte[0]);
   private static final ObjectId ORIGIN = new ObjectId(0, 0);
+  private static final byte VARINT_CONTINUATION_FLAG = (byte) 0x80;
 
   /**
    * Returns this table with {@code changes} applied, and without the objects that they make dead.
@@ -70,6 +73,25 @@ public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
       }
     }
     return new UsageTable(writer.toByteArray());
+  }
+
+  /** Returns whether a row may lack released bytes, which release 0.1.0 did not count. */
+  public boolean hasUnknownReleases() {
+    int lastIndex = findFirstVarintEnd() - 1;
+    return payload.length > 0 && (lastIndex == 0 || payload[lastIndex] != 0);
+  }
+
+  /** Returns the same rows, for which {@link #hasUnknownReleases} is false until they change. */
+  public UsageTable markReleasesKnown() {
+    if (!hasUnknownReleases()) {
+      return this;
+    }
+    int endIndex = findFirstVarintEnd();
+    byte[] marked = Arrays.copyOf(payload, payload.length + 1);
+    System.arraycopy(payload, endIndex, marked, endIndex + 1, payload.length - endIndex);
+    marked[endIndex - 1] |= VARINT_CONTINUATION_FLAG;
+    marked[endIndex] = 0;
+    return new UsageTable(marked);
   }
 
   /** Returns the {@link io.tidelog.metadata.history.ShardHeader#releaseTimesMs} of this table. */
@@ -122,6 +144,14 @@ public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
             releaseTimeMs);
       }
     };
+  }
+
+  private int findFirstVarintEnd() {
+    int index = 0;
+    while (index < payload.length - 1 && (payload[index] & VARINT_CONTINUATION_FLAG) != 0) {
+      index++;
+    }
+    return index + 1;
   }
 
   private static Row applyChange(Row row, UsageEntry change, long timeMs) {

@@ -186,8 +186,8 @@ final class IndexUpdateJob {
    * Release 0.1.0 did not count releasedBytes, and an entry does not say which release created it.
    * The view may still list that release's writers during a shard's first update.
    */
-  private Stream<UsageEntry> streamObjectsWithUnknownReleases(UsageTable table) {
-    if (job.header().hasUnknownReleases()) {
+  private Stream<UsageEntry> streamObjectsWithUnknownReleases(UsageTable previousTable, UsageTable table) {
+    if (job.header().hasUnknownReleases() || previousTable.hasUnknownReleases()) {
       return StreamSupport.stream(table.spliterator(), false).map(UsageTable.Row::usage);
     }
 
@@ -215,13 +215,13 @@ final class IndexUpdateJob {
     // One released byte makes the erasure job compare an object with the index.
     table =
         table.applyChanges(
-            streamObjectsWithUnknownReleases(table)
+            streamObjectsWithUnknownReleases(previousTable, table)
                 .map(usage -> new UsageEntry(usage.objectId(), 0, 0, 1))
                 .toList(),
             context.timeMs(),
             unlinkedIds::add);
 
-    BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.payload()));
+    BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.markReleasesKnown().payload()));
     job.usageChanges().forEach(merged -> usageChanges.addChange(merged.negateChange()));
     List<CompletableFuture<Void>> writes =
         List.of(

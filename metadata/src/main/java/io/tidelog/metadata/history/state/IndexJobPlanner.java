@@ -85,7 +85,7 @@ final class IndexJobPlanner {
             || trims
             || header.hasUnknownReleases()
             || (JobPlanner.hasElapsed(policy.getEraseStepMs(), header.foldTimeMs(), timeMs)
-                && hasObjectOfFormerWriter(changes))
+                && hasObjectOfFormerWriter(header, changes))
             || changes.stream()
                 .anyMatch(change -> change.liveBytes() <= 0 || change.releasedBytes() > 0)
             || unreserved.stream()
@@ -126,10 +126,15 @@ final class IndexJobPlanner {
     return change.liveBytes() < 0 || (change.liveBytes() == 0 && change.sizeBytes() > 0);
   }
 
-  /** Such a writer may have run release 0.1.0, which did not count releasedBytes. */
-  private boolean hasObjectOfFormerWriter(Collection<UsageEntry> changes) {
+  /**
+   * Such a writer may have run release 0.1.0, which did not count releasedBytes, or a release that
+   * copied its counts into the usage table.
+   */
+  private boolean hasObjectOfFormerWriter(ShardHeader header, Collection<UsageEntry> changes) {
     Set<Long> writerEpochs = host.getWriterEpochs();
-    return changes.stream()
+    BlockLocation table = header.usageTable();
+    return (table != null && !writerEpochs.contains(table.objectId().writerEpoch()))
+        || changes.stream()
         .anyMatch(change -> !writerEpochs.contains(change.objectId().writerEpoch()));
   }
 
