@@ -11,8 +11,9 @@ Kafka never compacts its active segment.
 
 **Cost.** The key of that one tombstone stays until the next write and pass, as on Kafka. `KeyCompactionTest` expected its removal without a write, and now expects it after one.
 
-**What remains**, by reading. An empty last batch that the previous release stored stays until the next write and pass. A read also gets one if only aborted
-batches preceded an open transaction, or only compacted offsets a lost range.
+**Other empty results.** The previous release stored empty last batches, and a read also ends without a record if only aborted batches preceded an open transaction,
+or only compacted offsets a lost range. kafka-go's Fetch is version 10 without a session or a leader epoch, after ApiVersions 0. It gets no such result, and waits for the next record.
+Any other client with those versions would keep its position until that record too. `CompactedEndTest` sends both kinds of request.
 
 **Tests** in `KeyCompactionTest`: `keepsATombstoneUntilItsHorizonAndWhileItIsTheLastRecord`, `keepsTheLastRecordBeforeAnOpenTransaction` and
 `keepsARecordWithoutAKeyWhileItIsTheLastRecord`.

@@ -71,6 +71,9 @@ final class FetchEntry {
   /** Whether the last response had only empty batches from fetchOffset to firstLostOffset. */
   boolean reachedLostRange;
 
+  /** The end of the empty batches at fetchOffset that were withheld from the client, or -1. */
+  long withheldEndOffset = -1;
+
   /** Where the recordBytes are: in coldResult if there is one, and otherwise in hotRange. */
   @Nullable ReadResult coldResult;
 
@@ -128,6 +131,7 @@ final class FetchEntry {
     if (offset != fetchOffset) {
       fetchOffset = offset;
       reachedLostRange = false;
+      withheldEndOffset = -1;
       missedHotCache = false;
       ownershipCheck = null;
       discardColdRead();

@@ -124,6 +124,17 @@ final class FetchPlan {
     boolean allowOversize = allowsOversize && recordBytes == 0;
     long endOffset = entry.getEndOffset(request);
     ReadResult coldResult = entry.coldRead == null ? null : entry.coldRead.getResult();
+    // After a response with only empty batches, kafka-go continues at offset 1.
+    if (coldResult != null
+        && request.isFromKafkaGo(connection.getClient(), entry)
+        && !EmptyBatchSkipper.hasRecords(coldResult.batches())) {
+      entry.withheldEndOffset = coldResult.nextOffset();
+      entry.discardColdRead();
+      if (entry.withheldEndOffset < endOffset && !throttled) {
+        coldReads.startColdRead(entry);
+      }
+      return;
+    }
     entry.coldResult = coldResult;
     if (coldResult != null) {
       entry.recordBytes = planColdBytes(coldResult.batches(), limitBytes, allowOversize);

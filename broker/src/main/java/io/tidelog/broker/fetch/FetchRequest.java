@@ -21,6 +21,7 @@ final class FetchRequest {
   static final int FINAL_EPOCH = -1;
 
   private static final short LAST_REPLICA_ID_VERSION = 14;
+  private static final short KAFKA_GO_VERSION = 10;
   private static final short KAFKAJS_VERSION = 11;
   private static final byte READ_COMMITTED = 1;
 
@@ -66,6 +67,14 @@ final class FetchRequest {
         && sessionEpoch == FINAL_EPOCH
         && entry.expectedLeaderEpoch < 0
         && client.getApiVersionsVersion() < 0;
+  }
+
+  /** kafka-go's Reader sends ApiVersions 0, and fetches without a session or a leader epoch. */
+  boolean isFromKafkaGo(ClientState client, FetchEntry entry) {
+    return version == KAFKA_GO_VERSION
+        && sessionEpoch == FINAL_EPOCH
+        && entry.expectedLeaderEpoch < 0
+        && client.getApiVersionsVersion() == 0;
   }
 
   /** Returns whether the request, and so its response, lists every partition. */

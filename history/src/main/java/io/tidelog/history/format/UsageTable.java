@@ -20,8 +20,8 @@ import java.util.function.Consumer;
  * The live objects of one shard, in id order. Each row is four varints: the writerEpoch as a delta,
  * the sequence (a delta within one epoch), the size, and the size minus the live bytes. If blocks
  * await erasure, a zero, their size and their release time precede the size. The first varint has a
- * redundant last byte of zero if the rows count every release. Earlier releases read the same value,
- * and write none. Iteration throws {@link CorruptDataException} on invalid input.
+ * redundant last byte of zero if the rows count every release. Earlier releases read the same
+ * value, and write none. Iteration throws {@link CorruptDataException} on invalid input.
  */
 public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
   /**

@@ -186,7 +186,8 @@ final class IndexUpdateJob {
    * Release 0.1.0 did not count releasedBytes, and an entry does not say which release created it.
    * The view may still list that release's writers during a shard's first update.
    */
-  private Stream<UsageEntry> streamObjectsWithUnknownReleases(UsageTable previousTable, UsageTable table) {
+  private Stream<UsageEntry> streamObjectsWithUnknownReleases(
+      UsageTable previousTable, UsageTable table) {
     if (job.header().hasUnknownReleases() || previousTable.hasUnknownReleases()) {
       return StreamSupport.stream(table.spliterator(), false).map(UsageTable.Row::usage);
     }
@@ -221,7 +222,8 @@ final class IndexUpdateJob {
             context.timeMs(),
             unlinkedIds::add);
 
-    BlockLocation tableLocation = rootObject.addBlock(BlockPayload.wrapBytes(table.markReleasesKnown().payload()));
+    BlockLocation tableLocation =
+        rootObject.addBlock(BlockPayload.wrapBytes(table.markReleasesKnown().payload()));
     job.usageChanges().forEach(merged -> usageChanges.addChange(merged.negateChange()));
     List<CompletableFuture<Void>> writes =
         List.of(

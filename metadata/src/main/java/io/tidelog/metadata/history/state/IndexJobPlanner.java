@@ -135,7 +135,7 @@ final class IndexJobPlanner {
     BlockLocation table = header.usageTable();
     return (table != null && !writerEpochs.contains(table.objectId().writerEpoch()))
         || changes.stream()
-        .anyMatch(change -> !writerEpochs.contains(change.objectId().writerEpoch()));
+            .anyMatch(change -> !writerEpochs.contains(change.objectId().writerEpoch()));
   }
 
   private static boolean hasExpiredExtent(
