@@ -6,6 +6,7 @@ import io.tidelog.broker.admin.DescribeQuorumHandler;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorStateSampler;
+import io.tidelog.broker.control.KafkaGoListings;
 import io.tidelog.broker.control.KafkaPythonCoordinators;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
@@ -121,6 +122,7 @@ public final class ControlPlane implements AutoCloseable {
     KafkaPythonCoordinators.wrapHandlers(registry);
     ListingGuard.guardHandlers(
         registry, settings.getValue(NodeSettings.NODE_ID), logAccess, rpcServer, rpcClient);
+    registry.wrapHandler(ApiKeys.LIST_GROUPS, KafkaGoListings::wrapHandler);
   }
 
   /** Returns a future that fails if the group coordinator cannot start or continue. */

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -161,6 +162,34 @@ class BrokerDepartureTest {
       assertDoesNotThrow(() -> result.get(8, TimeUnit.SECONDS));
     } finally {
       producer.close(Duration.ZERO);
+      killBroker();
+    }
+  }
+
+  /** Each client starts with the frozen broker with a probability of 1/2. */
+  @Test
+  @ExpectedFailure(bug = "J4", deterministic = false)
+  void releasesJavaAdminClientFromAnUnansweredHandshake() {
+    String bootstrap =
+        FIXTURE.getCluster().getKafkaAddress(0)
+            + ","
+            + FIXTURE.getCluster().getKafkaAddress(DEPARTING_ID);
+    FIXTURE.getBroker(DEPARTING_ID).pauseProcess();
+    List<Admin> admins = new ArrayList<>();
+    try {
+      while (admins.size() < 20) {
+        admins.add(
+            Admin.create(
+                Map.of(
+                    "bootstrap.servers", bootstrap,
+                    "request.timeout.ms", 1000,
+                    "socket.connection.setup.timeout.ms", 1000,
+                    "default.api.timeout.ms", 10_000)));
+      }
+      var results = admins.stream().map(admin -> admin.listTopics().names()).toList();
+      results.forEach(result -> assertDoesNotThrow(() -> result.get()));
+    } finally {
+      admins.forEach(admin -> admin.close(Duration.ZERO));
       killBroker();
     }
   }

@@ -100,6 +100,38 @@ class StaleMetadataTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(bug = "adapters-1")
+  void kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove() throws IOException {
+    Programs.requirePrecondition(
+        ClientProgram.KAFKAJS.isInstalled(), "KafkaJS is not installed; see .ci/install-clients");
+    String topic = "uncommitted";
+    fixture.createTopic(topic, 1);
+    fixture.moveTopics(0, topic);
+    var builder =
+        new ProcessBuilder(
+            "node",
+            ClientProgram.SCRIPTS.resolve("kafkajs_latest_consumer.js").toString(),
+            fixture.getBootstrap(),
+            topic);
+    builder.environment().put("NODE_PATH", ClientProgram.NODE_MODULES.toString());
+    try (CommandRun consumer = CommandRun.startCommand(builder)) {
+      consumer.waitForOutput("fetched");
+      fixture.moveTopics(1, topic);
+      sendRecord(topic, 0, "first");
+
+      consumer.getProcess().outputWriter().append("\n").flush();
+      TestCluster.waitUntil(
+          "the consumer receives a later record",
+          () -> {
+            sendRecord(topic, 0, "later");
+            return consumer.getOutput().contains("later");
+          });
+
+      assertTrue(consumer.getOutput().contains("first"), consumer::getOutput);
+    }
+  }
+
   private static void awaitCommit(String topic, long offset) {
     TestCluster.waitUntil(
         "the consumer has committed offset " + offset,

@@ -1,0 +1,17 @@
+// Arguments: BOOTSTRAP TOPIC. A default consumer that prints each value. After its first Fetch, it waits for one byte of input.
+const fs = require('node:fs');
+const { Kafka, logLevel } = require('kafkajs');
+
+async function consumeRecords(bootstrap, topic) {
+  const consumer = new Kafka({ brokers: [bootstrap], logLevel: logLevel.NOTHING }).consumer({ groupId: topic, maxWaitTimeInMs: 500 });
+  const removeListener = consumer.on(consumer.events.FETCH, () => {
+    removeListener();
+    fs.writeSync(1, 'fetched\n');
+    fs.readSync(0, Buffer.alloc(1));
+  });
+  await consumer.connect();
+  await consumer.subscribe({ topic });
+  await consumer.run({ eachMessage: async ({ message }) => console.log(`${message.value}`) });
+}
+
+consumeRecords(...process.argv.slice(2));
