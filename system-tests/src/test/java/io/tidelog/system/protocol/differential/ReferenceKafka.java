@@ -17,14 +17,14 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Assumptions;
 
 /** One Apache Kafka process on loopback, from the jars that {@code .ci/install-kafka} installs. */
-final class ReferenceKafka implements AutoCloseable {
+public final class ReferenceKafka implements AutoCloseable {
   private static final Path LIBRARY_DIRECTORY =
       Path.of("..", ".tools", "kafka", "lib").toAbsolutePath();
 
   private final PortRange ports = PortRange.acquireRange();
   private final Process process;
 
-  ReferenceKafka(Path directory) throws IOException {
+  public ReferenceKafka(Path directory) throws IOException {
     String configFile =
         Files.writeString(
                 directory.resolve("server.properties"),
@@ -70,13 +70,13 @@ final class ReferenceKafka implements AutoCloseable {
   }
 
   /** Skips the test without Kafka's jars, except in CI. */
-  static void requireInstallation() {
+  public static void requireInstallation() {
     Assumptions.assumeTrue(
         Files.isDirectory(LIBRARY_DIRECTORY) || System.getenv("CI") != null,
         "Run .ci/install-kafka");
   }
 
-  String getBootstrap() {
+  public String getBootstrap() {
     return "127.0.0.1:" + ports.getBasePort();
   }
 

@@ -1,0 +1,228 @@
+package io.tidelog.system.compatibility;
+
+import static io.tidelog.system.KafkaClients.createConsumer;
+import static io.tidelog.system.KafkaClients.createProducer;
+import static io.tidelog.system.KafkaClients.getResult;
+import static io.tidelog.system.KafkaClients.pollRecords;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.system.CommandRun;
+import io.tidelog.system.Programs;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.protocol.differential.ReferenceKafka;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the code blocks of docs/migration.md with Apache Kafka, its tools and MirrorMaker. */
+class MigrationGuideTest {
+  private static final Path LIBRARY_DIRECTORY =
+      Path.of("..", ".tools", "kafka-peer", "lib").toAbsolutePath();
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int RECORD_COUNT = 100;
+  private static final TopicPartition EVENTS = new TopicPartition("app-1.events", 0);
+  private static final String REWOUND_GROUP = "rewound-group";
+  private static final Map<String, String> CLASS_BY_TOOL =
+      Map.of(
+          "kafka-configs.sh", "tools.ConfigCommand",
+          "kafka-topics.sh", "tools.TopicCommand",
+          "kafka-get-offsets.sh", "tools.GetOffsetShell",
+          "kafka-console-consumer.sh", "tools.consumer.ConsoleConsumer",
+          "kafka-consumer-groups.sh", "tools.consumer.group.ConsumerGroupCommand",
+          "connect-mirror-maker.sh", "connect.mirror.MirrorMaker");
+
+  @TempDir Path directory;
+  private ReferenceKafka kafka;
+  private TestCluster cluster;
+  private Admin kafkaAdmin;
+  private Admin tidelogAdmin;
+  private Process mirrorMaker;
+
+  @BeforeEach
+  void startClusters() throws IOException {
+    Programs.requirePrecondition(Files.isDirectory(LIBRARY_DIRECTORY), "Run .ci/install-findings");
+    ReferenceKafka.requireInstallation();
+    kafka = new ReferenceKafka(directory);
+    cluster = TestCluster.startCluster(1, Map.of());
+    kafkaAdmin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrap()));
+    tidelogAdmin = cluster.createKafkaAdmin();
+    String guide =
+        Files.readString(Path.of("../docs/migration.md"))
+            .replace("kafka.example.com:9092", kafka.getBootstrap())
+            .replace("tidelog.example.com:9092", cluster.getBootstrap())
+            .replace("127.0.0.1:8083", "127.0.0.1:0");
+    writeScript("prepare-cluster", "#!/bin/sh -e\n" + findBlocks(guide, "sh").getFirst());
+    writeScript("check-copy", findBlocks(guide, "bash").get(0));
+    writeScript("add-missing-offsets", findBlocks(guide, "bash").get(1));
+    Files.writeString(directory.resolve("mm2.properties"), findBlocks(guide, "properties").get(0));
+    for (var tool : CLASS_BY_TOOL.entrySet()) {
+      writeScript(
+          tool.getKey(),
+          """
+          #!/bin/sh
+          exec '%s/bin/java' -Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 \
+          -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp '%s/*' org.apache.kafka.%s "$@"
+          """
+              .formatted(System.getProperty("java.home"), LIBRARY_DIRECTORY, tool.getValue()));
+    }
+  }
+
+  @AfterEach
+  void stopClusters() throws Exception {
+    stopMirrorMaker();
+    for (var resource : new AutoCloseable[] {kafkaAdmin, tidelogAdmin, cluster, kafka}) {
+      if (resource != null) {
+        resource.close();
+      }
+    }
+  }
+
+  @Test
+  void lowersThePositionOfAGroupThatWasRewoundOnKafka() throws IOException {
+    createTopic(EVENTS.topic(), RECORD_COUNT);
+    commitOnKafka(REWOUND_GROUP, RECORD_COUNT);
+    assertExitCode(0, runScript("prepare-cluster"));
+    startMirrorMaker();
+    Polling.waitUntil(
+        "the position is mirrored", TIMEOUT, () -> getMirroredOffset() >= RECORD_COUNT);
+    long mirroredOffset = getMirroredOffset();
+    assertExitCode(0, runScript("add-missing-offsets", REWOUND_GROUP));
+    assertEquals(mirroredOffset, getMirroredOffset(), "A position at the end must not change");
+
+    commitOnKafka(REWOUND_GROUP, 40);
+    Polling.waitUntil(
+        "add-missing-offsets succeeds",
+        TIMEOUT,
+        () -> hasSucceeded(runScript("add-missing-offsets", REWOUND_GROUP, EVENTS.topic())));
+    try (var consumer = createConsumer(cluster.getBootstrap(), Map.of())) {
+      consumer.assign(List.of(EVENTS));
+      consumer.seek(EVENTS, getMirroredOffset());
+      assertTrue(getMirroredOffset() < RECORD_COUNT, "The position was not lowered");
+      int firstValue = Integer.parseInt(pollRecords(consumer, 1).getFirst().value());
+      assertTrue(firstValue <= 40, "The group resumes at value=" + firstValue);
+    }
+
+    stopMirrorMaker();
+    commitOnKafka(REWOUND_GROUP, 0);
+    CommandRun withoutCheckpoint = runScript("add-missing-offsets", REWOUND_GROUP);
+    assertExitCode(1, withoutCheckpoint);
+    withoutCheckpoint.assertErrorContains("rewound or deleted on Kafka");
+  }
+
+  @Test
+  void refusesTheCopyOfATopicThatWasRecreatedOnKafka() throws IOException {
+    createTopic("unchanged", RECORD_COUNT);
+    createTopic("same-length", RECORD_COUNT);
+    assertExitCode(0, runScript("prepare-cluster"));
+    createTopic("unrecorded", RECORD_COUNT);
+    startMirrorMaker();
+    List.of("unchanged", "same-length", "unrecorded").stream()
+        .map(topic -> CompletableFuture.runAsync(() -> waitForCopy(topic), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    stopMirrorMaker();
+
+    getResult(kafkaAdmin.deleteTopics(List.of("same-length", "unrecorded")).all());
+    createTopic("same-length", RECORD_COUNT);
+    createTopic("unrecorded", RECORD_COUNT / 2);
+    for (String topic : List.of("same-length", "unrecorded")) {
+      CommandRun check = runScript("check-copy", topic);
+      assertExitCode(1, check);
+      assertTrue(check.getOutput().contains(topic + " was re-created"), check::toString);
+    }
+  }
+
+  private void waitForCopy(String topic) {
+    Polling.waitUntil(
+        "check-copy accepts " + topic, TIMEOUT, () -> hasSucceeded(runScript("check-copy", topic)));
+  }
+
+  private void createTopic(String topic, int recordCount) {
+    getResult(kafkaAdmin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all());
+    try (var producer = createProducer(kafka.getBootstrap(), Map.of())) {
+      for (int index = 0; index < recordCount; index++) {
+        getResult(producer.send(new ProducerRecord<>(topic, String.valueOf(index))));
+      }
+    }
+  }
+
+  private void commitOnKafka(String group, long offset) {
+    try (var consumer = createConsumer(kafka.getBootstrap(), Map.of("group.id", group))) {
+      consumer.commitSync(Map.of(EVENTS, new OffsetAndMetadata(offset)));
+    }
+  }
+
+  private long getMirroredOffset() {
+    var offset =
+        getResult(tidelogAdmin.listConsumerGroupOffsets(REWOUND_GROUP).partitionsToOffsetAndMetadata())
+            .get(EVENTS);
+    return offset == null ? -1 : offset.offset();
+  }
+
+  private void startMirrorMaker() throws IOException {
+    mirrorMaker =
+        createCommand("connect-mirror-maker.sh", "mm2.properties", "--clusters", "tidelog")
+            .redirectErrorStream(true)
+            .redirectOutput(new File("target/mirror-maker.log"))
+            .start();
+  }
+
+  private void stopMirrorMaker() {
+    if (mirrorMaker != null) {
+      mirrorMaker.destroyForcibly().onExit().join();
+    }
+  }
+
+  private CommandRun runScript(String... arguments) {
+    try (CommandRun run = CommandRun.startCommand(createCommand(arguments))) {
+      run.getProcess().onExit().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      return run;
+    }
+  }
+
+  private ProcessBuilder createCommand(String... arguments) {
+    var builder = new ProcessBuilder(arguments).directory(directory.toFile());
+    builder.command().set(0, directory.resolve(arguments[0]).toString());
+    builder.environment().put("PATH", directory + File.pathSeparator + System.getenv("PATH"));
+    return builder;
+  }
+
+  private void writeScript(String name, String text) throws IOException {
+    assertTrue(Files.writeString(directory.resolve(name), text).toFile().setExecutable(true));
+  }
+
+  private static boolean hasSucceeded(CommandRun run) {
+    System.out.println(run);
+    return run.getProcess().exitValue() == 0;
+  }
+
+  private static void assertExitCode(int expectedExitCode, CommandRun run) {
+    assertEquals(expectedExitCode, run.getProcess().exitValue(), run::toString);
+  }
+
+  private static List<String> findBlocks(String guide, String language) {
+    return Pattern.compile("(?ms)^```" + language + "\n(.*?)^```")
+        .matcher(guide)
+        .results()
+        .map(block -> block.group(1))
+        .toList();
+  }
+}
