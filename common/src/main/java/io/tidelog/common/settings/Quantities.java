@@ -35,6 +35,10 @@ public final class Quantities {
           Map.entry("d", 86_400_000_000L),
           Map.entry("days", 86_400_000_000L));
 
+  /** Matches the keys of the durations after which records, offsets or producers are deleted. */
+  private static final Pattern RETENTION_KEY =
+      Pattern.compile("retention|expiration|compaction\\.lag|erase\\.deadline|retry\\.window");
+
   private Quantities() {}
 
   /** Returns the value in the unit of {@code key}, or throws IllegalArgumentException. */
@@ -52,6 +56,13 @@ public final class Quantities {
     Matcher matcher = NUMBER_WITH_UNIT.matcher(text);
     Long factor =
         matcher.matches() ? factorsByUnit.get(matcher.group(2).toLowerCase(Locale.ROOT)) : null;
+    if (factor != null
+        && matcher.group(2).equalsIgnoreCase("m")
+        && RETENTION_KEY.matcher(key).find()) {
+      throw new IllegalArgumentException(
+          "the unit %s can mean minutes or months; use min for minutes, or d for days"
+              .formatted(matcher.group(2)));
+    }
     long value;
     try {
       value =

@@ -15,6 +15,7 @@ class QuantitiesTest {
     "read.bytes.per.second, 25MB, 25000000",
     "timeout.ms, 30s, 30000",
     "timeout.ms, 5m, 300000",
+    "log.retention.ms, 6MIN, 360000",
     "interval.us, 0.5MS, 500",
     "retention.minutes, 7 days, 10080"
   })
@@ -31,6 +32,11 @@ class QuantitiesTest {
     "cache.bytes, 99999999TiB",
     "timeout.ms, 1500us",
     "retention.minutes, 1s",
+    "log.retention.ms, 6M",
+    "log.retention.hours, 120m",
+    "offsets.retention.minutes, 6 m",
+    "log.cleaner.min.compaction.lag.ms, 1M",
+    "producer.id.expiration.ms, 1m",
     "rpc.port, 9kB"
   })
   void refusesAmbiguousInexactAndMismatchedValues(String key, String text) {

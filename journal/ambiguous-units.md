@@ -1,0 +1,12 @@
+# A retention of `6M` was read as six minutes
+
+**Found by** reading, in the independent test of isolation. An operator who meant six months would lose records after six minutes.
+
+**Cause.** Units ignore letter case, and `m` was an undocumented synonym of `min`.
+
+**Fix.** A duration after which records, offsets or producer state are deleted refuses `m` and `M`, and the error names `min` and `d`.
+Timeouts keep the synonym. The other units have one meaning, and sizes already refused `M` and `G`.
+
+**Cost.** A file with, for example, `offsets.retention.minutes=30m` needs `30min` before the upgrade. Both releases accept that.
+
+**Test.** `QuantitiesTest.refusesAmbiguousInexactAndMismatchedValues`.
