@@ -33,17 +33,18 @@ import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.io.Closeable;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/** A controller process: a member of the Raft group that supervises the fleet while it leads. */
-public final class ControllerNode implements Node {
+/** A member of the Raft group that supervises the fleet while it leads. */
+final class ControllerNode implements Node {
   private static final long PROBE_TIMEOUT_MS = BrokerProbes.PING_TIMEOUT_MS + 500;
 
   private final ResourceStack resources = new ResourceStack();
   private final RaftMember member;
 
-  public static ControllerNode startNode(Settings settings, PrometheusRegistry registry) {
+  static ControllerNode startNode(Settings settings, PrometheusRegistry registry) {
     var storage =
         new ControllerStorage(settings, "controller-" + settings.getValue(NodeSettings.NODE_ID));
     return new ControllerNode(settings, registry, storage.getContext(), storage::close);
@@ -110,6 +111,11 @@ public final class ControllerNode implements Node {
   @Override
   public boolean isReady() {
     return member.getStatus().caughtUp();
+  }
+
+  /** See {@link RaftMember#getFailure}. */
+  CompletableFuture<Void> getFailure() {
+    return member.getFailure();
   }
 
   MemberStatus getStatus() {

@@ -21,7 +21,7 @@ import io.tidelog.common.node.ServiceNodeFactory;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.PrivateDirectories;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.ControllerNode;
+import io.tidelog.controller.RestartingController;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -93,7 +93,7 @@ final class NodeProcess {
   private Node startRole(PrometheusRegistry registry) {
     return switch (role) {
       case BROKER -> BrokerNode.startNode(settings, registry);
-      case CONTROLLER -> ControllerNode.startNode(settings, registry);
+      case CONTROLLER -> RestartingController.startNode(settings, registry);
       case VOLUME_SERVICE -> loadServiceFactory().startVolumeService(settings, registry);
       case OBJECT_SERVICE -> loadServiceFactory().startObjectService(settings, registry);
     };

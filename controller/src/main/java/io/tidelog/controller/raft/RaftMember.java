@@ -190,6 +190,11 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
     return monitor.getLeaderTerm();
   }
 
+  /** Completes once Ratis has stopped by itself. This member then never leads or stores again. */
+  public CompletableFuture<Void> getFailure() {
+    return monitor.getFailure();
+  }
+
   public List<Address> getAddresses() {
     return peers.addresses();
   }

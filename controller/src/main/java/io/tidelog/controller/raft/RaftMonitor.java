@@ -4,6 +4,7 @@ import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
 import io.tidelog.common.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects the peers' reports for the recovery barrier, reports changes of the leadership, and
- * stops the process if Ratis has failed. Confined to its scheduler, except where noted.
+ * reports a failure of Ratis. Confined to its scheduler, except where noted.
  */
 final class RaftMonitor implements AutoCloseable {
   private record Member(RaftServer.Division division, RaftStateMachine stateMachine) {}
@@ -28,6 +29,7 @@ final class RaftMonitor implements AutoCloseable {
   private final RecoveryBarrier barrier;
   private final ForeignPeers foreignPeers;
   private final Runnable leaderTermListener;
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private volatile @Nullable Member member;
   private volatile long verifiedLeaderTerm = NOT_LEADER;
   private volatile boolean logVerified;
@@ -60,6 +62,11 @@ final class RaftMonitor implements AutoCloseable {
   /** Thread-safe. */
   ForeignPeers getForeignPeers() {
     return foreignPeers;
+  }
+
+  /** Thread-safe. */
+  CompletableFuture<Void> getFailure() {
+    return failure;
   }
 
   /** Thread-safe. */
@@ -127,8 +134,9 @@ final class RaftMonitor implements AutoCloseable {
     }
     Throwable logFailure = current.stateMachine().getLogFailure();
     if ((logFailure != null || !current.division().getInfo().isAlive()) && member != null) {
-      throw new IllegalStateException(
-          "Ratis has stopped after the error that it logged", logFailure);
+      LOG.error("Ratis has stopped after the error that it logged", logFailure);
+      member = null;
+      failure.complete(null);
     }
     long leaderTerm = getLeaderTerm();
     if (leaderTerm != reportedLeaderTerm) {

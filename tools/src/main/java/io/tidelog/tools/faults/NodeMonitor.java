@@ -54,13 +54,18 @@ final class NodeMonitor {
   void reportLoggedHalts() throws IOException {
     for (LocalNode node : nodes) {
       List<String> lines = Files.readAllLines(node.getLogFile(), StandardCharsets.ISO_8859_1);
+      boolean hadFullDisk = false;
       for (int index = 0; index + 1 < lines.size(); index++) {
-        // Ratis stops by design when its disk is full.
+        // A controller restarts Ratis in its process, which only a full disk justifies.
+        hadFullDisk |= lines.get(index).contains("No space left on device");
         if (lines.get(index).contains("Halting after")
-            && !lines.get(index + 1).contains("Ratis has stopped")) {
+            || (lines.get(index).contains("Restarting this controller") && !hadFullDisk)) {
           trace.addFailure(
               Anomaly.NODE_CRASH, node + ": " + lines.get(index) + ": " + lines.get(index + 1));
         }
+        hadFullDisk &=
+            !lines.get(index).contains(" - Started controller")
+                && !lines.get(index).contains(" - Restarted this controller");
       }
     }
   }

@@ -198,10 +198,9 @@ final class ProcessFaults {
     Runnable restoreCapacity = cluster.fillDisk(node);
     return () -> {
       restoreCapacity.run();
-      if (node.getId().role() == Role.CONTROLLER) {
-        node.killProcess();
+      if (node.getId().role() != Role.CONTROLLER) {
+        node.startProcess();
       }
-      node.startProcess();
     };
   }
 

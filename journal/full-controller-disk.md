@@ -1,0 +1,16 @@
+# A controller did not recover from a full disk without help
+
+**Found by** comparing the documents. The guarantees say that every node resumes without help, and the fault test restarted such a controller.
+
+**Cause.** Ratis stops permanently after a failed write, and the controller then halted its process.
+
+**Fix.** `RestartingController` closes the node, waits until 16 MiB can be written, and starts a new node in the same process. That node loads
+the directory and passes the recovery gate like any restart, so no new state of Raft is possible. If closing takes 30 s, or the start fails on a writable
+disk, the process exits with 1. The fault test no longer restarts the controller, and reports a restart that no full disk preceded.
+
+**Cost.** A controller whose disk refuses writes stays up and not ready, without its own metrics, instead of exiting.
+
+**What remains.** A new process that cannot start on a full disk still exits.
+
+**Test.** `FullControllerDiskTest` fills the disks of one and of three controllers, twice. The fault test's short faults rarely exhaust the
+space that Ratis preallocates: none of six did in a run of 30 faults.
