@@ -10,7 +10,7 @@ public final class ObjectStoreSettings {
       Setting.ofList(
           "object.endpoints",
           null,
-          "Comma-separated URLs of the S3 endpoints. Keys hash over them, so the list must be the same on every node and must not change while the bucket holds data.",
+          "Comma-separated URLs of the S3 endpoints. Keys hash over them, so every node must list the same stores in the same order, and these must not change while the bucket holds data. Nodes may reach a store under different URLs.",
           ObjectStoreSettings::parseEndpoint);
   public static final Setting<String> BUCKET =
       Setting.of(

@@ -4,6 +4,8 @@ import static io.tidelog.system.KafkaClients.createConsumer;
 import static io.tidelog.system.KafkaClients.createProducer;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.KafkaClients.pollRecords;
+import static io.tidelog.system.KafkaClients.pollToEnd;
+import static io.tidelog.system.KafkaClients.readRecords;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,8 +24,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -147,6 +151,34 @@ class MigrationGuideTest {
       CommandRun check = runScript("check-copy", topic);
       assertExitCode(1, check);
       assertTrue(check.getOutput().contains(topic + " was re-created"), check::toString);
+    }
+
+    getResult(tidelogAdmin.deleteTopics(List.of("unrecorded")).all());
+    deleteMirrorMakerPositions("unrecorded");
+    startMirrorMaker();
+    waitForCopy("unrecorded");
+    assertEquals(
+        IntStream.range(0, RECORD_COUNT / 2).mapToObj(String::valueOf).toList(),
+        readRecords(cluster.getBootstrap(), "unrecorded", RECORD_COUNT / 2).stream()
+            .map(ConsumerRecord::value)
+            .toList());
+  }
+
+  private void deleteMirrorMakerPositions(String topic) {
+    String offsetsTopic = "mm2-offsets.kafka.internal";
+    try (var consumer = createConsumer(cluster.getBootstrap(), Map.of());
+        var producer = createProducer(cluster.getBootstrap(), Map.of())) {
+      var partitions =
+          consumer.partitionsFor(offsetsTopic).stream()
+              .map(partition -> new TopicPartition(offsetsTopic, partition.partition()))
+              .toList();
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      for (var record : pollToEnd(consumer, consumer.endOffsets(partitions)::get)) {
+        if (record.key().contains('"' + topic + '"')) {
+          getResult(producer.send(new ProducerRecord<>(offsetsTopic, record.key(), null)));
+        }
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidelog.system.history;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.http.NodeHttpClient;
@@ -12,6 +13,7 @@ import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectServiceNode;
+import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.system.PortRange;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
@@ -33,6 +35,28 @@ final class WrongBucketTest {
   @Test
   void aBrokerUploadsNothingToACopyOfTheBucket(@TempDir Path directory) {
     verifyUploadsAreRefused(directory, true, "name different copies of the bucket");
+  }
+
+  @Test
+  void aBrokerUploadsThroughAnotherUrlOfTheSameEndpoint() {
+    try (TestCluster cluster = TestCluster.startCluster(1, Map.of("flush.interval.ms", "200"));
+        var admin = cluster.createClusterAdmin()) {
+      String endpoints = cluster.getCluster().getClientEntries().get("object.endpoints");
+      assertTrue(endpoints.contains("127.0.0.1"), endpoints);
+      cluster.getBroker(0).killProcess();
+      cluster
+          .getCluster()
+          .setOverride("broker/object.endpoints", endpoints.replace("127.0.0.1", "localhost"));
+      cluster.getBroker(0).restartProcess();
+      var topic = new VerifiedTopic(cluster.getBootstrap(), "events", 1);
+      topic.produceRecords(100);
+      TestCluster.waitUntil(
+          "the records are uploaded",
+          () ->
+              admin.runQuery(new HistoryQuery.DescribeHistory()).partitions().size() > 0
+                  && admin.describeCluster().brokers().getFirst().unuploadedBytes() == 0);
+      topic.verifyRecords();
+    }
   }
 
   private static void verifyUploadsAreRefused(

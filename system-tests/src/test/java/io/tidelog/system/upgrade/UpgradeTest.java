@@ -125,6 +125,30 @@ class UpgradeTest {
     verifyUpgrade(content);
   }
 
+  /** The order of {@code helm upgrade}. Each drain needs uploads and handoffs. */
+  @Test
+  @EnabledIfSystemProperty(named = "rolling.release.launcher", matches = ".+")
+  void upgradesTheBrokersBeforeTheControllersUnderLoad() {
+    String content = runReleaseWorkload();
+    String target = "--dir=" + cluster.getDirectory();
+    try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+      workload.verifyLoadDuring(
+          () -> {
+            runCommand(0, "restart", Role.BROKER, "--all", target);
+            runCommand(0, "restart", Role.BROKER, 0, target);
+            cluster.getBroker(1).killProcess();
+            runCommand(0, "restart", Role.BROKER, 1, target);
+            runCommand(1, "finish-upgrade", target);
+            for (Role role : List.of(Role.CONTROLLER, Role.VOLUME_SERVICE, Role.OBJECT_SERVICE)) {
+              runCommand(0, "restart", role, "--all", target);
+            }
+            runCommand(0, "finish-upgrade", target);
+          });
+    }
+    cluster.getCluster().stopCluster();
+    verifyUpgrade(content);
+  }
+
   /** Leaves every kind of state both in objects and in WALs, and returns its description. */
   private String runReleaseWorkload() {
     // An earlier release may not know every key of TestCluster.FAST_SETTINGS.
