@@ -13,4 +13,5 @@ disk, the process exits with 1. The fault test no longer restarts the controller
 **What remains.** A new process that cannot start on a full disk still exits.
 
 **Test.** `FullControllerDiskTest` fills the disks of one and of three controllers, twice. The fault test's short faults rarely exhaust the
-space that Ratis preallocates: none of six did in a run of 30 faults.
+space that Ratis preallocates, unless an election overlaps them. This run had six restarts and no violation:
+`tidelog fault-test --seed 7 --faults 60 --rate 100 --set controller.snapshot.interval.entries=16 --types 'full disk controller|^pause controller'`.

@@ -110,27 +110,28 @@ public final class RestartingController implements Node {
     try {
       CompletableFuture.runAsync(this::closeInstance, RestartingController::startThread)
           .get(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-      while (instance == null && !isClosed()) {
+      do {
         Thread.sleep(RETRY_INTERVAL_MS);
-        tryStartInstance(directory);
-      }
+      } while (!isClosed() && !tryStartInstance(directory));
     } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
       LOG.error("Cannot restart this controller", e);
       retirement.completeExceptionally(e);
     }
   }
 
-  private void tryStartInstance(Path directory) {
+  private boolean tryStartInstance(Path directory) {
     if (isWritable(directory)) {
       try {
         startInstance();
         LOG.info("Restarted this controller");
+        return true;
       } catch (ConfigurationException e) {
         if (isWritable(directory)) {
           throw e;
         }
       }
     }
+    return false;
   }
 
   private static boolean isWritable(Path directory) {

@@ -124,7 +124,12 @@ class ReleaseReplayTest {
   /** Its manifest lists the other jars. */
   private static URL findReleaseJar() throws IOException {
     try (Stream<Path> files = Files.walk(BUILDS_DIRECTORY, 2)) {
-      return files.filter(file -> file.endsWith("tidelog.jar")).findAny().orElseThrow().toUri().toURL();
+      return files
+          .filter(file -> file.endsWith("tidelog.jar"))
+          .findAny()
+          .orElseThrow()
+          .toUri()
+          .toURL();
     }
   }
 }

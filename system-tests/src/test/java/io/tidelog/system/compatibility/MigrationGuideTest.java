@@ -139,7 +139,9 @@ class MigrationGuideTest {
     createTopic("unrecorded", RECORD_COUNT);
     startMirrorMaker();
     List.of("unchanged", "same-length", "unrecorded").stream()
-        .map(topic -> CompletableFuture.runAsync(() -> waitForCopy(topic), Thread::startVirtualThread))
+        .map(
+            topic ->
+                CompletableFuture.runAsync(() -> waitForCopy(topic), Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
     stopMirrorMaker();
@@ -204,7 +206,10 @@ class MigrationGuideTest {
 
   private long getMirroredOffset() {
     var offset =
-        getResult(tidelogAdmin.listConsumerGroupOffsets(REWOUND_GROUP).partitionsToOffsetAndMetadata())
+        getResult(
+                tidelogAdmin
+                    .listConsumerGroupOffsets(REWOUND_GROUP)
+                    .partitionsToOffsetAndMetadata())
             .get(EVENTS);
     return offset == null ? -1 : offset.offset();
   }

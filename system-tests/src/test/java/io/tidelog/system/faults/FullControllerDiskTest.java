@@ -51,17 +51,21 @@ class FullControllerDiskTest {
               .toList();
       List<Long> processIds = controllers.stream().map(LocalNode::getPid).toList();
       List<Path> fillerFiles =
-          processIds.stream().map(pid -> Path.of("/proc/" + pid + "/root" + mountPoint, "filler")).toList();
+          processIds.stream()
+              .map(pid -> Path.of("/proc/" + pid + "/root" + mountPoint, "filler"))
+              .toList();
       for (String key : List.of("first", "second")) {
         admin.submitCommand(new UpdateEntries(Map.of(key, new byte[1]), List.of()));
         fillerFiles.forEach(
             file ->
-                assertThrows(IOException.class, () -> Files.write(file, new byte[DISK_SIZE_BYTES])));
+                assertThrows(
+                    IOException.class, () -> Files.write(file, new byte[DISK_SIZE_BYTES])));
         var largeUpdate = new UpdateEntries(Map.of("large", new byte[ENTRY_SIZE_BYTES]), List.of());
         for (int index = 0; index < 40; index++) {
           var _ = admin.getClient().submitCommand(largeUpdate);
         }
-        waitUntil("no controller is ready", () -> controllers.stream().noneMatch(LocalNode::isReady));
+        waitUntil(
+            "no controller is ready", () -> controllers.stream().noneMatch(LocalNode::isReady));
         assertEquals(processIds, controllers.stream().map(LocalNode::getPid).toList());
 
         for (Path file : fillerFiles) {
