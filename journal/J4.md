@@ -9,4 +9,8 @@ when it closed that connection, 127 s after the request.
 **Cause,** from that log and the source of Java 4.4. The Admin client gives ApiVersions a timeout of one hour. Without a ready connection, `leastLoadedNode` prefers
 one that is in its handshake to any new one. Every metadata update and coordinator lookup therefore waited for that connection. Probably the fault had dropped the broker's close.
 
-**No fix was tried.** The client sends nothing in that state, so no response can reach it.
+**No broker can fix it.** The client has no other connection in that state and opens none, so only a packet on this one releases it. A frozen or powerless host
+sends none, and after packet loss the kernel's retransmission timer decides when one is sent. Neither `request.timeout.ms` nor
+`socket.connection.setup.timeout.ms` applies. Only [a proxy that resets connections](../docs/failover.md#a-proxy-that-resets-connections) can end the wait.
+
+**Test,** expected to fail: `BrokerDepartureTest.releasesJavaAdminClientFromAnUnansweredHandshake`, in which a frozen broker has accepted the connection.

@@ -22,4 +22,4 @@ its epoch, now also for a commit, AddPartitionsToTxn and AddOffsetsToTxn. The ap
 **What remains,** by reading. A timeout between AddOffsetsToTxn and TxnOffsetCommit is still fatal. A delayed AddPartitionsToTxn of a closed connection can open an empty
 transaction after a commit whose response was lost. If the commit's retry then takes a whole transaction timeout, it is told to abort, and no longer that it is fenced.
 
-**Tests.** `LibrdkafkaTimeoutTest` fails without the fix. `findings/ledger/silent_coordinator_fences_producer.py` still shows the wait.
+**Tests.** `LibrdkafkaTimeoutTest` fails without the fix. `findings/ledger/silent_coordinator_fences_producer.py` still shows the wait, now with the error that requires an abort.

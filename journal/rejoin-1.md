@@ -4,4 +4,4 @@
 
 **Probable cause.** That fix made a consumer with a slow handler join again, and KafkaJS then looks up the latest offset again.
 
-**Fix.** That change is undone. `findings/rejoin/forced_rejoin_skips_records.py` showed the bug; it is not in CI.
+**Fix.** That change is undone. `findings/rejoin/forced_rejoin_skips_records.py` showed the bug, and has passed since. [adapters-1](adapters-1.md) has other causes of such a join.
