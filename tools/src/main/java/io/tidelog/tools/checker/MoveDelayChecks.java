@@ -142,7 +142,7 @@ final class MoveDelayChecks {
             call);
       } else if (!call.succeeded() && isInPeriod(call.startNs(), call.endNs())) {
         violations.addViolation(
-            call.resent() ? Anomaly.SLOW_REQUEST_UNDER_LOAD : Anomaly.SLOW_REQUEST,
+            followsRequestTimeout(call) ? Anomaly.SLOW_REQUEST_UNDER_LOAD : Anomaly.SLOW_REQUEST,
             "%s failed in spite of retries",
             call);
       }
@@ -166,6 +166,16 @@ final class MoveDelayChecks {
     return faultFreeEndNs - startNs > MAX_MOVE_DELAY_NS + MAX_ROUND_TRIP_COUNT * maxSendLatencyNs
         ? Anomaly.SLOW_REQUEST
         : Anomaly.SLOW_REQUEST_UNDER_LOAD;
+  }
+
+  /** A request that its client abandoned can fail that call, and later ones of its producer. */
+  private boolean followsRequestTimeout(TransactionCall call) {
+    return trace.getEvents(TransactionCall.class).stream()
+        .anyMatch(
+            earlier ->
+                earlier.resent()
+                    && earlier.producer().equals(call.producer())
+                    && earlier.startNs() <= call.startNs());
   }
 
   private boolean isAwaitedBySlowAbort(Send send) {

@@ -85,6 +85,22 @@ class MoveDelayChecksTest extends TraceFixture {
     assertAnomalies(SLOW_REQUEST, Anomaly.SLOW_REQUEST_UNDER_LOAD);
   }
 
+  @Test
+  void attributesAFailureAfterAnAbandonedRequestToTheLoad() {
+    trace.addEvent(
+        new Event.TransactionCall(
+            "producer",
+            PARTITION.topic(),
+            TransactionOperation.INITIALIZE,
+            0,
+            3 * SECOND_NS,
+            true,
+            true,
+            false));
+    addTransactionCall(4, 5, false);
+    assertAnomalies(Anomaly.SLOW_REQUEST_UNDER_LOAD);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "ABORT, true, SLOW_ABORT",
