@@ -64,6 +64,10 @@ final class LogMetrics implements MultiCollector {
         "corrupt_wals",
         "WALs that the broker cannot recover or upload because of damage",
         _ -> log.countCorruptWals());
+    metrics.addGauge(
+        "state_full",
+        "1 if a limit on state has refused a producer, a transactional id or a transaction in the last minute",
+        _ -> log.hasRecentStateRefusal() ? 1 : 0);
     registry.register(metrics);
     metrics.addEventCounter();
   }

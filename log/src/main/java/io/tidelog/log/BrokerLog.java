@@ -43,6 +43,7 @@ public final class BrokerLog implements Log {
 
   private static final long LOAD_WINDOW_MS = 2000;
   private static final int TICKS_PER_STATISTICS = 4;
+  private static final long STATE_REFUSAL_WINDOW_NS = TimeUnit.MINUTES.toNanos(1);
 
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -184,6 +185,17 @@ public final class BrokerLog implements Log {
   /** Any thread may call this. */
   public long getEventCount(LogEvent event) {
     return context.getEventCount(event);
+  }
+
+  @Override
+  public void recordStateRefusal() {
+    context.stateRefusalTimeNs = scheduler.getTimeNs();
+  }
+
+  /** Returns whether a limit on state has refused a client in the last minute. Thread-safe. */
+  public boolean hasRecentStateRefusal() {
+    Long timeNs = context.stateRefusalTimeNs;
+    return timeNs != null && scheduler.getTimeNs() - timeNs < STATE_REFUSAL_WINDOW_NS;
   }
 
   /** Returns the number of existing WALs that this broker cannot read. Any thread may call this. */

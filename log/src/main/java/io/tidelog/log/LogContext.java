@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the parts of one log share: dependencies, view and event counts. Confined to the log's
@@ -49,6 +50,9 @@ final class LogContext {
 
   /** The WALs that have had damage since their last flush. Any thread may read this. */
   final Set<Long> corruptWalEpochs;
+
+  /** When a limit on state last refused a client. Any thread may access this. */
+  volatile @Nullable Long stateRefusalTimeNs;
 
   /** The memory of the hot caches of all WALs that this broker has written. */
   private long segmentBytes;

@@ -100,6 +100,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     if (result.getStatus() != AppendResult.Status.APPENDED) {
       if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
         context.countEvent(LogEvent.PRODUCER_STATE_FULL);
+        context.stateRefusalTimeNs = context.scheduler.getTimeNs();
       }
       result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestCommit());
       return;

@@ -226,6 +226,7 @@ class StateCapacityTest {
       cluster.getScheduler().runFor(1);
     } while (result.getStatus() != AppendResult.Status.PRODUCER_STATE_FULL);
     assertTrue(producerId > 3_000, "producerId=" + producerId);
+    assertTrue(cluster.getBroker(0).getLog().hasRecentStateRefusal());
 
     cluster.getBroker(0).killProcess(false);
     cluster.restartBroker(0);

@@ -101,6 +101,18 @@ class VolumeProvisioningTest {
   }
 
   @Test
+  void reportsAMirrorOnOneOfSeveralServices() {
+    moveMirrorToSecondService();
+    var log = cluster.getController().getLastLeader().log;
+    assertEquals("1", log.getStatus().sharedServiceId());
+
+    volumes.startNode(0);
+
+    cluster.runUntil("the report has ended", () -> log.getStatus().sharedServiceId().isEmpty());
+    assertEquals(2, listMirrorServiceIds().size());
+  }
+
+  @Test
   void restoresWithoutAServiceThatTheMirrorHasLeft() {
     moveMirrorToSecondService();
     cluster.getController().loseDisks(0);

@@ -207,6 +207,7 @@ final class TransactionShard implements ShardTable.Shard {
       long maxIdBytes = Math.min(maxBytes, walLimitBytes);
       while (table.getIdBytes() >= maxIdBytes) {
         if (!table.expireRecords(cutoffTimeMs, maxIdBytes - 1)) {
+          logAccess.getLog().recordStateRefusal();
           throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
               "Recently used transactional ids fill "
                   + (maxIdBytes == maxBytes
@@ -223,6 +224,7 @@ final class TransactionShard implements ShardTable.Shard {
             ? 2 * maxBytes + maxBytes / 4
             : 2 * maxBytes - Math.min(maxBytes, table.getIdBytes());
     if (addedBytes > 0 && table.getPartitionBytes() + addedBytes > maxPartitionBytes) {
+      logAccess.getLog().recordStateRefusal();
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
           "The partitions of open transactions fill transaction.state.max.bytes=" + maxBytes);
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /** A log with one ACTIVE partition, whose commits the test confirms. Stores no records. */
 final class FakeLog implements Log {
   StateUsage stateUsage = new StateUsage(1L << 40, 0, 0, 0, 0, 0, 0);
+  int stateRefusalCount;
   private final List<CompletableFuture<Boolean>> commitWaiters = new ArrayList<>();
   private final LeaderPartition partition;
   private long pendingCommitSequence;
@@ -61,6 +62,11 @@ final class FakeLog implements Log {
   @Override
   public int getMaxBatchSizeBytes() {
     return Integer.MAX_VALUE;
+  }
+
+  @Override
+  public void recordStateRefusal() {
+    stateRefusalCount++;
   }
 
   @Override

@@ -143,7 +143,9 @@ class TransactionShardTest {
     loadShard(empty);
     tasks.runFor(RETRY_WINDOW_MS);
     List.of("a", "b", "c").forEach(id -> assertFalse(initializeId(id).isCompletedExceptionally()));
+    assertEquals(0, log.stateRefusalCount);
     assertRefused(initializeId("d"));
+    assertEquals(1, log.stateRefusalCount);
 
     tasks.runFor(1);
 

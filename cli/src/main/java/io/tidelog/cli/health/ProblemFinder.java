@@ -73,6 +73,11 @@ public final class ProblemFinder {
         Kind.HISTORY_UNREADABLE,
         "Missing or corrupt records in the bucket were found by",
         broker -> getMetric(broker, "tidelog_history_unreadable_partitions") > 0);
+    checkBrokers(
+        cluster,
+        Kind.FLEET_DEGRADED,
+        "New producers, transactional ids or transactions were refused in the last minute, because their state is at its limit on",
+        broker -> getMetric(broker, "tidelog_log_state_full") > 0);
     cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Probes each controller, volume service and object endpoint that the settings name. */
 final class ServiceProbes implements AutoCloseable {
@@ -82,7 +83,23 @@ final class ServiceProbes implements AutoCloseable {
         () ->
             client
                 .callMethod(address, RaftProtocol.DESCRIBE_MEMBER, false, TIMEOUT_MS)
-                .thenApply(ServiceProbes::describeRole));
+                .thenApply(
+                    status ->
+                        new ServiceStatus(
+                            name,
+                            address.toString(),
+                            describeRole(status),
+                            findMirrorProblem(status))));
+  }
+
+  private static @Nullable Problem findMirrorProblem(MemberStatus status) {
+    String serviceId = status.mirror().sharedServiceId();
+    return serviceId.isEmpty()
+        ? null
+        : Problem.of(
+            Kind.FLEET_DEGRADED,
+            "Both volumes of the controllers' mirror are on volume service %s, whose failure would stop all decisions. Check the other services, and the controller leader's network to them."
+                .formatted(serviceId));
   }
 
   /** Throws if the controller does not count towards a majority. */
@@ -117,7 +134,10 @@ final class ServiceProbes implements AutoCloseable {
         () ->
             client
                 .callMethod(address, VolumeRequest.METHOD, VOLUME_PROBE, TIMEOUT_MS)
-                .thenApply(ServiceProbes::describeVolumeService));
+                .thenApply(
+                    response ->
+                        new ServiceStatus(
+                            name, address.toString(), describeVolumeService(response), null)));
   }
 
   /** Throws if the service failed to look up the volume of VOLUME_PROBE. */
@@ -138,8 +158,9 @@ final class ServiceProbes implements AutoCloseable {
             "probe",
             1);
     stores.add(store);
+    String name = "Bucket " + settings.getValue(ObjectStoreSettings.BUCKET);
     addProbe(
-        "Bucket " + settings.getValue(ObjectStoreSettings.BUCKET),
+        name,
         endpoint,
         Kind.OBJECT_STORE_UNAVAILABLE,
         OBJECT_STORE_INTERVAL,
@@ -148,7 +169,7 @@ final class ServiceProbes implements AutoCloseable {
                 .listObjects(PROBE_PREFIX, null)
                 // A healthy store fails single requests.
                 .exceptionallyCompose(_ -> store.listObjects(PROBE_PREFIX, null))
-                .thenApply(_ -> "available"));
+                .thenApply(_ -> new ServiceStatus(name, endpoint.toString(), "available", null)));
   }
 
   private void addProbe(
@@ -156,14 +177,13 @@ final class ServiceProbes implements AutoCloseable {
       Object address,
       Kind failureKind,
       Duration interval,
-      Supplier<CompletableFuture<String>> requestState) {
+      Supplier<CompletableFuture<ServiceStatus>> requestState) {
     probes.add(
         new CachedProbe<>(
             interval,
             () ->
                 requestState
                     .get()
-                    .thenApply(state -> new ServiceStatus(name, address.toString(), state, null))
                     .exceptionally(error -> describeFailure(name, address, failureKind, error))));
   }
 

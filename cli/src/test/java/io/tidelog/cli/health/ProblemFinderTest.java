@@ -54,6 +54,12 @@ class ProblemFinderTest {
     assertEquals(List.of(), findProblems(1000, metrics + "0\n"));
   }
 
+  @Test
+  void reportsABrokerThatRefusesNewProducers() {
+    assertEquals(
+        List.of(Kind.FLEET_DEGRADED), listKinds(findProblems(0, "tidelog_log_state_full 1\n")));
+  }
+
   private static WalStatus createRevokedWal(
       int holderId, long endPosition, int sealedPartitionCount) {
     var wal = new Wal(7, "volume", 1 << 26, Wal.Phase.REVOKED, holderId, 8, endPosition);

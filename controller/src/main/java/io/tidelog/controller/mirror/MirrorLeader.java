@@ -144,7 +144,13 @@ public final class MirrorLeader implements AutoCloseable {
   MirrorStatus getStatus() {
     if (!conflict.isEmpty() || (rotation != null && !pair.isUnreachable())) {
       return new MirrorStatus(
-          pair.isReachable(), false, conflict, bucketMonitor.getProblem(), false, false);
+          pair.isReachable(),
+          false,
+          conflict,
+          bucketMonitor.getProblem(),
+          false,
+          false,
+          rotation == null ? "" : rotation.getSharedServiceId());
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
@@ -168,7 +174,8 @@ public final class MirrorLeader implements AutoCloseable {
         problem,
         bucketMonitor.getProblem(),
         rotation == null,
-        volumeMissing && !storageCheck.isVerified());
+        volumeMissing && !storageCheck.isVerified(),
+        "");
   }
 
   @Override

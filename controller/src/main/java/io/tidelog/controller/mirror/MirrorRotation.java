@@ -92,7 +92,7 @@ final class MirrorRotation implements BackupSource {
   private boolean isSwitchDue() {
     MirrorCursor cursor = state.getAppliedCursor();
     return cursor.position() >= cursor.pair().capacityBytes() / 2
-        || needsSecondService(cursor.pair())
+        || needsSecondService()
         || pair.getVolumes().stream()
             .anyMatch(
                 volume ->
@@ -120,10 +120,24 @@ final class MirrorRotation implements BackupSource {
   }
 
   /** Two volumes on one service are one copy, which is acceptable only while no other answers. */
-  private boolean needsSecondService(MirrorPair current) {
+  private boolean needsSecondService() {
+    return Collections.frequency(
+                context.volumeManager().getAvailabilityByServiceId().values(), true)
+            > 1
+        && !getSharedServiceId().isEmpty();
+  }
+
+  /** See {@link MirrorStatus#sharedServiceId}. */
+  String getSharedServiceId() {
     VolumeManager manager = context.volumeManager();
-    return Collections.frequency(manager.getAvailabilityByServiceId().values(), true) > 1
-        && current.volumeIds().stream().map(manager::getServiceId).distinct().count() == 1;
+    List<String> serviceIds =
+        state.getAppliedCursor().pair().volumeIds().stream()
+            .map(manager::getServiceId)
+            .distinct()
+            .toList();
+    return manager.getAvailabilityByServiceId().size() > 1 && serviceIds.size() == 1
+        ? serviceIds.getFirst()
+        : "";
   }
 
   /** Until an entry states that the switch is confirmed, the next leader needs the old pair. */

@@ -9,6 +9,7 @@ package io.tidelog.controller.mirror;
  * @param bucketProblem why this leader's bucket is not the cluster's, or empty
  * @param starting whether this controller is the leader and does not serve yet
  * @param storageUnverified whether the storage that lacks a volume lists no other of this cluster
+ * @param sharedServiceId the one of several volume services that has both volumes, or empty
  */
 public record MirrorStatus(
     boolean reachable,
@@ -16,10 +17,11 @@ public record MirrorStatus(
     String problem,
     String bucketProblem,
     boolean starting,
-    boolean storageUnverified) {
+    boolean storageUnverified,
+    String sharedServiceId) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {
-    return new MirrorStatus(reachable, false, "", "", false, false);
+    return new MirrorStatus(reachable, false, "", "", false, false, "");
   }
 }

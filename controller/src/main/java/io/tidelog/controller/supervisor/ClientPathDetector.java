@@ -194,6 +194,20 @@ final class ClientPathDetector {
     }
   }
 
+  /** Returns the ids of the brokers that have been cut from a host since {@code maxCutTimeMs}. */
+  List<Integer> listBrokersWithCuts(long maxCutTimeMs) {
+    return failureTimeMsByPath.keySet().stream()
+        .filter(
+            path -> {
+              Long cutTimeMs = findCutTimeMs(path.brokerId(), path.clientHash());
+              return cutTimeMs != null && cutTimeMs <= maxCutTimeMs;
+            })
+        .map(ClientPath::brokerId)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   boolean hasAwaitedHosts(int brokerId) {
     return awaitedHostsByBrokerId.containsKey(brokerId);
   }

@@ -115,6 +115,11 @@ final class DegradationDetector {
     }
   }
 
+  /** See {@link ClientPathDetector#listBrokersWithCuts}. */
+  List<Integer> listBrokersWithClientCuts(long maxCutTimeMs) {
+    return clientPaths.listBrokersWithCuts(maxCutTimeMs);
+  }
+
   /** Returns whether the client hosts that were cut off have yet to reach the broker. */
   boolean hasAwaitedHosts(int brokerId) {
     return clientPaths.hasAwaitedHosts(brokerId);

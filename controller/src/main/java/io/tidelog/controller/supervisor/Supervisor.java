@@ -55,6 +55,7 @@ public final class Supervisor implements AutoCloseable {
   private final CapacityEstimator capacities;
   private final StallReports stalls;
   private final UploadMonitor uploads;
+  private final NetworkCutMonitor networkCuts;
   private final DegradationManager degradations;
   private LongPredicate mayRecoverLostWal = _ -> false;
   private long tickCount;
@@ -88,6 +89,7 @@ public final class Supervisor implements AutoCloseable {
     var slowServices = new SlowVolumeServices(context, volumeManager);
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
+    networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
     degradations =
         new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
     wals = new WalManager(context, detector, loads, takeovers, slowServices, stalls);
@@ -266,6 +268,7 @@ public final class Supervisor implements AutoCloseable {
         Stream.of(
                 FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds()),
                 uploads.listWarnings(),
+                networkCuts.listWarnings(),
                 stateRings.listWarnings(),
                 status.warnings())
             .flatMap(List::stream)

@@ -233,6 +233,41 @@ class PartialNetworkFaultTest {
   }
 
   @Test
+  void warnsOfACutThatDividesAFleetOfTwo() {
+    startFleet(2);
+    fleet.getBroker(0).blockedPeerIds.add(1);
+    runForSeconds(10);
+    assertEquals("", describeWarnings());
+
+    runForSeconds(10);
+    assertTrue(describeWarnings().startsWith("Brokers [0, 1] cannot reach brokers [0, 1]"));
+
+    fleet.getBroker(0).blockedPeerIds.clear();
+    runForSeconds(3);
+    assertEquals("", describeWarnings());
+  }
+
+  @Test
+  void warnsOfACutFromAClientHostBeyondTheEvacuationBudget() {
+    startFleet(3);
+    fleet.getBroker(1).blockedClientHashes.add(2);
+    runForSeconds(10);
+    fleet.getBroker(1).blockedClientHashes.clear();
+    runForSeconds(90);
+    assertEquals("", describeWarnings());
+
+    fleet.getBroker(2).blockedClientHashes.add(2);
+    runForSeconds(20);
+    assertEquals(Set.of(1), evacuatedIds);
+    assertTrue(describeWarnings().startsWith("Brokers [2] cannot reach client hosts"));
+
+    // A host that no broker reaches has failed itself.
+    fleet.getRunningBrokers().forEach(broker -> broker.blockedClientHashes.add(2));
+    runForSeconds(20);
+    assertEquals("", describeWarnings());
+  }
+
+  @Test
   void ignoresAHostThatFailsAndResumesItsConnectionsAtDifferentTimes() {
     startFleet(3);
     fleet.getRunningBrokers().forEach(broker -> broker.blockedClientHashes.add(2));
@@ -338,6 +373,10 @@ class PartialNetworkFaultTest {
           .filter(Broker::isEvacuated)
           .forEach(broker -> evacuatedIds.add(broker.brokerId()));
     }
+  }
+
+  private String describeWarnings() {
+    return String.join(" ", fleet.describeCluster().warnings());
   }
 
   private void startFleet(int brokerCount) {

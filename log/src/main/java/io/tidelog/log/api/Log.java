@@ -73,6 +73,9 @@ public interface Log {
   /** Returns the state of the WAL that this broker writes, as of the last second. Thread-safe. */
   StateUsage getStateUsage();
 
+  /** Records for the metrics that a limit on state has refused a client. Thread-safe. */
+  void recordStateRefusal();
+
   /** Thread-safe. */
   void addListener(Listener listener);
 
