@@ -10,5 +10,5 @@ After a change it waits for two of MirrorMaker's intervals, and compares again. 
 
 **Cost.** The script takes 10 to 35 s more. A checkpoint for an old position is coarse: the group above resumed at record 1.
 
-**Tests.** `MigrationGuideTest.lowersThePositionOfAGroupThatWasRewoundOnKafka` runs the page's own code blocks with Kafka and MirrorMaker.
+**Tests.** `MigrationGuideTest.setsThePositionsOfRewoundAndLateGroupsOrFails` runs the page's own code blocks with Kafka and MirrorMaker.
 `findings/frameworks/migration-under-faults.py` passes.

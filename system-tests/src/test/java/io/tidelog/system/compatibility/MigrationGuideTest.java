@@ -100,16 +100,19 @@ class MigrationGuideTest {
   }
 
   @Test
-  void lowersThePositionOfAGroupThatWasRewoundOnKafka() throws IOException {
+  void setsThePositionsOfRewoundAndLateGroupsOrFails() throws IOException {
     createTopic(EVENTS.topic(), RECORD_COUNT);
     commitOnKafka(REWOUND_GROUP, RECORD_COUNT);
     assertExitCode(0, runScript("prepare-cluster"));
     startMirrorMaker();
     Polling.waitUntil(
-        "the position is mirrored", TIMEOUT, () -> getMirroredOffset() >= RECORD_COUNT);
-    long mirroredOffset = getMirroredOffset();
+        "the position is mirrored",
+        TIMEOUT,
+        () -> getMirroredOffset(REWOUND_GROUP) >= RECORD_COUNT);
+    long mirroredOffset = getMirroredOffset(REWOUND_GROUP);
     assertExitCode(0, runScript("add-missing-offsets", REWOUND_GROUP));
-    assertEquals(mirroredOffset, getMirroredOffset(), "A position at the end must not change");
+    assertEquals(
+        mirroredOffset, getMirroredOffset(REWOUND_GROUP), "A position at the end must not change");
 
     commitOnKafka(REWOUND_GROUP, 40);
     Polling.waitUntil(
@@ -118,13 +121,27 @@ class MigrationGuideTest {
         () -> hasSucceeded(runScript("add-missing-offsets", REWOUND_GROUP, EVENTS.topic())));
     try (var consumer = createConsumer(cluster.getBootstrap(), Map.of())) {
       consumer.assign(List.of(EVENTS));
-      consumer.seek(EVENTS, getMirroredOffset());
-      assertTrue(getMirroredOffset() < RECORD_COUNT, "The position was not lowered");
+      consumer.seek(EVENTS, getMirroredOffset(REWOUND_GROUP));
+      assertTrue(getMirroredOffset(REWOUND_GROUP) < RECORD_COUNT, "The position was not lowered");
       int firstValue = Integer.parseInt(pollRecords(consumer, 1).getFirst().value());
       assertTrue(firstValue <= 40, "The group resumes at value=" + firstValue);
     }
 
+    // MirrorMaker listed the groups before this one existed.
+    commitOnKafka("late-group", RECORD_COUNT);
+    Polling.waitUntil(
+        "add-missing-offsets succeeds",
+        TIMEOUT,
+        () -> hasSucceeded(runScript("add-missing-offsets", "late-group")));
+    assertTrue(getMirroredOffset("late-group") >= RECORD_COUNT, "The late group would start over");
+
     stopMirrorMaker();
+    commitOnKafka("unmirrored-group", RECORD_COUNT);
+    CommandRun untranslated = runScript("add-missing-offsets", "unmirrored-group");
+    assertExitCode(1, untranslated);
+    untranslated.assertErrorContains("has not translated offset 100");
+    assertEquals(-1, getMirroredOffset("unmirrored-group"));
+
     commitOnKafka(REWOUND_GROUP, 0);
     CommandRun withoutCheckpoint = runScript("add-missing-offsets", REWOUND_GROUP);
     assertExitCode(1, withoutCheckpoint);
@@ -204,12 +221,9 @@ class MigrationGuideTest {
     }
   }
 
-  private long getMirroredOffset() {
+  private long getMirroredOffset(String group) {
     var offset =
-        getResult(
-                tidelogAdmin
-                    .listConsumerGroupOffsets(REWOUND_GROUP)
-                    .partitionsToOffsetAndMetadata())
+        getResult(tidelogAdmin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
             .get(EVENTS);
     return offset == null ? -1 : offset.offset();
   }
