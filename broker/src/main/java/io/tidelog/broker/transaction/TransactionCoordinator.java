@@ -15,6 +15,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.log.LogSettings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.HashSet;
@@ -58,7 +59,14 @@ final class TransactionCoordinator {
                         new BrokerCommand.AllocateProducerIds(count), ALLOCATION_TIMEOUT_MS)
                     .thenApply(CommandResult::value),
             scheduler);
-    rules = new TransactionTransitions(producerIds::takeId, clock::getTimeMs);
+    rules =
+        new TransactionTransitions(
+            producerIds::takeId,
+            clock::getTimeMs,
+            partitionId -> {
+              Partition partition = logAccess.getView().findPartition(partitionId);
+              return partition == null ? 0 : partition.lostRanges().size();
+            });
     var context =
         new TransactionShard.Context(
             logAccess,

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionIds sorted; empty unless the transaction is ongoing or prepared
  * @param marker the latest marker, or null if no transaction has ended
  * @param timedOut whether the prepared or completed transaction was aborted by its timeout
+ * @param lostRangeCount the lost ranges that the partitions of the ongoing transaction had when
+ *     they joined it, or null if none is ongoing or an earlier release began it
  */
 @Stored("transaction-record")
 record TransactionRecord(
@@ -33,7 +35,8 @@ record TransactionRecord(
     int timeoutMs,
     long startTimeMs,
     long updateTimeMs,
-    boolean timedOut) {
+    boolean timedOut,
+    @Nullable Integer lostRangeCount) {
 
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
@@ -100,7 +103,8 @@ record TransactionRecord(
         timeoutMs,
         startTimeMs,
         nowMs,
-        timedOut);
+        timedOut,
+        /* lostRangeCount= */ null);
   }
 
   TransactionRecord markTimedOut() {
@@ -113,6 +117,7 @@ record TransactionRecord(
         timeoutMs,
         startTimeMs,
         updateTimeMs,
-        /* timedOut= */ true);
+        /* timedOut= */ true,
+        lostRangeCount);
   }
 }

@@ -4,6 +4,7 @@ import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.transaction.TransactionRecord.State;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class TransactionTransitions {
   private final LongSupplier producerIds;
   private final LongSupplier wallClockMs;
+  private final LongToIntFunction countLostRanges;
 
   /**
    * {@code producerIds} is called only if {@link #mayNeedProducerId} holds, at most once each time.
+   * {@code countLostRanges} takes a partition id.
    */
-  TransactionTransitions(LongSupplier producerIds, LongSupplier wallClockMs) {
+  TransactionTransitions(
+      LongSupplier producerIds, LongSupplier wallClockMs, LongToIntFunction countLostRanges) {
+    this.countLostRanges = countLostRanges;
     this.producerIds = producerIds;
     this.wallClockMs = wallClockMs;
   }
@@ -69,6 +74,13 @@ final class TransactionTransitions {
             .sorted()
             .distinct()
             .toList();
+    Integer lostRangeCount =
+        current.state() == State.ONGOING ? current.lostRangeCount() : Integer.valueOf(0);
+    if (lostRangeCount != null) {
+      lostRangeCount +=
+          sumLostRanges(
+              partitionIds.stream().distinct().filter(id -> !current.containsPartition(id)));
+    }
     return new TransactionRecord(
         State.ONGOING,
         producer,
@@ -78,7 +90,8 @@ final class TransactionTransitions {
         current.timeoutMs(),
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
         nowMs,
-        /* timedOut= */ false);
+        /* timedOut= */ false,
+        lostRangeCount);
   }
 
   /** Handles EndTxn before version 5, which keeps the epoch. */
@@ -156,6 +169,13 @@ final class TransactionTransitions {
       ProducerIdentity markerIdentity,
       ProducerIdentity next,
       ProducerIdentity previous) {
+    Integer lostRangeCount = current.lostRangeCount();
+    if (commit
+        && lostRangeCount != null
+        && sumLostRanges(current.partitionIds().stream()) > lostRangeCount) {
+      throw Errors.TRANSACTION_ABORTABLE.exception(
+          "A partition lost offsets during the transaction");
+    }
     Marker last = current.marker();
     int sequence =
         last == null || last.producerId() != markerIdentity.id()
@@ -172,7 +192,12 @@ final class TransactionTransitions {
         current.timeoutMs(),
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
         nowMs,
-        /* timedOut= */ false);
+        /* timedOut= */ false,
+        /* lostRangeCount= */ null);
+  }
+
+  private int sumLostRanges(Stream<Long> partitionIds) {
+    return partitionIds.mapToInt(countLostRanges::applyAsInt).sum();
   }
 
   private ProducerIdentity advanceIdentity(ProducerIdentity identity) {
@@ -195,6 +220,7 @@ final class TransactionTransitions {
         timeoutMs,
         -1,
         wallClockMs.getAsLong(),
-        /* timedOut= */ false);
+        /* timedOut= */ false,
+        /* lostRangeCount= */ null);
   }
 }

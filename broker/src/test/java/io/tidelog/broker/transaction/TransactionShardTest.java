@@ -37,7 +37,7 @@ class TransactionShardTest {
   private final ManualScheduler tasks = new ManualScheduler();
   private final ClusterClock clock = new OffsetClock();
   private final TransactionTransitions rules =
-      new TransactionTransitions(PRODUCER::id, clock::getTimeMs);
+      new TransactionTransitions(PRODUCER::id, clock::getTimeMs, _ -> 0);
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, TIMEOUT_MS);
   private long wallClockOffsetMs;

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertThrowsExactly;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.transaction.TransactionRecord.State;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -20,11 +22,26 @@ class TransactionTransitionsTest {
   private static final ProducerIdentity SECOND = FIRST.incrementEpoch();
 
   private final AtomicLong nextProducerId = new AtomicLong(FIRST.id());
+  private final Map<Long, Integer> lostRangeCounts = new HashMap<>(Map.of(3L, 1, 5L, 2));
   private final TransactionTransitions rules =
-      new TransactionTransitions(nextProducerId::getAndIncrement, () -> 5000);
+      new TransactionTransitions(
+          nextProducerId::getAndIncrement, () -> 5000, id -> lostRangeCounts.getOrDefault(id, 0));
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, 1000);
   private final TransactionRecord ongoing = rules.addPartitions(empty, FIRST, List.of(9L, 3L));
+
+  @Test
+  void refusesACommitOnlyAfterALossInAPartitionThatHadJoined() {
+    lostRangeCounts.put(7L, 1);
+    TransactionRecord extended = rules.addPartitions(ongoing, FIRST, List.of(3L, 5L, 5L));
+    assertEquals(State.PREPARE_COMMIT, rules.endWithSameEpoch(extended, FIRST, true).state());
+
+    lostRangeCounts.put(9L, 1);
+    TransactionRecord affected = rules.addPartitions(extended, FIRST, List.of(7L, 9L));
+    assertError(Errors.TRANSACTION_ABORTABLE, () -> rules.endWithSameEpoch(affected, FIRST, true));
+    assertError(Errors.TRANSACTION_ABORTABLE, () -> rules.endWithNewEpoch(affected, FIRST, true));
+    assertEquals(State.PREPARE_ABORT, rules.endWithNewEpoch(affected, FIRST, false).state());
+  }
 
   @Test
   void addsEachPartitionOnce() {

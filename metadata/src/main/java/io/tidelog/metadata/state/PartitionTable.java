@@ -129,7 +129,9 @@ public final class PartitionTable {
     if (!oldKeys.equals(newKeys)) {
       updateIndex(partitionId, oldKeys, newKeys);
     }
-    if (previous == null || previous.partition().leaderEpoch() != partition.leaderEpoch()) {
+    if (previous == null
+        || previous.partition().leaderEpoch() != partition.leaderEpoch()
+        || !previous.partition().lostRanges().equals(partition.lostRanges())) {
       changes.recordRouteChange(partitionId);
     }
     notifyHolders(partitionId, oldKeys);

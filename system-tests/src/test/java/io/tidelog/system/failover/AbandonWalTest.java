@@ -39,7 +39,10 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's command for a broker and a volume that are both gone. */
 class AbandonWalTest {
@@ -368,6 +371,45 @@ class AbandonWalTest {
         fixture.waitUntilRemoved(wal);
       }
       orphaned.close(Duration.ZERO);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToCommitATransactionThatWasOpenAtTheLoss(boolean sealed) throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of());
+        var producer =
+            KafkaClients.createProducer(
+                fixture.cluster.getBootstrap(), Map.of("transactional.id", "open"));
+        var consumer =
+            KafkaClients.createConsumer(
+                fixture.cluster.getBootstrap(),
+                Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+      var _ = fixture.createTopic("healthy", 1, 0);
+      producer.initTransactions();
+      fixture.moveTopic(Topic.TRANSACTION_STATE, 0);
+      fixture.setObjectStoreAvailable(false);
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(TOPIC, "lost")).get();
+      producer.send(new ProducerRecord<>("healthy", "partial")).get();
+      if (sealed) {
+        fixture.moveTopic(TOPIC, 1);
+      }
+
+      var _ = abandonWalOfBroker2(fixture);
+      producer.send(new ProducerRecord<>(TOPIC, "partial")).get();
+      fixture.moveTopic(Topic.TRANSACTION_STATE, 1);
+      assertThrows(TransactionAbortableException.class, producer::commitTransaction);
+
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(TOPIC, "whole")).get();
+      producer.send(new ProducerRecord<>("healthy", "whole")).get();
+      producer.commitTransaction();
+      consumer.assign(List.of(new TopicPartition("healthy", 0)));
+      assertEquals("whole", KafkaClients.pollRecords(consumer, 1).getFirst().value());
     }
   }
 
