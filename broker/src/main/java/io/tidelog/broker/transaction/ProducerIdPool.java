@@ -69,8 +69,9 @@ final class ProducerIdPool {
           allocateBlock.apply(BLOCK_SIZE),
           firstId -> {
             refill = null;
-            nextId = firstId;
-            endId = nextId + BLOCK_SIZE;
+            // A client without an identity may claim id 0, which must not make it that producer.
+            nextId = Math.max(1, firstId);
+            endId = firstId + BLOCK_SIZE;
             blockTimeNs = scheduler.getTimeNs();
             pending.complete(null);
             bounded.complete(null);

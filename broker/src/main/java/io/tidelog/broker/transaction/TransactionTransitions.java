@@ -59,7 +59,10 @@ final class TransactionTransitions {
     if (!expected.equals(current.previousProducer())) {
       throw Errors.PRODUCER_FENCED.exception();
     }
-    return buildEmpty(current.producer(), expected, current.marker(), timeoutMs);
+    // An identity that this id never had is no evidence of a retry: two instances can claim it.
+    boolean retry = expected.id() == current.producer().id() || expected.isExhausted();
+    return buildEmpty(
+        retry ? current.producer() : advanceIdentity(current.producer()), expected, current.marker(), timeoutMs);
   }
 
   TransactionRecord addPartitions(

@@ -44,6 +44,19 @@ class TransactionTransitionsTest {
   }
 
   @Test
+  void givesNoIdentityTwiceForAnExpectedIdentityThatTheIdNeverHad() {
+    var claimed = new ProducerIdentity(0, (short) 0);
+    TransactionRecord first = rules.initializeProducer(null, claimed, 1000);
+    TransactionRecord second = rules.initializeProducer(first, claimed, 1000);
+    TransactionRecord third = rules.initializeProducer(second, claimed, 1000);
+
+    assertEquals(first.producer().incrementEpoch(), second.producer());
+    assertEquals(second.producer().incrementEpoch(), third.producer());
+    assertError(
+        Errors.PRODUCER_FENCED, () -> rules.addPartitions(third, second.producer(), List.of(3L)));
+  }
+
+  @Test
   void addsEachPartitionOnce() {
     assertEquals(
         List.of(3L, 5L, 9L), rules.addPartitions(ongoing, FIRST, List.of(5L, 9L)).partitionIds());
