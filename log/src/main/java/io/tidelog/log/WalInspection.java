@@ -2,13 +2,15 @@ package io.tidelog.log;
 
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.RingReader;
 import io.tidelog.wal.WalLayout;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 
 /**
  * What recovery would find in a WAL. Reading it changes nothing, and does not disturb its holder.
@@ -18,27 +20,32 @@ import java.util.function.Predicate;
  */
 public record WalInspection(
     long startPosition, long endPosition, long stateReadBytes, List<TailSummary> tails) {
-  /** The batches that a tail had not uploaded at its last snapshot, and those appended since. */
+  /** The batches of a tail that are not uploaded. */
   public record TailSummary(
       TailKey key, long startOffset, long endOffset, long sizeBytes, int producerCount) {}
 
   private static final int READ_PARALLELISM = 2;
 
-  /**
-   * Reads the state ring and the newest data, and lists the tails that {@code isCurrent} accepts.
-   */
+  /** Reads the state ring and the newest data, and lists the tails of {@code boundsByKey}. */
   public static CompletableFuture<WalInspection> inspectWal(
       BlockVolume volume,
       Wal wal,
       ClusterView view,
-      Predicate<TailKey> isCurrent,
+      Map<TailKey, Tail> boundsByKey,
       Executor worker) {
     return new WalRecovery(volume, WalLayout.of(wal), worker)
         .recoverWal(wal, view, _ -> CompletableFuture.completedFuture(null))
         .thenApply(
             result -> {
-              List<WalTail> tails =
-                  result.tails().stream().filter(tail -> isCurrent.test(tail.key)).toList();
+              List<WalTail> tails = new ArrayList<>();
+              for (WalTail tail : result.tails()) {
+                Tail bounds = boundsByKey.get(tail.key);
+                if (bounds != null) {
+                  // The segments of uploaded batches may be overwritten.
+                  tail.applyBounds(bounds);
+                  tails.add(tail);
+                }
+              }
               UnuploadedSegments backlog =
                   UnuploadedSegments.of(tails, /* hasOpenTail= */ !tails.isEmpty());
               return new WalInspection(

@@ -62,7 +62,10 @@ final class TransactionTransitions {
     // An identity that this id never had is no evidence of a retry: two instances can claim it.
     boolean retry = expected.id() == current.producer().id() || expected.isExhausted();
     return buildEmpty(
-        retry ? current.producer() : advanceIdentity(current.producer()), expected, current.marker(), timeoutMs);
+        retry ? current.producer() : advanceIdentity(current.producer()),
+        expected,
+        current.marker(),
+        timeoutMs);
   }
 
   TransactionRecord addPartitions(

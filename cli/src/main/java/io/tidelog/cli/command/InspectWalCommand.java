@@ -14,13 +14,14 @@ import io.tidelog.log.TailKey;
 import io.tidelog.log.WalInspection;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.rpc.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
@@ -64,20 +65,23 @@ public final class InspectWalCommand implements Runnable {
         throw new OperationException(
             "WAL %d does not exist. The WALs are %s.".formatted(walEpoch, view.wals().keySet()));
       }
-      Set<TailKey> currentTails = listCurrentTails(admin, wal);
+      Map<TailKey, Tail> currentTails = listCurrentTails(admin, wal);
       printWal(wal);
       readVolume(settings, wal, volume -> printContents(volume, wal, view, currentTails));
     }
   }
 
-  private static Set<TailKey> listCurrentTails(ClusterAdmin admin, Wal wal) {
+  private static Map<TailKey, Tail> listCurrentTails(ClusterAdmin admin, Wal wal) {
     return admin.listWalPartitions(wal.walEpoch()).stream()
         .flatMap(
             partition ->
                 partition.tails().stream()
                     .filter(tail -> tail.walEpoch() == wal.walEpoch())
-                    .map(tail -> new TailKey(partition.partitionId(), tail.leaderEpoch())))
-        .collect(Collectors.toSet());
+                    .map(
+                        tail ->
+                            Map.entry(
+                                new TailKey(partition.partitionId(), tail.leaderEpoch()), tail)))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private static void printWal(Wal wal) {
@@ -120,11 +124,9 @@ public final class InspectWalCommand implements Runnable {
   }
 
   private void printContents(
-      BlockVolume volume, Wal wal, ClusterView view, Set<TailKey> currentTails) {
+      BlockVolume volume, Wal wal, ClusterView view, Map<TailKey, Tail> currentTails) {
     WalInspection inspection =
-        WalInspection.inspectWal(
-                volume, wal, view, currentTails::contains, ForkJoinPool.commonPool())
-            .join();
+        WalInspection.inspectWal(volume, wal, view, currentTails, ForkJoinPool.commonPool()).join();
     System.out.printf(
         "Data is at positions %d to %d. Recovery reads %d bytes of state.%n%n",
         inspection.startPosition(), inspection.endPosition(), inspection.stateReadBytes());

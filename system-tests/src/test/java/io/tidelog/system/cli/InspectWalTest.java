@@ -12,6 +12,25 @@ import org.junit.jupiter.api.Test;
 
 class InspectWalTest {
   @Test
+  void verifiesAWalWhoseDataRingHasWrapped() throws Exception {
+    try (var cluster = TestCluster.startCluster(1, Map.of("wal.capacity.bytes", "64MiB"));
+        var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
+      String value = "v".repeat(500_000);
+      for (int index = 0; index < 300; index++) {
+        producer.send(new ProducerRecord<>("telemetry", value)).get();
+      }
+      String listing = runCommand(0, "inspect-wal", "--dir", cluster.getDirectory()).getOutput();
+      String walEpoch = listing.split(" ", -1)[1];
+
+      String contents =
+          runCommand(0, "inspect-wal", walEpoch, "--verify", "--dir", cluster.getDirectory())
+              .getOutput();
+
+      assertTrue(contents.endsWith("Every frame is valid.\n"), contents);
+    }
+  }
+
+  @Test
   void listsAcknowledgedRecordsWithoutDisturbingTheWriter() throws Exception {
     try (var cluster = TestCluster.startCluster(1, Map.of("flush.interval.ms", "3600000"));
         var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
