@@ -1,6 +1,6 @@
-# A retention of `6M` was read as six minutes
+# witness-2: a retention of `6M` was read as six minutes
 
-**Found by** reading, in the independent test of isolation. An operator who meant six months would lose records after six minutes.
+**Found by** reading, in the independent test of isolation, and reproduced by a later one. An operator who meant six months would lose records after six minutes.
 
 **Cause.** Units ignore letter case, and `m` was an undocumented synonym of `min`.
 
@@ -9,4 +9,4 @@ Timeouts keep the synonym. The other units have one meaning, and sizes already r
 
 **Cost.** A file with, for example, `offsets.retention.minutes=30m` needs `30min` before the upgrade. Both releases accept that.
 
-**Test.** `QuantitiesTest.refusesAmbiguousInexactAndMismatchedValues`.
+**Test.** `QuantitiesTest.refusesAmbiguousInexactAndMismatchedValues`, and `findings/witness/upper_case_unit_shortens_retention.py`.
