@@ -21,7 +21,7 @@ observed again only after a slow read, and missed shorter pauses. A live cluster
 
 **Fix.** Both checks use `HeartbeatObserver`. A controller with peers observes for five more election timeouts, 3 s in all by default.
 
-**Cost.** After a restart of a majority of three or five controllers, the leader serves 2 s later. If every read takes 1 s, it observes for about a minute.
+**Cost.** After a restart of a majority of three or five controllers, the leader serves 2 s later. If every poll takes 1 s, it observes for about a minute.
 
 **Tests** in `MirrorTakeoverTest`: `aCopyDoesNotServeAfterAPauseOfTheVolumes`, `aCopyDoesNotServeAfterAShortPauseOfTheVolumes` and
 `aCopyDoesNotServeWhileTheLiveControllersReplaceTheirLeader`.

@@ -13,6 +13,8 @@ import io.tidelog.controller.mirror.ConsensusLog;
 import io.tidelog.controller.mirror.MirrorLeader;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.mirror.MirroredLog;
+import io.tidelog.emulator.volume.model.FaultInjector;
+import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -89,6 +91,38 @@ class MirrorTakeoverTest {
 
     assertNull(copy.submit, "The copy serves");
     assertEquals(0, allocateProducerId());
+  }
+
+  @Test
+  void aCopyDoesNotServeAfterAStallOfWrites() throws IOException {
+    stallWrites(15_000);
+    var copy = new CopiedController();
+    cluster.getScheduler().runFor(40_000);
+
+    assertNull(copy.submit, "The copy serves");
+    assertEquals(0, allocateProducerId());
+  }
+
+  @Test
+  void aRestoreBesideALiveClusterRefusesAfterAStallOfWrites() {
+    stallWrites(15_000);
+    CompletableFuture<Void> restore =
+        controller.restoreDisks(
+            cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"));
+
+    var error =
+        assertThrows(CompletionException.class, () -> cluster.getScheduler().awaitResult(restore));
+
+    assertTrue(error.getMessage().contains("is running"), error.getMessage());
+    assertEquals(0, allocateProducerId());
+  }
+
+  /** The volumes still answer reads. */
+  private void stallWrites(long durationMs) {
+    FaultInjector faults = cluster.getVolumes().getFaults();
+    faults.setProbability(VolumeFault.LATE_WRITE, FaultInjector.ALL_VOLUMES, 1);
+    cluster.getScheduler().scheduleMs(durationMs, faults::clearFaults);
+    cluster.getScheduler().runFor(100);
   }
 
   /** The simulation has no follower, so the leader's own heartbeats stand for its successor's. */

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /**
  * Polls the mirror for the writes of a running controller. Only the intervals between answered
- * reads count as observed time. A slow read restarts the observation, because its cause may have
+ * polls count as observed time. A slow poll restarts the observation, because its cause may have
  * delayed the heartbeats too. Confined to the scheduler.
  */
 final class HeartbeatObserver {

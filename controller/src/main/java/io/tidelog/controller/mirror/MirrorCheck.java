@@ -118,7 +118,10 @@ final class MirrorCheck implements AutoCloseable {
         });
   }
 
-  /** A live cluster writes no leader heartbeat while it replaces its leader. */
+  /**
+   * A live cluster writes no leader heartbeat while it replaces its leader, or while writes stall.
+   * Each poll therefore includes a write.
+   */
   private CompletableFuture<Boolean> observeLeaderHeartbeat(MirrorVolume volume) {
     return volume
         .readLeaderHeartbeat()
@@ -129,7 +132,8 @@ final class MirrorCheck implements AutoCloseable {
                     OBSERVATION_MS + consensus.getFailoverDurationMs(),
                     () ->
                         volume
-                            .readLeaderHeartbeat()
+                            .writeHeartbeat()
+                            .thenCompose(_ -> volume.readLeaderHeartbeat())
                             .thenApply(heartbeat -> !heartbeat.equals(firstHeartbeat))));
   }
 

@@ -10,6 +10,15 @@ import java.util.function.Function;
 
 /** Replays the mirror onto a state from the bucket, and follows each switch to the next pair. */
 final class MirrorReader {
+  enum Mode {
+    /** Writes nothing, and observes the last pair for heartbeats. */
+    INSPECT,
+    /** Also rewrites a block in each poll, because a stall of writes hides the heartbeats. */
+    PROBE,
+    /** Fences both volumes of a pair before it reads either. */
+    FENCE
+  }
+
   /** Why a replay ended. */
   enum Outcome {
     /** Neither volume has another frame. */
@@ -41,31 +50,27 @@ final class MirrorReader {
 
   private final MirrorContext context;
   private final MirroredState state;
-  private final boolean fences;
+  private final Mode mode;
   private final TaskScope scope;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
   private final List<String> missingVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
   private long lockedDurationMs;
 
-  private MirrorReader(MirrorContext context, MirroredState state, boolean fences) {
+  private MirrorReader(MirrorContext context, MirroredState state, Mode mode) {
     this.context = context;
     this.state = state;
-    this.fences = fences;
+    this.mode = mode;
     scope = new TaskScope(context.scheduler());
   }
 
-  /**
-   * Applies every later frame to {@code state}. If {@code fences}, both volumes of a pair are
-   * fenced before either is read. Otherwise nothing is written, and the last pair is observed for
-   * heartbeats.
-   */
+  /** Applies every later frame to {@code state}. */
   static CompletableFuture<Outcome> replayMirror(
-      MirrorContext context, MirroredState state, boolean fences) {
+      MirrorContext context, MirroredState state, Mode mode) {
     if (state.getGeneration() == null) {
       return CompletableFuture.completedFuture(Outcome.VOLUME_MISSING);
     }
-    var reader = new MirrorReader(context, state, fences);
+    var reader = new MirrorReader(context, state, mode);
     reader.openPair();
     reader.checkMissingVolumes();
     return reader.outcome;
@@ -78,7 +83,7 @@ final class MirrorReader {
   }
 
   private void startReplay() {
-    if (fences) {
+    if (mode == Mode.FENCE) {
       scope.onSuccess(
           Completions.awaitAll(volumes.stream().map(MirrorVolume::writeFence).toList()),
           _ -> replayNextFrame());
@@ -168,7 +173,7 @@ final class MirrorReader {
   }
 
   private void reportUnlessInUse(Outcome result) {
-    if (fences) {
+    if (mode == Mode.FENCE) {
       reportOutcome(result);
       return;
     }
@@ -177,8 +182,16 @@ final class MirrorReader {
             .thenCompose(
                 heartbeats ->
                     HeartbeatObserver.observeWrites(
-                        scope, OBSERVATION_MS, () -> detectWrites(heartbeats))),
+                        scope,
+                        OBSERVATION_MS,
+                        () -> probeWrites().thenCompose(_ -> detectWrites(heartbeats)))),
         written -> reportOutcome(written ? Outcome.IN_USE : result));
+  }
+
+  private CompletableFuture<Void> probeWrites() {
+    return mode == Mode.PROBE
+        ? Completions.awaitAll(volumes.stream().map(MirrorVolume::rewriteLeaderHeartbeat).toList())
+        : CompletableFuture.completedFuture(null);
   }
 
   /** A new frame may be a switch, after which the heartbeats go to another pair. */

@@ -84,14 +84,14 @@ public final class MirrorRestore {
 
   /** Returns what a restore would recover, and writes nothing. */
   public CompletableFuture<Replay> inspectMirror() {
-    return inspectNewestSnapshot().thenApply(Attempt::replay);
+    return inspectNewestSnapshot(MirrorReader.Mode.INSPECT).thenApply(Attempt::replay);
   }
 
   /**
    * Fences the mirror and starts the next generation, unless a controller still uses the mirror.
    */
   public CompletableFuture<RestoredSnapshot> restoreState(boolean acceptsDataLoss) {
-    return inspectNewestSnapshot()
+    return inspectNewestSnapshot(MirrorReader.Mode.PROBE)
         .thenCompose(
             inspection -> {
               verifyRestorable(inspection, acceptsDataLoss);
@@ -107,7 +107,7 @@ public final class MirrorRestore {
 
   private CompletableFuture<RestoredSnapshot> fenceAndRestore(
       Source source, boolean acceptsDataLoss) {
-    return replaySnapshot(source, true)
+    return replaySnapshot(source, MirrorReader.Mode.FENCE)
         .thenCompose(
             attempt -> {
               verifyStorage(attempt);
@@ -179,9 +179,9 @@ public final class MirrorRestore {
         attempt.replay(), term, state.getAppliedIndex(), state.encodeBackup());
   }
 
-  private CompletableFuture<Attempt> inspectNewestSnapshot() {
+  private CompletableFuture<Attempt> inspectNewestSnapshot(MirrorReader.Mode mode) {
     return findNewestSnapshot()
-        .thenCompose(source -> replaySnapshot(source, false))
+        .thenCompose(source -> replaySnapshot(source, mode))
         .thenApply(
             attempt -> {
               verifyStorage(attempt);
@@ -203,8 +203,8 @@ public final class MirrorRestore {
     }
   }
 
-  private CompletableFuture<Attempt> replaySnapshot(Source source, boolean fences) {
-    return MirrorReader.replayMirror(context, source.state(), fences)
+  private CompletableFuture<Attempt> replaySnapshot(Source source, MirrorReader.Mode mode) {
+    return MirrorReader.replayMirror(context, source.state(), mode)
         .thenCompose(
             outcome -> {
               if (!outcome.isIncomplete()) {
@@ -216,7 +216,7 @@ public final class MirrorRestore {
                       newest ->
                           newest.key().equals(source.key())
                               ? CompletableFuture.completedFuture(source.createAttempt(outcome))
-                              : replaySnapshot(newest, fences));
+                              : replaySnapshot(newest, mode));
             });
   }
 

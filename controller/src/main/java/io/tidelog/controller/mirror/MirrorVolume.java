@@ -140,10 +140,7 @@ final class MirrorVolume implements AutoCloseable {
     scope.onSuccess(
         readFence()
             .thenCompose(
-                found ->
-                    found
-                        ? CompletableFuture.completedFuture(null)
-                        : writeRandomValue(HEARTBEAT_POSITION)),
+                found -> found ? CompletableFuture.completedFuture(null) : writeHeartbeat()),
         _ -> {
           heartbeatInFlight = false;
           missedHeartbeatCount = 0;
@@ -152,6 +149,16 @@ final class MirrorVolume implements AutoCloseable {
 
   CompletableFuture<Long> readHeartbeat() {
     return readValue(HEARTBEAT_POSITION);
+  }
+
+  CompletableFuture<Void> writeHeartbeat() {
+    return writeRandomValue(HEARTBEAT_POSITION);
+  }
+
+  /** Tests that writes complete, without appearing as a controller to any observer. */
+  CompletableFuture<Void> rewriteLeaderHeartbeat() {
+    return readBytes(LEADER_HEARTBEAT_POSITION, BlockVolume.BLOCK_SIZE_BYTES)
+        .thenCompose(block -> writeBytes(LEADER_HEARTBEAT_POSITION, block));
   }
 
   void sendLeaderHeartbeat() {

@@ -32,7 +32,8 @@ class CompactedEndTest {
 
   @Test
   void sendsAnEmptyBatchToOtherClientsAndLetsKafkaGoWaitForARecord() {
-    fixture.createTopic(TOPIC, 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"));
+    fixture.createTopic(
+        TOPIC, 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"));
     fixture.moveTopics(0, TOPIC);
     try (var plainProducer = fixture.createProducer(Map.of());
         var abortingProducer = createTransactionalProducer("aborted");
@@ -72,7 +73,9 @@ class CompactedEndTest {
     WireClient client = fixture.connectTo(1);
     var _ =
         client.callBroker(
-            new ApiVersionsRequestData().setClientSoftwareName("test").setClientSoftwareVersion("1"),
+            new ApiVersionsRequestData()
+                .setClientSoftwareName("test")
+                .setClientSoftwareVersion("1"),
             version);
     return client;
   }
