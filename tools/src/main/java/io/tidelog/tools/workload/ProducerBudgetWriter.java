@@ -85,6 +85,10 @@ final class ProducerBudgetWriter implements Actor {
     if (period == lastFilledPeriod || elapsedNs % PERIOD.toNanos() < IDLE_DURATION.toNanos()) {
       return;
     }
+    // On a slow host, the start of the clients outlasts IDLE_DURATION.
+    if (cohortCount == 0 && context.getTrace().getEvents(Event.FaultFreePeriod.class).isEmpty()) {
+      return;
+    }
     List<TopicPartition> partitions =
         List.of(checkedPartitions.get(++cohortCount % checkedPartitions.size()));
     for (Node leader : admin.groupByLeader(partitions).keySet()) {
