@@ -5,7 +5,7 @@
 **Cause.** Only an authentication read the credentials. That kept the documented promise, but whoever deletes a user expects its access to end.
 
 **Fix.** A PLAIN or SCRAM connection checks that its user still has a credential, before each request and once a second. Otherwise it closes.
-Tokens and certificates have no stored user. An idle connection can outlast a deletion if the user is created again within a second.
+Tokens and certificates have no stored user. adapters-6 extends this to a user that is created again.
 
 **Cost.** One or two hash lookups for each request of such a connection. Requests with `acks=0` that have not started are dropped.
 

@@ -47,11 +47,9 @@ final class ChannelAuthenticator implements AutoCloseable {
   private final @Nullable ListenerCertificates certificates;
   private final @Nullable OAuthTokens tokens;
   private final SaslSession.Configuration sasl;
-  private final Credentials credentials;
 
   /** Throws ConfigurationException if a certificate or a key set cannot be loaded. */
   ChannelAuthenticator(ListenerSecurity security, Credentials credentials) {
-    this.credentials = credentials;
     Settings settings = security.settings();
     protocol = security.protocol();
     requiresCertificate = security.requiresCertificate();
@@ -93,11 +91,7 @@ final class ChannelAuthenticator implements AutoCloseable {
     if (protocol != SecurityProtocol.SSL) {
       var session = new SaslSession(sasl, createCloseTimer(channel, client));
       client.setSaslHandler(session::reauthenticateClient);
-      client.setUserDeletionCheck(
-          () -> {
-            String user = session.getPasswordUser();
-            return user != null && !credentials.hasUser(user);
-          });
+      client.setUserDeletionCheck(session::isUserDeleted);
       channel
           .pipeline()
           .addLast(new SaslExchange(session, shared.apiVersions(), executor, client, outcome));

@@ -1,5 +1,7 @@
 package io.tidelog.broker.security;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +12,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import javax.security.sasl.SaslException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
@@ -40,6 +45,8 @@ final class Credentials {
   private static final List<ScramMechanism> MECHANISMS =
       List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512);
 
+  private record Snapshot(ScramImage image, UserIds userIds) {}
+
   private final String adminPassword;
   private final Map<ScramMechanism, ScramCredential> adminCredentials = new ConcurrentHashMap<>();
 
@@ -48,38 +55,24 @@ final class Credentials {
    */
   private final Map<String, byte[]> acceptedDigestsByUser = new ConcurrentHashMap<>();
 
-  private final EntryCache<UserScramCredentialRecord, ScramImage> image;
+  private final EntryCache<UserScramCredentialRecord, Snapshot> snapshots;
 
   Credentials(Settings settings, Supplier<ClusterView> view) {
     adminPassword = settings.getValue(SecuritySettings.ADMIN_PASSWORD);
-    image = new EntryCache<>(view, FORMAT, Credentials::buildImage);
+    snapshots = new EntryCache<>(view, FORMAT, records -> new Snapshot(buildImage(records), new UserIds(records)));
   }
 
   ScramImage getImage() {
-    return image.getValue();
+    return snapshots.getValue().image();
   }
 
   boolean isDefinedBySettings(String user) {
     return !adminPassword.isEmpty() && user.equals(ADMIN_USER);
   }
 
-  /** Returns whether {@code user} has a credential of any mechanism. */
-  boolean hasUser(String user) {
-    for (Map<String, ScramCredentialData> credentialsByUser : getImage().mechanisms().values()) {
-      if (credentialsByUser.containsKey(user)) {
-        return true;
-      }
-    }
-    return isDefinedBySettings(user);
-  }
-
   /** Returns the server side of one authentication with a supported mechanism. */
   SaslMechanism createServer(String mechanismName) {
-    if (mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)) {
-      return new PlainServer(this::verifyPassword);
-    }
-    ScramMechanism mechanism = ScramMechanism.fromMechanismName(mechanismName);
-    return new ScramServer(createFormatter(mechanism), user -> findCredential(mechanism, user));
+    return new PasswordServer(mechanismName);
   }
 
   static ScramFormatter createFormatter(ScramMechanism mechanism) {
@@ -92,9 +85,9 @@ final class Credentials {
     }
   }
 
-  private boolean verifyPassword(String user, String password) {
+  private boolean verifyPassword(ScramImage image, String user, String password) {
     for (ScramMechanism mechanism : MECHANISMS) {
-      ScramCredential credential = findCredential(mechanism, user);
+      ScramCredential credential = findCredential(image, mechanism, user);
       if (credential == null) {
         continue;
       }
@@ -114,14 +107,14 @@ final class Credentials {
     return false;
   }
 
-  private @Nullable ScramCredential findCredential(ScramMechanism mechanism, String user) {
+  private @Nullable ScramCredential findCredential(ScramImage image, ScramMechanism mechanism, String user) {
     if (isDefinedBySettings(user)) {
       return adminCredentials.computeIfAbsent(
           mechanism,
           _ -> createFormatter(mechanism).generateCredential(adminPassword, MIN_ITERATIONS));
     }
     ScramCredentialData stored =
-        getImage().mechanisms().getOrDefault(mechanism, Map.of()).get(user);
+        image.mechanisms().getOrDefault(mechanism, Map.of()).get(user);
     return stored == null ? null : stored.toCredential();
   }
 
@@ -145,5 +138,43 @@ final class Credentials {
                     record -> ScramMechanism.fromType(record.mechanism()),
                     Collectors.toMap(
                         UserScramCredentialRecord::name, ScramCredentialData::fromRecord))));
+  }
+
+  private BooleanSupplier buildDeletionCheck(String user, Set<String> ids) {
+    return () -> !isDefinedBySettings(user) && snapshots.getValue().userIds().isDeleted(user, ids);
+  }
+
+  /** Takes the credential and the user's id from one snapshot, that of the client's first token. */
+  private final class PasswordServer implements SaslMechanism {
+    private final SaslMechanism server;
+    private @Nullable Snapshot snapshot;
+
+    PasswordServer(String mechanismName) {
+      ScramMechanism mechanism = ScramMechanism.fromMechanismName(mechanismName);
+      server =
+          mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)
+              ? new PlainServer((user, password) -> verifyPassword(takeSnapshot(), user, password))
+              : new ScramServer(createFormatter(mechanism), user -> findCredential(takeSnapshot(), mechanism, user));
+    }
+
+    @Override
+    public byte[] evaluateToken(byte[] token) throws SaslException, InvalidKeyException {
+      return server.evaluateToken(token);
+    }
+
+    @Override
+    public @Nullable String getAuthenticatedUser() {
+      return server.getAuthenticatedUser();
+    }
+
+    @Override
+    public BooleanSupplier createDeletionCheck(String user) {
+      return buildDeletionCheck(user, requireNonNull(snapshot).userIds().getIds(user));
+    }
+
+    private ScramImage takeSnapshot() {
+      snapshot = snapshots.getValue();
+      return snapshot.image();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.tidelog.broker.security;
 
 import java.security.InvalidKeyException;
+import java.util.function.BooleanSupplier;
 import javax.security.sasl.SaslException;
 import org.jspecify.annotations.Nullable;
 
@@ -17,5 +18,10 @@ interface SaslMechanism {
   /** Returns the wall time at which the authenticated user's credential expires. */
   default long getExpirationTimeMs() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns a thread-safe check of whether the authenticated {@code user} has been deleted. */
+  default BooleanSupplier createDeletionCheck(String user) {
+    return () -> false;
   }
 }

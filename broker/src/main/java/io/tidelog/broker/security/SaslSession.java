@@ -6,6 +6,7 @@ import io.tidelog.broker.network.KafkaRequest;
 import java.security.InvalidKeyException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.security.sasl.SaslException;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
@@ -51,8 +52,7 @@ final class SaslSession {
   private boolean rawTokens;
   private @Nullable String failure;
   private long lifetimeMs;
-  private boolean usesPassword;
-  private volatile @Nullable String passwordUser;
+  private volatile BooleanSupplier userDeletionCheck = () -> false;
 
   SaslSession(Configuration configuration, CloseTimer closeTimer) {
     this.configuration = configuration;
@@ -80,9 +80,9 @@ final class SaslSession {
     return principal;
   }
 
-  /** Returns the user if the last completed authentication used PLAIN or SCRAM. Thread-safe. */
-  @Nullable String getPasswordUser() {
-    return passwordUser;
+  /** Returns whether the user of the last completed authentication was deleted. Thread-safe. */
+  boolean isUserDeleted() {
+    return userDeletionCheck.getAsBoolean();
   }
 
   /** Answers a SaslHandshake or SaslAuthenticate request that {@link #expectsApi} allows. */
@@ -119,7 +119,6 @@ final class SaslSession {
       return response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
     }
     server = configuration.serverFactory().apply(request.data().mechanism());
-    usesPassword = !request.data().mechanism().equals(OAuthTokens.MECHANISM);
     rawTokens = request.version() == 0;
     return response;
   }
@@ -147,7 +146,7 @@ final class SaslSession {
       throw new SaslException("A re-authentication may not change the principal");
     }
     principal = authenticated;
-    passwordUser = usesPassword ? authenticated.getName() : null;
+    userDeletionCheck = requireNonNull(server).createDeletionCheck(authenticated.getName());
     server = null;
     if (configuration.maxLifetimeMs() > 0) {
       lifetimeMs =

@@ -95,6 +95,28 @@ class DeletedUserTest {
     }
   }
 
+  @Test
+  void closesTheConnectionsOfAUserThatIsCreatedAgain() throws SaslException {
+    try (var secure = SecureCluster.startWithSasl(1, false);
+        Admin admin = Admin.create(secure.getProperties("admin"))) {
+      secure.createUser(admin, "alice");
+      var request = new MetadataRequestData();
+      try (WireClient plain = secure.connectAs(0, "alice");
+          WireClient scram = secure.connectWithScram(0, "alice")) {
+        for (var mechanism : List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512)) {
+          alterCredential(admin, new UserScramCredentialDeletion("alice", mechanism));
+        }
+        secure.createUser(admin, "alice");
+
+        assertThrows(RuntimeException.class, () -> plain.callBroker(request, 9));
+        assertThrows(RuntimeException.class, () -> scram.callBroker(request, 9));
+      }
+      try (WireClient client = secure.connectAs(0, "alice")) {
+        assertEquals(1, client.<MetadataResponseData>callBroker(request, 9).brokers().size());
+      }
+    }
+  }
+
   private static void alterCredential(Admin admin, UserScramCredentialAlteration alteration) {
     getResult(admin.alterUserScramCredentials(List.of(alteration)).all());
   }
