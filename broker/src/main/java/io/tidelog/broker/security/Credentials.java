@@ -11,12 +11,12 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import javax.security.sasl.SaslException;
 import java.util.stream.Collectors;
+import javax.security.sasl.SaslException;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
@@ -59,7 +59,9 @@ final class Credentials {
 
   Credentials(Settings settings, Supplier<ClusterView> view) {
     adminPassword = settings.getValue(SecuritySettings.ADMIN_PASSWORD);
-    snapshots = new EntryCache<>(view, FORMAT, records -> new Snapshot(buildImage(records), new UserIds(records)));
+    snapshots =
+        new EntryCache<>(
+            view, FORMAT, records -> new Snapshot(buildImage(records), new UserIds(records)));
   }
 
   ScramImage getImage() {
@@ -107,14 +109,14 @@ final class Credentials {
     return false;
   }
 
-  private @Nullable ScramCredential findCredential(ScramImage image, ScramMechanism mechanism, String user) {
+  private @Nullable ScramCredential findCredential(
+      ScramImage image, ScramMechanism mechanism, String user) {
     if (isDefinedBySettings(user)) {
       return adminCredentials.computeIfAbsent(
           mechanism,
           _ -> createFormatter(mechanism).generateCredential(adminPassword, MIN_ITERATIONS));
     }
-    ScramCredentialData stored =
-        image.mechanisms().getOrDefault(mechanism, Map.of()).get(user);
+    ScramCredentialData stored = image.mechanisms().getOrDefault(mechanism, Map.of()).get(user);
     return stored == null ? null : stored.toCredential();
   }
 
@@ -154,7 +156,9 @@ final class Credentials {
       server =
           mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)
               ? new PlainServer((user, password) -> verifyPassword(takeSnapshot(), user, password))
-              : new ScramServer(createFormatter(mechanism), user -> findCredential(takeSnapshot(), mechanism, user));
+              : new ScramServer(
+                  createFormatter(mechanism),
+                  user -> findCredential(takeSnapshot(), mechanism, user));
     }
 
     @Override

@@ -26,7 +26,7 @@ enum ClientProgram {
   KAFKA_PYTHON(false);
 
   private static final Path TOOLS = Path.of("..", ".tools").toAbsolutePath().normalize();
-  private static final Path PYTHON = TOOLS.resolve("python/bin/python");
+  static final Path PYTHON = TOOLS.resolve("python/bin/python");
   static final Path NODE_MODULES = TOOLS.resolve("node_modules");
   static final Path SCRIPTS = Path.of("src/test/resources/clients");
 

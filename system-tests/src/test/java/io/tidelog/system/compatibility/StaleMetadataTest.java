@@ -74,6 +74,35 @@ class StaleMetadataTest {
   }
 
   @Test
+  void kafkaPythonFindsEndOffsetsAfterAMove() throws IOException {
+    Programs.requirePrecondition(
+        ClientProgram.KAFKA_PYTHON.isInstalled(),
+        "kafka-python is not installed; see .ci/install-clients");
+    String topic = "end-offsets";
+    fixture.createTopic(topic, 2);
+    fixture.moveTopics(0, topic);
+    var builder =
+        new ProcessBuilder(
+            ClientProgram.PYTHON.toString(),
+            ClientProgram.SCRIPTS.resolve("kafka_python_end_offsets.py").toString(),
+            fixture.getBootstrap(),
+            topic);
+    try (CommandRun consumer = CommandRun.startCommand(builder)) {
+      consumer.getProcess().outputWriter().append("initial\n").flush();
+      consumer.waitForOutput("initial [0, 0]");
+
+      moveSecondPartition(topic);
+      sendRecord(topic, 1, "value");
+      consumer.getProcess().outputWriter().append("moved\n").flush();
+      consumer.waitForOutput("moved");
+
+      TestCluster.waitUntil("the line is complete", () -> consumer.getOutput().endsWith("\n"));
+      assertEquals(
+          List.of("initial [0, 0]", "moved [0, 1]"), consumer.getOutput().lines().toList());
+    }
+  }
+
+  @Test
   @ExpectedFailure(bug = "J28", deterministic = false)
   void kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart() {
     Programs.requirePrecondition(
