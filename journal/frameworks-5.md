@@ -13,7 +13,7 @@ The fatal error is fixed. The delay is open.
 
 **Fix.** An abort before EndTxn version 5 from librdkafka gets `INVALID_PRODUCER_ID_MAPPING` if only a timeout has advanced its epoch.
 The client then sends InitProducerId with its old identity, and completes the abort. A success response would leave it with the old epoch.
-Replaced instances and other clients get the same errors as before; [ledger-5](ledger-5.md) covers commits. The fix has no cost in speed or format.
+Replaced instances and other clients get the same errors as before; [ledger-5](ledger-5.md) covers the other calls. The fix has no cost in speed or format.
 
 **Tests.** `TransactionTransitionsTest.distinguishesTimeoutFromFencingInAbortWithSameEpoch` and `findings/frameworks/abort-after-timeout.py`.
 `findings/frameworks/abort-during-move.py` shows the remaining delay, which Kafka has too. A lower `message.timeout.ms` shortens it, by the client's source.

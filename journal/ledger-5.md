@@ -1,6 +1,6 @@
 # ledger-5: a transaction coordinator's power loss was fatal for a librdkafka producer
 
-The fatal error is fixed. The wait of 60 s is open, and no broker can end it.
+It stays open for a commit. No broker can end the wait of 60 s.
 
 **Found by** the independent test of recorded clients. `commit_transaction()` took 60 s, and then failed with `_FENCED`.
 
@@ -16,10 +16,12 @@ The fatal error is fixed. The wait of 60 s is open, and no broker can end it.
 So no response of a live broker has an effect before `socket.timeout.ms`, which defaults to 100 ms less than `transaction.timeout.ms`.
 Extending the transaction after a takeover would break its timeout, and stall `read_committed` consumers of a producer that is gone.
 
-**Fix, for the fatal error.** As for the abort of [frameworks-5](frameworks-5.md), librdkafka gets `INVALID_PRODUCER_ID_MAPPING` if only a timeout has advanced
-its epoch, now also for a commit, AddPartitionsToTxn and AddOffsetsToTxn. The application aborts and continues. A replaced instance is still fenced.
+**Fix, for the other calls.** As for the abort of [frameworks-5](frameworks-5.md), librdkafka gets `INVALID_PRODUCER_ID_MAPPING` if only a timeout has advanced
+its epoch, now also for AddPartitionsToTxn and AddOffsetsToTxn. The application aborts and continues. A replaced instance is still fenced.
 
-**What remains,** by reading. A timeout between AddOffsetsToTxn and TxnOffsetCommit is still fatal. A delayed AddPartitionsToTxn of a closed connection can open an empty
-transaction after a commit whose response was lost. If the commit's retry then takes a whole transaction timeout, it is told to abort, and no longer that it is fenced.
+**What remains,** by reading. A timeout between AddOffsetsToTxn and TxnOffsetCommit is still fatal.
 
-**Tests.** `LibrdkafkaTimeoutTest` fails without the fix. `findings/ledger/silent_coordinator_fences_producer.py` still shows the wait, now with the error that requires an abort.
+**Undone, for the commit.** The same error let its producer continue too, but it can be a wrong answer. A delayed AddPartitionsToTxn of a closed connection can open an empty
+transaction after a commit whose response was lost. If the commit's retry then takes a whole transaction timeout, the application would be told to abort a committed transaction.
+
+**Tests.** `LibrdkafkaTimeoutTest` fails without the fix, and its `abortsAndContinuesAfterALateCommit` is expected to fail. `findings/ledger/silent_coordinator_fences_producer.py` still shows the wait, now with the error that requires an abort.

@@ -160,7 +160,11 @@ final class ProducerHandlers {
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
-    short errorCode = toTransactionErrorCode(request, failure);
+    // A commit may be the retry of one that succeeded, so its error must not imply an abort.
+    short errorCode =
+        data.committed()
+            ? toErrorCode(failure, request.getVersion() >= 2)
+            : toTransactionErrorCode(request, failure);
     boolean deferred =
         errorCode == Errors.INVALID_TXN_STATE.code()
             && data.committed()

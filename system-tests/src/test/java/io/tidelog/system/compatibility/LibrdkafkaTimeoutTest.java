@@ -3,6 +3,7 @@ package io.tidelog.system.compatibility;
 import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,8 +22,18 @@ class LibrdkafkaTimeoutTest {
   @AutoClose private static final KafkaFixture FIXTURE = new KafkaFixture();
 
   @ParameterizedTest
-  @ValueSource(strings = {"commit", "produce", "offsets"})
+  @ValueSource(strings = {"produce", "offsets"})
   void abortsAndContinuesAfterTheTimeout(String call) throws IOException {
+    assertContinuesAfter(call);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ledger-5")
+  void abortsAndContinuesAfterALateCommit() throws IOException {
+    assertContinuesAfter("commit");
+  }
+
+  private static void assertContinuesAfter(String call) throws IOException {
     Path python = Path.of("../.tools/python/bin/python");
     Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
     FIXTURE.createTopic(call, 2);
