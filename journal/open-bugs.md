@@ -11,6 +11,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 |---|---|---|
 | J2 | See [J2.md](J2.md) | `KafkaJsMoveTest.storesRecordsOfIdempotentProducer` |
 | J3 | See [J3.md](J3.md) | `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce` |
+| adapters-1 | Tried without success: see [adapters-1.md](adapters-1.md) | `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove` |
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | audit-5 | See the proof in [audit-5.md](audit-5.md) | `findings/audit/close_commits_undelivered_records.py` |
 | pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne` |
@@ -31,20 +32,17 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
-| J38 | [Fixed for batches](J38.md); open for state frames and markers | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` |
+| J38 | Fixed for batches and for two damaged markers; see the proof in [J38.md](J38.md) | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
 | control-3 | See [control-3.md](control-3.md) | `findings/control/fast_clock_blocks_retention.py` |
-| procedures-2 | Not tried. It is the cost of [evidence-4](evidence-4.md) | `findings/procedures/containers_on_three_hosts_stop_retention.py` |
-| frameworks-4 | Not tried | None in CI: `findings/frameworks/migration-under-faults.py` downloads MirrorMaker |
-| ledger-2, isolation-2 | The skip is fixed: see [ledger-2.md](ledger-2.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
-| isolation-1 | Not tried | `findings/isolation/kafkajs_zero_key_ends_abort.py` |
-| ledger-5 | Not tried | `findings/ledger/silent_coordinator_fences_producer.py` |
+| procedures-2 | Partly fixed, with a proof for its script: see [procedures-2.md](procedures-2.md) | `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether` |
+| ledger-2, isolation-2, witness-3 | The skip is fixed: see [ledger-2.md](ledger-2.md) and [witness-3.md](witness-3.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
+| ledger-5 | See the proof in [ledger-5.md](ledger-5.md) | `LibrdkafkaTimeoutTest.abortsAndContinuesAfterALateCommit`, `findings/ledger/silent_coordinator_fences_producer.py` |
 | ledger-6 | Fixed as reported: see [ledger-6.md](ledger-6.md) | None for the rest, which was found by reading |
 | operator-17 | Fixed, except after an upgrade through `8f42828f`: see [operator-17.md](operator-17.md) | None for the rest, which was found by reading |
 | J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
 | J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
 | J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
-| J54 | Not tried | `DuplicateTimestampTest.answersARetryWithTheStoredAppendTime`, for the append time only |
-| J37 | Not tried | None: it needs a later release that fixes such a command |
+| J54 | The append time is fixed. [J54.md](J54.md) assesses the other differences | None: `DifferentialTest` lists them in `KnownDifferences` |
 | guards-3 | See [guards-3.md](guards-3.md) | `CommandAdmissionTest.sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding` |
 | J18 | Partly fixed: see [J18.md](J18.md) | `StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` |
 | tools-4 | Fixed as reported: see [tools-4.md](tools-4.md) | None for the rest, which was found by reading |
@@ -72,9 +70,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J5 | Fixed as reported: see [J5.md](J5.md) | None for the rest, which was found by reading |
 | clients-6 | The fix was undone: see [departures-1.md](departures-1.md) | `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader` |
 | frameworks-5 | Partly fixed: see [frameworks-5.md](frameworks-5.md) | `findings/frameworks/abort-during-move.py` |
-| procedures-1 | Not tried | `findings/procedures/status_misses_lost_wal.py` |
-| monitoring-1 | Not tried | `findings/monitoring/recreated_topic_offsets.py` |
-| J4, J6 | Reproduced, and no fix was tried: see [J4.md](J4.md) and [J6.md](J6.md) | None: each showed once in 7 long runs |
+| J4 | See the proof in [J4.md](J4.md) | `BrokerDepartureTest.releasesJavaAdminClientFromAnUnansweredHandshake` |
+| J6 | See the proof in [J6.md](J6.md), for a cause that the long runs have not confirmed | `LibrdkafkaCommitRetryTest` |
 | clients-8 | Moves are fixed; see [clients-8.md](clients-8.md) | `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` |
 | J9 | Partly fixed: see [J9.md](J9.md) | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
@@ -86,7 +83,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |
 | J7, J8, J21, J22, J26, J47, J48, J49 | Tried; each has a file in this directory | None: speed figures, or not reproduced. The README names their commands |
 | J39, J50 | Not reproduced: see [J39.md](J39.md) and [J50.md](J50.md) | The same |
-| J45, J46, J53 | Not tried | The same |
+| J45, J46 | Speed figures, for which no work was done | The same |
 
 ## Gaps in the tests
 
@@ -94,7 +91,5 @@ These are defects of the tests and their reports, so no test of the product show
 
 | Id | Gap |
 |---|---|
-| J56 | The limit is tighter, but one passing move of three suffices, which the review called weaker. Idle traffic is subtracted |
-| J58 | Two bounds on cost remain loosened |
-| J59 | CI only reports `SLOW_REQUEST` and `FALSE_FENCING`. Dense offsets are not checked in transactional partitions that are compacted or re-created |
+| J59 | CI only reports `SLOW_REQUEST_UNDER_LOAD` and `LATE_FENCING`, which a slow host can cause. Dense offsets are not checked in transactional partitions that are compacted or re-created |
 | J60 | See [what is not tested](../docs/verification.md#not-tested) |

@@ -1,7 +1,7 @@
 #!/bin/sh
 "exec" "${PYTHON:-python3}" "-B" "$0" "$@"
 # A topic is re-created while a transaction has a pending offset in it. Compares OffsetFetch and the console with the expected offset.
-# With --control, each transaction ends before the deletion. If OLD_LAUNCHER is set, that release stores the offsets, without topic ids.
+# With --control, each transaction ends before the deletion. If PREVIOUS_LAUNCHER is set, that release stores the offsets, without topic ids.
 import json
 import os
 import struct
@@ -19,7 +19,7 @@ NAMES = ["abort", "commit", "new-offset-commit", "new-offset-abort", "early-abor
 
 def run_test():
     cluster = Cluster({"memory.bytes": "2GiB"})
-    launcher, cluster.launcher = cluster.launcher, os.environ.get("OLD_LAUNCHER") or cluster.launcher
+    launcher, cluster.launcher = cluster.launcher, os.environ.get("PREVIOUS_LAUNCHER") or cluster.launcher
     producers, consumers, mismatches = {}, {}, []
 
     def fetch_path(path):
