@@ -65,6 +65,44 @@ class UnreadablePartitionsTest {
     assertEquals(0, getCountAfterOneMinute());
   }
 
+  @Test
+  void countsAFailedTimestampLookupUntilTheObjectIsRestored() {
+    Runnable restoreObject = deleteObject(fixture.store.getKeys().getFirst());
+    var lookup = reader.history().findOffset(models.getFirst().partitionId, 0, 0, 5);
+    assertThrows(CompletionException.class, () -> fixture.scheduler.awaitResult(lookup));
+    assertEquals(1, getCountAfterOneMinute());
+
+    restoreObject.run();
+    assertEquals(0, getCountAfterOneMinute());
+  }
+
+  @Test
+  void countsAPartitionUntilEachOfItsMissingObjectsIsRestored() {
+    PartitionModel model = models.getFirst();
+    Runnable restoreFirstObject = deleteObject(fixture.store.getKeys().getFirst());
+    fixture.appendBatches(model, 5, 100);
+    fixture.uploadFlush();
+    Runnable restoreSecondObject = deleteObject(fixture.store.getKeys().getFirst());
+    for (long offset : List.of(0L, 5L)) {
+      var read = fixture.startRead(reader, model, offset, 1);
+      assertThrows(CompletionException.class, () -> fixture.scheduler.awaitResult(read));
+    }
+
+    restoreFirstObject.run();
+    fixture.scheduler.awaitResult(fixture.startRead(reader, model, 0, 1)).batches().release();
+    assertEquals(1, getCountAfterOneMinute());
+
+    restoreSecondObject.run();
+    assertEquals(0, getCountAfterOneMinute());
+  }
+
+  /** Returns the task that restores the object. */
+  private Runnable deleteObject(String key) {
+    var content = new ByteArrayBody(fixture.store.getContent(key));
+    fixture.scheduler.awaitResult(fixture.store.deleteObjects(List.of(key)));
+    return () -> fixture.scheduler.awaitResult(fixture.store.putObject(key, content));
+  }
+
   private void assertReadsFail() {
     for (PartitionModel model : models) {
       assertThrows(

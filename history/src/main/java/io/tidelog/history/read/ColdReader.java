@@ -74,7 +74,7 @@ public final class ColdReader {
     batchReader = new BatchReader(context, indexReader, extents);
     searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
     unreadablePartitions =
-        new UnreadablePartitions(context, range -> readBatches(range, 1, 0, _ -> true));
+        new UnreadablePartitions(context);
   }
 
   /**
@@ -114,7 +114,7 @@ public final class ColdReader {
                         index, range, maxBytes, reservation, new Requester(false, result::isDone))),
             batches -> deliveries.submitDelivery(batches, result),
             failure -> {
-              unreadablePartitions.recordFailure(range, failure);
+              unreadablePartitions.recordFailedRead(range, failure, () -> readBatches(range, 1, 0, _ -> true).thenAccept(read -> read.batches().release()));
               result.completeExceptionally(failure);
             });
     return result;
@@ -130,7 +130,10 @@ public final class ColdReader {
             AsyncLoops.startOnExecutor(
                 context.scheduler(), () -> searches.findOffset(range, timestamp, result::isDone)),
             result::complete,
-            result::completeExceptionally);
+            failure -> {
+              unreadablePartitions.recordFailedLookup(range, timestamp, failure, () -> searchRange(range, timestamp, null, () -> false));
+              result.completeExceptionally(failure);
+            });
     return result;
   }
 
