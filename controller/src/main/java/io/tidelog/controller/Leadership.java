@@ -31,6 +31,9 @@ public final class Leadership implements AutoCloseable {
   private final BackupWriter backups;
   private final TrimFailures trimFailures;
 
+  /** Of the policies in this term's FindJob queries, or 0. */
+  private long minEraseDelayMs;
+
   public Leadership(
       Scheduler scheduler,
       String hostId,
@@ -83,13 +86,17 @@ public final class Leadership implements AutoCloseable {
     if (query instanceof HistoryQuery.DescribeIndexes request) {
       return query.getResultType().cast(backups.describeIndexes(request));
     }
-    if (query instanceof HistoryQuery.ListJobProblems request) {
+    if (query instanceof HistoryQuery.ListJobProblems) {
+      var request = new HistoryQuery.ListJobProblems(minEraseDelayMs);
       List<String> problems = new ArrayList<>(supervisor.runQuery(request).problems());
       problems.addAll(backups.listProblems());
       problems.addAll(trimFailures.listProblems());
       return query.getResultType().cast(new HistoryQuery.JobProblems(problems));
     }
     if (query instanceof HistoryQuery.FindJob request) {
+      long eraseDelayMs = request.policy().eraseDelayMs();
+      minEraseDelayMs =
+          minEraseDelayMs == 0 ? eraseDelayMs : Math.min(minEraseDelayMs, eraseDelayMs);
       HistoryQuery.FoundJob found = backups.findJob(request);
       return query
           .getResultType()

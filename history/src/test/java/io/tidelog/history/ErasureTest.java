@@ -214,6 +214,22 @@ class ErasureTest {
   }
 
   @Test
+  void reportsAFailedErasureOnlyWhileItsObjectHasReleasedBlocks() {
+    var _ = uploadSharedObject();
+    fixture.store.setReplacementGate(
+        () -> CompletableFuture.failedFuture(new IllegalStateException("injected")));
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS);
+    assertTrue(fixture.controller.listJobProblems().toString().contains("ERASURE"));
+
+    fixture.controller.deleteTopic(1);
+    fixture.controller.deleteTopic(3);
+    fixture.scheduler.runFor(DEADLINE_MS);
+
+    assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  @Test
   void refusesTheRewriteOfAPausedBrokerAfterALaterErasure() {
     SimpleRecord secret = uploadSharedObject();
     var paused = new CompletableFuture<Void>();

@@ -73,8 +73,7 @@ public final class ColdReader {
     indexReader = new IndexReader(context.metrics(), indexes, pages);
     batchReader = new BatchReader(context, indexReader, extents);
     searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
-    unreadablePartitions =
-        new UnreadablePartitions(context);
+    unreadablePartitions = new UnreadablePartitions(context);
   }
 
   /**
@@ -114,7 +113,12 @@ public final class ColdReader {
                         index, range, maxBytes, reservation, new Requester(false, result::isDone))),
             batches -> deliveries.submitDelivery(batches, result),
             failure -> {
-              unreadablePartitions.recordFailedRead(range, failure, () -> readBatches(range, 1, 0, _ -> true).thenAccept(read -> read.batches().release()));
+              unreadablePartitions.recordFailedRead(
+                  range,
+                  failure,
+                  () ->
+                      readBatches(range, 1, 0, _ -> true)
+                          .thenAccept(read -> read.batches().release()));
               result.completeExceptionally(failure);
             });
     return result;
@@ -131,7 +135,11 @@ public final class ColdReader {
                 context.scheduler(), () -> searches.findOffset(range, timestamp, result::isDone)),
             result::complete,
             failure -> {
-              unreadablePartitions.recordFailedLookup(range, timestamp, failure, () -> searchRange(range, timestamp, null, () -> false));
+              unreadablePartitions.recordFailedLookup(
+                  range,
+                  timestamp,
+                  failure,
+                  () -> searchRange(range, timestamp, null, () -> false));
               result.completeExceptionally(failure);
             });
     return result;

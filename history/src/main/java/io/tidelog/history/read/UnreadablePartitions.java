@@ -33,12 +33,23 @@ final class UnreadablePartitions {
 
   void recordFailedRead(
       OffsetRange range, Throwable failure, Supplier<CompletableFuture<?>> repeatRead) {
-    addProbe(range.partitionId(), new RequestKey(false, range.startOffset()), new Probe(range.startOffset(), repeatRead), failure);
+    addProbe(
+        range.partitionId(),
+        new RequestKey(false, range.startOffset()),
+        new Probe(range.startOffset(), repeatRead),
+        failure);
   }
 
   void recordFailedLookup(
-      OffsetRange range, long timestamp, Throwable failure, Supplier<CompletableFuture<?>> repeatLookup) {
-    addProbe(range.partitionId(), new RequestKey(true, timestamp), new Probe(range.endOffset() - 1, repeatLookup), failure);
+      OffsetRange range,
+      long timestamp,
+      Throwable failure,
+      Supplier<CompletableFuture<?>> repeatLookup) {
+    addProbe(
+        range.partitionId(),
+        new RequestKey(true, timestamp),
+        new Probe(range.endOffset() - 1, repeatLookup),
+        failure);
   }
 
   void close() {

@@ -76,9 +76,17 @@ public sealed interface HistoryQuery<R> extends Query<R> {
     }
   }
 
-  /** Describes each job that is skipped or keeps failing. */
+  /**
+   * Describes each job that is skipped or keeps failing.
+   *
+   * @param eraseDelayMs that of the brokers' policy, or 0 if unknown. The leader supplies it
+   */
   @Tag(205)
-  record ListJobProblems() implements HistoryQuery<JobProblems> {
+  record ListJobProblems(long eraseDelayMs) implements HistoryQuery<JobProblems> {
+    public ListJobProblems() {
+      this(0);
+    }
+
     @Override
     public Class<JobProblems> getResultType() {
       return JobProblems.class;

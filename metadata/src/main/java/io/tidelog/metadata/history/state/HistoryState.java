@@ -71,7 +71,8 @@ public final class HistoryState {
               new HistoryQuery.Indexes(
                   partitionIds.stream().map(indexes::describePartition).toList(), 0, 0);
           case HistoryQuery.DescribeHistory _ -> createSnapshot();
-          case HistoryQuery.ListJobProblems _ -> new HistoryQuery.JobProblems(jobs.listProblems());
+          case HistoryQuery.ListJobProblems(long eraseDelayMs) ->
+              new HistoryQuery.JobProblems(jobs.listProblems(eraseDelayMs));
           case HistoryQuery.FindJob request -> new HistoryQuery.FoundJob(planner.findJob(request));
         };
     return query.getResultType().cast(result);

@@ -1,5 +1,8 @@
 package io.tidelog.metadata.history.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.metadata.history.ErasureGroups;
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.JobKey;
@@ -189,16 +192,18 @@ final class JobTable {
     jobsByKey.values().removeIf(job -> job.timeMs() < limitTimeMs && !isRunning(job));
   }
 
-  List<String> listProblems() {
+  /** {@code eraseDelayMs} is that of the brokers' policy, or 0 if it is unknown. */
+  List<String> listProblems(long eraseDelayMs) {
     List<String> problems = new ArrayList<>();
     jobsByKey.forEach(
         (key, job) -> {
+          if (isObsolete(job, eraseDelayMs)) {
+            return;
+          }
           String name = key.toString();
           if (key.kind() == JobKey.Kind.KEY_COMPACTION) {
-            Topic topic = host.findTopic(PartitionIds.getTopicNumber(key.subject()));
-            if (topic == null) {
-              return;
-            }
+            Topic topic =
+                requireNonNull(host.findTopic(PartitionIds.getTopicNumber(key.subject())));
             name =
                 key.kind()
                     + " of "
@@ -221,6 +226,32 @@ final class JobTable {
           "Erasure has used three quarters of history.erase.deadline.ms and is not finished. More brokers or a higher cache.cold.bytes make it faster.");
     }
     return problems;
+  }
+
+  /**
+   * Returns whether the job's inputs have gone without it, so that no attempt clears its record.
+   */
+  private boolean isObsolete(JobRecord job, long eraseDelayMs) {
+    JobKey key = job.inputs().key();
+    return switch (key.kind()) {
+      case ERASURE -> {
+        int group = (int) key.subject();
+        List<Long> releaseTimesMs =
+            indexes.getHeader(ErasureGroups.getShard(group)).releaseTimesMs();
+        yield releaseTimesMs.isEmpty()
+            || releaseTimesMs.get(group % ErasureGroups.COUNT_PER_SHARD)
+                > job.timeMs() - eraseDelayMs;
+      }
+      case OBJECT_MERGE ->
+          objects.getSmallExtentObjects().stream()
+              .noneMatch(staged -> staged.brokerId() == key.subject());
+      case KEY_COMPACTION -> {
+        int topicNumber = PartitionIds.getTopicNumber(key.subject());
+        yield host.findTopic(topicNumber) == null
+            || !host.getRetentionPolicy(topicNumber).compacted();
+      }
+      case DELETION, INDEX_UPDATE, ORPHAN_SCAN -> false;
+    };
   }
 
   private boolean isRunning(@Nullable JobRecord job) {
