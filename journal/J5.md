@@ -14,5 +14,7 @@ Keeping the broker in Metadata was rejected: the cache entry lasts 15 minutes, a
 **Cost.** Such a call takes 1 to 2 s longer. Another process with the same address and names can lose an unused connection.
 
 **What remains**, by reading: if one broker coordinates both and fails between the two requests, its successor has not seen AddOffsetsToTxn. The client then depends on its own reconnection.
+It did not show in 14 kills of such a broker, each under 48 producers that committed only offsets, on a loaded machine.
+`BrokerDepartureTest.releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators` is that run, and may fail.
 
 **Tests.** `BrokerDepartureTest.releasesLibrdkafkaFromItsKilledGroupCoordinator` fails without the fix. `StalledOffsetCommitsTest` covers the connections that must stay open.

@@ -63,6 +63,18 @@ class BrokerDepartureTest {
     }
   }
 
+  /** The kill reaches some producers between AddOffsetsToTxn and TxnOffsetCommit. */
+  @Test
+  @ExpectedFailure(bug = "J5", deterministic = false)
+  void releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators() throws IOException {
+    FIXTURE.moveTopics(DEPARTING_ID, Topic.TRANSACTION_STATE);
+    try (CommandRun client = startProducer("confluent_kafka_concurrent_offsets.py", "both")) {
+      runStep(client, 1);
+      killBroker();
+      runStep(client, 2);
+    }
+  }
+
   @Test
   void commitsOffsetsOfKafkaPythonAfterItsCoordinatorMovesAndReturns() throws IOException {
     FIXTURE.moveTopics(0, Topic.CONSUMER_OFFSETS);
