@@ -22,6 +22,6 @@ report the present time before it appends it, and hands out no deletion for an o
 A pass that misses its timeout is repeated. The job and its result each have an appended component, which a leader of the previous
 release ignores.
 
-**Limit, by reading.** A worker that started during or after such an outage does not know of it.
+An outage that the worker did not see is [witness-4](witness-4.md).
 
 **Tests.** `DelayedKeyCompactionTest` and `JobTimeCheckTest`.

@@ -44,6 +44,7 @@ final class ClockAgreement {
       boolean confirmed) {}
 
   private final ClockReports clockReports;
+  private final BrokerOutages outages = new BrokerOutages();
   private final Scheduler scheduler;
   private final String leaderHostId;
   private final String leaderBootId;
@@ -84,7 +85,24 @@ final class ClockAgreement {
     return createAnswer(findAgreement(reports), reports);
   }
 
+  /** See {@link BrokerOutages#computeDurationMs}. */
+  long computeOutageDurationMs(long windowMs, long marginMs) {
+    observeBrokers();
+    return outages.computeDurationMs(clockReports.getLeaderTime().termAgeMs(), windowMs, marginMs);
+  }
+
+  private void observeBrokers() {
+    outages.addObservation(
+        clockReports.getLeaderTime().termAgeMs(), !isBrokerMissing(clockReports.listReports()));
+  }
+
   private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
+    observeBrokers();
+    ClockQuery.Outage outage = request.lastOutage();
+    if (outage != null && request.reporterId() >= 0) {
+      long endTimeMs = clockReports.getLeaderTime().termAgeMs() - outage.ageMs();
+      outages.addPeriod(endTimeMs - outage.durationMs(), endTimeMs);
+    }
     if (request.hostId().isEmpty()) {
       brokers.get().stream()
           .filter(broker -> broker.brokerId() == request.reporterId())
@@ -186,11 +204,13 @@ final class ClockAgreement {
       return Math.min(agreement.bounds().lowerMs(), steadyTimeMs);
     }
     // Only new processes have reported, and another broker may have seen such a step.
+    return isBrokerMissing(reports) ? 0 : agreement.bounds().lowerMs();
+  }
+
+  private boolean isBrokerMissing(List<Report> reports) {
     Set<Integer> reporterIds = getReporterIds(reports);
     return brokers.get().stream()
-            .anyMatch(broker -> broker.isRunning() && !reporterIds.contains(broker.brokerId()))
-        ? 0
-        : agreement.bounds().lowerMs();
+        .anyMatch(broker -> broker.isRunning() && !reporterIds.contains(broker.brokerId()));
   }
 
   /** Returns whether a controller, or the host of a broker that is not drained, has no report. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * a socket, so it counts only if its delay has a known limit. Confined to the state's scheduler.
  */
 final class ClockReports {
-  private static final long REPORT_TIMEOUT_MS = 10_000;
+  static final long REPORT_TIMEOUT_MS = 10_000;
 
   /** The components are those of {@link ExchangeTime}, as of {@code termAgeMs}. */
   record Report(

@@ -1,6 +1,7 @@
 package io.tidelog.controller;
 
 import io.tidelog.metadata.history.MaintenanceJob;
+import io.tidelog.metadata.history.MaintenancePolicy;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -36,6 +37,22 @@ final class JobTimeCheck {
     }
     ClockQuery.AgreedTime time = clocks.readTime();
     return time.bounds() != null && time.expiryTimeMs() - planTimeMs <= ClockQuery.MAX_DELAY_MS;
+  }
+
+  /** Gives a pass of key compaction the brokers' outages, which its worker may not have seen. */
+  @Nullable MaintenanceJob addOutageDuration(
+      @Nullable MaintenanceJob job, MaintenancePolicy policy) {
+    if (!(job instanceof MaintenanceJob.KeyCompaction pass)) {
+      return job;
+    }
+    // The index that a broker serves during an outage is up to this much older than its start.
+    long maxIndexAgeMs = policy.deleteDelayMs() / 2;
+    return new MaintenanceJob.KeyCompaction(
+        pass.inputs(),
+        pass.partition(),
+        pass.timeoutMs(),
+        clocks.computeOutageDurationMs(
+            pass.partition().policy().deleteRetentionMs(), maxIndexAgeMs));
   }
 
   /**

@@ -102,7 +102,8 @@ public final class Leadership implements AutoCloseable {
           .getResultType()
           .cast(
               jobTimes.mayRunJob(found.job(), request.timeMs())
-                  ? found
+                  ? new HistoryQuery.FoundJob(
+                      jobTimes.addOutageDuration(found.job(), request.policy()))
                   : new HistoryQuery.FoundJob(null));
     }
     return supervisor.runQuery(query);

@@ -455,7 +455,8 @@ final class ClockAgreementTest {
     return fixture
         .getLeader()
         .answerQuery(
-            new ClockQuery.ExchangeTime(brokerId, wallTimeMs, wallTimeMs, "", null, null, "", 0));
+            new ClockQuery.ExchangeTime(
+                brokerId, wallTimeMs, wallTimeMs, "", null, null, "", 0, null));
   }
 
   /** Runs for {@code durationMs}, and checks each bound's difference from the true time. */

@@ -54,6 +54,48 @@ final class JobTimeCheckTest {
     assertTrue(check.mayRunJob(deletion, timeMs));
   }
 
+  @Test
+  void expiresNoHorizonWhileARunningBrokerIsSilent() {
+    var cluster = new ClockFixture(3, 3, 4);
+    cluster.scheduler.runFor(60_000);
+    assertEquals(0, getOutageMs(cluster));
+
+    cluster.stopNode(1);
+    cluster.scheduler.runFor(65_000);
+    assertEquals(Long.MAX_VALUE, getOutageMs(cluster));
+
+    cluster.fenceBroker(1);
+    cluster.scheduler.runFor(15_000);
+    assertOutageAbout(65_000, cluster);
+    cluster.scheduler.runFor(6000);
+    assertEquals(0, getOutageMs(cluster));
+  }
+
+  @Test
+  void learnsOfAnOutageBeforeItsTermFromTheBrokers() {
+    var cluster = new ClockFixture(3, 3, 4);
+    cluster.scheduler.runFor(60_000);
+    cluster.endTerm();
+    cluster.scheduler.runFor(65_000);
+    cluster.electLeader(1);
+    assertEquals(Long.MAX_VALUE, getOutageMs(cluster));
+    cluster.scheduler.runFor(5000);
+    assertOutageAbout(65_000, cluster);
+
+    cluster.electLeader(2);
+    cluster.scheduler.runFor(5000);
+    assertOutageAbout(65_000, cluster);
+  }
+
+  private static void assertOutageAbout(long expectedMs, ClockFixture cluster) {
+    long excessMs = getOutageMs(cluster) - expectedMs;
+    assertTrue(excessMs >= 0 && excessMs < 15_000, "excessMs=" + excessMs);
+  }
+
+  private static long getOutageMs(ClockFixture cluster) {
+    return cluster.getLeader().computeOutageDurationMs(20_000, 0);
+  }
+
   private long awaitAgreement() {
     fixture.scheduler.runFor(3000);
     return fixture.scheduler.getWallTimeMs();

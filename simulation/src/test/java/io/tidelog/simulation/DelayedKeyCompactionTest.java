@@ -17,8 +17,10 @@ import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A scan that has received a deleted key's value has delete.retention.ms to reach the tombstone.
@@ -28,7 +30,7 @@ class DelayedKeyCompactionTest {
 
   private final Scenario scenario =
       new Scenario(
-          2,
+          3,
           1,
           1 << 20,
           Map.of(
@@ -36,29 +38,25 @@ class DelayedKeyCompactionTest {
               "history.poll.interval.ms", "200",
               "history.index.interval.ms", "1000"));
   private final SimulatedCluster cluster = scenario.cluster;
+  private final long[] lastReadTimesMs = new long[3];
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "4000, 0", "35000, 0", "2500, 50000"})
-  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(
-      long delayMs, long controllerOutageMs) {
+  @BeforeEach
+  void uploadRecords() {
     cluster.getObjects().setLatencyMs(1, 2);
     appendRecord(1, new byte[1]);
     appendRecord(1, null);
     appendRecord(2, new byte[1]);
     cluster.getScheduler().runFor(5000);
     assertEquals(List.of(0L, 1L, 2L), readOffsets());
-    long[] lastReadTimesMs = new long[3];
     Arrays.fill(lastReadTimesMs, cluster.getScheduler().getWallTimeMs());
+  }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "4000, 0", "35000, 0", "2500, 50000"})
+  void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(
+      long delayMs, long controllerOutageMs) {
     cluster.getObjects().setLatencyMs(delayMs, delayMs + 1);
-    cluster.submitCommand(
-        new TopicCommand.AlterTopicConfigs(
-            scenario.getReference().getTopic().topicId(),
-            Map.of(
-                "cleanup.policy", "compact",
-                "max.compaction.lag.ms", "1000",
-                "delete.retention.ms", Long.toString(DELETE_RETENTION_MS)),
-            List.of()));
+    enableCompaction();
     cluster.getScheduler().runFor(2000);
     cluster.getObjects().setLatencyMs(1, 2);
 
@@ -67,6 +65,37 @@ class DelayedKeyCompactionTest {
       cluster.getController().deposeLeader(0);
       cluster.getScheduler().scheduleMs(controllerOutageMs, cluster.getController()::electLeader);
     }
+    verifyTombstoneRetention();
+  }
+
+  /** Two of three brokers are not fenced, and the third runs the passes in one of these cases. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsATombstoneForItsRetentionAfterTheOwnerWasCutOff(int otherBrokerId) {
+    SimulatedNetwork network = cluster.getNetwork();
+    for (int brokerId : List.of(0, otherBrokerId)) {
+      String nodeName = SimulatedBroker.getNodeName(brokerId);
+      network.blockLink(nodeName, SimulatedController.NODE_NAME);
+      cluster
+          .getScheduler()
+          .scheduleMs(50_000, () -> network.unblockLink(nodeName, SimulatedController.NODE_NAME));
+    }
+    enableCompaction();
+    verifyTombstoneRetention();
+  }
+
+  private void enableCompaction() {
+    cluster.submitCommand(
+        new TopicCommand.AlterTopicConfigs(
+            scenario.getReference().getTopic().topicId(),
+            Map.of(
+                "cleanup.policy", "compact",
+                "max.compaction.lag.ms", "1000",
+                "delete.retention.ms", Long.toString(DELETE_RETENTION_MS)),
+            List.of()));
+  }
+
+  private void verifyTombstoneRetention() {
     for (int step = 0; step < 1000; step++) {
       for (long offset : readOffsets()) {
         lastReadTimesMs[(int) offset] = cluster.getScheduler().getWallTimeMs();

@@ -133,7 +133,8 @@ public final class SynchronizedClock implements ClusterClock {
                 sentLeaderTime,
                 reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)),
                 bootId,
-                bootTimeMs)),
+                bootTimeMs,
+                findLastOutage())),
         answer -> {
           long delayMs = applyAnswer(answer, sendTimeNs) ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS;
           LeaderTime answered = answer.leaderTime();
@@ -184,6 +185,18 @@ public final class SynchronizedClock implements ClusterClock {
       }
     }
     return lowerBound != null;
+  }
+
+  private ClockQuery.@Nullable Outage findLastOutage() {
+    Sample<Long> latest = lowerBound;
+    if (latest != null && getAgeMs(latest) > MAX_EXTRAPOLATION_MS) {
+      return new ClockQuery.Outage(getAgeMs(latest), 0);
+    }
+    if (outageDurationsMs.isEmpty()) {
+      return null;
+    }
+    Sample<Long> last = outageDurationsMs.getLast();
+    return new ClockQuery.Outage(last.value(), getAgeMs(last));
   }
 
   private void recordOutage(long endTimeNs) {

@@ -91,9 +91,12 @@ public sealed interface MaintenanceJob {
   /**
    * Runs one pass of key compaction over one partition. A result with a new delete horizon must
    * reach the leader within {@code timeoutMs}.
+   *
+   * @param outageMs how much later horizons expire, because brokers may have served an outdated
+   *     index. The leader sets it
    */
   @Tag(5)
-  record KeyCompaction(JobInputs inputs, IndexedPartition partition, long timeoutMs)
+  record KeyCompaction(JobInputs inputs, IndexedPartition partition, long timeoutMs, long outageMs)
       implements MaintenanceJob {}
 
   /**

@@ -41,6 +41,9 @@ public sealed interface ClockQuery<R> extends Query<R> {
   /** A reading of the leader's monotonic clock. {@code termStartTimeNs} identifies its term. */
   record LeaderTime(long termStartTimeNs, long termAgeMs) {}
 
+  /** A period in which a node had no lower bound, and the time since its end. */
+  record Outage(long durationMs, long ageMs) {}
+
   /**
    * Reports a node's wall time, and returns the cluster's. A broker of an earlier release sends
    * only the first three components.
@@ -53,6 +56,7 @@ public sealed interface ClockQuery<R> extends Query<R> {
    * @param reference the last confirmed bounds, advanced by the monotonic clock
    * @param bootId that of the node's kernel, or one of the constants of BootId
    * @param bootTimeMs {@code wallTimeMs} less the monotonic clock
+   * @param lastOutage the present or the latest one, which this leader may not have observed
    */
   @Tag(301)
   record ExchangeTime(
@@ -63,7 +67,8 @@ public sealed interface ClockQuery<R> extends Query<R> {
       @Nullable LeaderTime leaderTime,
       @Nullable TimeBounds reference,
       String bootId,
-      long bootTimeMs)
+      long bootTimeMs,
+      @Nullable Outage lastOutage)
       implements ClockQuery<AgreedTime> {
     @Override
     public Class<AgreedTime> getResultType() {

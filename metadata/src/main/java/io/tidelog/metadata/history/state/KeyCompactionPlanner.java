@@ -72,7 +72,8 @@ final class KeyCompactionPlanner {
                     objects.listStagedIds(foldable),
                     index.getUploadedOffset()),
                 new MaintenanceJob.IndexedPartition(index, policy, foldable.size()),
-                computeTimeoutMs(history, request, jobs.getFailureCount(key)));
+                computeTimeoutMs(history, request, jobs.getFailureCount(key)),
+                /* outageMs= */ 0);
       }
     }
     return job;
