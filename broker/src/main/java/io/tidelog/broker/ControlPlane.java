@@ -9,6 +9,7 @@ import io.tidelog.broker.control.CoordinatorStateSampler;
 import io.tidelog.broker.control.KafkaGoListings;
 import io.tidelog.broker.control.KafkaPythonCoordinators;
 import io.tidelog.broker.control.ListingGuard;
+import io.tidelog.broker.control.PlatformaticListings;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.group.GroupApis;
@@ -123,6 +124,7 @@ public final class ControlPlane implements AutoCloseable {
     ListingGuard.guardHandlers(
         registry, settings.getValue(NodeSettings.NODE_ID), logAccess, rpcServer, rpcClient);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, KafkaGoListings::wrapHandler);
+    registry.wrapHandler(ApiKeys.LIST_GROUPS, PlatformaticListings::wrapHandler);
   }
 
   /** Returns a future that fails if the group coordinator cannot start or continue. */

@@ -160,6 +160,14 @@ public final class ClientState {
     return sarama;
   }
 
+  /**
+   * {@code @platformatic/kafka} sends ApiVersions on only one connection. So do older clients,
+   * which the caller must exclude by the request's version.
+   */
+  public boolean mayBePlatformaticClient() {
+    return apiVersionsVersion < 0 || information.softwareName().equals("platformatic-kafka");
+  }
+
   public boolean isFranzGoClient() {
     return information.softwareName().equals("kgo");
   }
