@@ -6,6 +6,9 @@ import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.common.ExpectedFailure;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +79,25 @@ class RetryTrackerTest {
       }
     }
     assertEquals(producerCount, partition.state.getEndOffset());
+  }
+
+  /** As @platformatic/kafka does with concurrent calls: 10 new batches per fixed retry delay. */
+  @Test
+  @ExpectedFailure(bug = "adapters-8")
+  void acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries() {
+    assertErrors(NONE, 0);
+    refuseBatch(1);
+    Set<Integer> refusedSequences = new HashSet<>(Set.of(1));
+    for (int sequence = 2; sequence < 1000; sequence++) {
+      if (refusedSequences.remove(sequence - 10)) {
+        assertErrors(NONE, sequence - 10);
+      }
+      if (sendBatch(sequence) != NONE) {
+        refusedSequences.add(sequence);
+      }
+    }
+
+    assertEquals(Set.of(), refusedSequences);
   }
 
   private void assertErrors(Errors expected, int... sequences) {
