@@ -11,6 +11,7 @@ or by ListOffsets 5 on a connection without ApiVersions.
 **Cost.** One reconnect. While a partition has no leader, or its leader is not ready, a call still raises the `AttributeError`, and a later one succeeds.
 Closing then would withhold the offsets of the request's other partitions from a subscribed consumer.
 
-**Not fixed.** `list_consumer_groups()` of its admin client keeps failing after a scale-in. It connects to each cached broker, and a departed broker cannot answer.
+**Not fixed.** Its admin client keeps raising `KafkaConnectionError` once a broker has stopped, even after that broker's return. `KafkaClient.await_ready`
+raises if the node's last connection has failed, before it would reconnect, so no broker gets a request to answer.
 
 **Test.** `StaleMetadataTest.kafkaPythonFindsEndOffsetsAfterAMove`.
