@@ -28,6 +28,7 @@ an empty or an older disk. A takeover needs four commits in sequence, so commit 
 | No fsync of directories, received snapshots, or entries that an earlier process wrote | `StorageSync` |
 | A long pause closes the server | The pause monitor's thread is stopped, which also saves 3 wake-ups a second |
 | A full disk publishes an empty `raft-meta`, and the controller never starts again. The fault test found this | `RatisInternals.repairMetadata` rebuilds the term from the last entry and drops the vote, which is an older disk |
+| A failed write of the vote ends the election thread, and no other starts | `RatisInternals.abortFailedElection`; see `diskfull-1.md` |
 | A snapshot that arrives while the previous one is loading is never loaded. The fault test found this | `RaftEndpoints` refuses it meanwhile. The end of a load was first inferred from the thread's `TIMED_WAITING` state; `RatisInternals` now reads the updater's state field, and a test pins the classes that were audited |
 | One unparsable checksum file, even an old snapshot's, makes it start without any snapshot and never apply its purged log. The fault test found this; the first unit test had inverted only one fixed bit per file | The start is refused, also for a gap between snapshot and log or a wrong member id. `DamagedDiskTest` damages or deletes every file |
 | An unformatted directory is cleared, snapshot included | See `controller-backup.md` |

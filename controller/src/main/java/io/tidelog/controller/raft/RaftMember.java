@@ -89,6 +89,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
     monitor =
         new RaftMonitor(
             new EventLoopScheduler(eventLoop, new Object()),
+            peerExecutor,
             peers,
             barrier,
             new ForeignPeers(clusterIdFile::getClusterId, peers.getMajorityCount()),

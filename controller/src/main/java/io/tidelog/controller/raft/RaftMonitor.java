@@ -5,6 +5,7 @@ import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 import io.tidelog.common.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects the peers' reports for the recovery barrier, reports changes of the leadership, and
- * reports a failure of Ratis. Confined to its scheduler, except where noted.
+ * Collects the peers' reports for the recovery barrier, reports changes of the leadership, aborts
+ * failed elections, and reports a failure of Ratis. Confined to its scheduler, except where noted.
  */
 final class RaftMonitor implements AutoCloseable {
   private record Member(RaftServer.Division division, RaftStateMachine stateMachine) {}
@@ -25,6 +26,7 @@ final class RaftMonitor implements AutoCloseable {
   private static final int FAILED_REPORTS_PER_WARNING = 100;
 
   private final Scheduler scheduler;
+  private final Executor blockingExecutor;
   private final Peers peers;
   private final RecoveryBarrier barrier;
   private final ForeignPeers foreignPeers;
@@ -38,12 +40,14 @@ final class RaftMonitor implements AutoCloseable {
 
   RaftMonitor(
       Scheduler scheduler,
+      Executor blockingExecutor,
       Peers peers,
       RecoveryBarrier barrier,
       ForeignPeers foreignPeers,
       Runnable leaderTermListener) {
     this.foreignPeers = foreignPeers;
     this.scheduler = scheduler;
+    this.blockingExecutor = blockingExecutor;
     this.peers = peers;
     this.barrier = barrier;
     this.leaderTermListener = leaderTermListener;
@@ -137,6 +141,9 @@ final class RaftMonitor implements AutoCloseable {
       LOG.error("Ratis has stopped after the error that it logged", logFailure);
       member = null;
       failure.complete(null);
+    } else if (RatisInternals.hasFailedElection(current.division())) {
+      // A restart would close the recovery barrier, which stays closed while a peer is down.
+      blockingExecutor.execute(() -> RatisInternals.abortFailedElection(current.division()));
     }
     long leaderTerm = getLeaderTerm();
     if (leaderTerm != reportedLeaderTerm) {

@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,14 +65,53 @@ final class RatisInternals {
   }
 
   /**
+   * Returns whether this member is a candidate whose election thread has ended, as it does after a
+   * failed write of the vote. Takes no lock, so it may also be true during a change of the role.
+   */
+  static boolean hasFailedElection(RaftServer.Division division) {
+    try {
+      Object election =
+          ((AtomicReference<?>) readField(callGetter(division, "getRole"), "leaderElection")).get();
+      return election != null && ((Future<?>) readField(election, "stopped")).isDone();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's RoleInfo or LeaderElection has changed", e);
+    }
+  }
+
+  /**
+   * Makes the candidate of a failed election a follower, whose timer starts the next election.
+   * Ratis would never start another. The term is unchanged, so nothing is written, and the vote
+   * that was not stored was not sent either. Blocks on Ratis's lock.
+   */
+  static void abortFailedElection(RaftServer.Division division) {
+    synchronized (division) {
+      if (division.getInfo().isAlive() && hasFailedElection(division)) {
+        try {
+          Method transition =
+              division
+                  .getClass()
+                  .getDeclaredMethod(
+                      "changeToFollowerAndPersistMetadata",
+                      long.class,
+                      boolean.class,
+                      Object.class);
+          transition.setAccessible(true);
+          transition.invoke(
+              division, division.getInfo().getCurrentTerm(), false, "failed election");
+        } catch (ReflectiveOperationException e) {
+          throw new LinkageError("Ratis's RaftServerImpl has changed", e);
+        }
+      }
+    }
+  }
+
+  /**
    * Stops the thread that closes the server after a long pause of the process. A paused leader
    * steps down without it, once it has missed its followers' replies or sees a higher term.
    */
   static void stopPauseMonitor(RaftServer server) {
     try {
-      Field monitor = server.getClass().getDeclaredField("pauseMonitor");
-      monitor.setAccessible(true);
-      ((JvmPauseMonitor) monitor.get(server)).stop();
+      ((JvmPauseMonitor) readField(server, "pauseMonitor")).stop();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis's RaftServerProxy has changed", e);
     }
@@ -140,6 +181,12 @@ final class RatisInternals {
       }
     }
     return lastTerm.get();
+  }
+
+  private static Object readField(Object target, String name) throws ReflectiveOperationException {
+    Field field = target.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(target);
   }
 
   private static Object callGetter(Object target, String name) throws ReflectiveOperationException {

@@ -18,7 +18,10 @@ import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** SnapshotInstallationTest covers {@link RatisInternals#isLoadingSnapshot}. */
+/**
+ * SnapshotInstallationTest covers {@link RatisInternals#isLoadingSnapshot}, and FailedElectionTest
+ * covers {@link RatisInternals#abortFailedElection}.
+ */
 class RatisInternalsTest {
   /** The CRC32C of each class whose implementation the controller relies on. */
   private static final Map<String, String> AUDITED_CHECKSUMS =
