@@ -109,7 +109,8 @@ public final class KafkaListener implements AutoCloseable {
             clock);
     endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
     var fetchService =
-        new FetchService(settings, directory, fenceCheck, loops.getLoops(), traffic, pacer);
+        new FetchService(
+            settings, directory, fenceCheck, loops.getLoops(), this::getWorker, traffic, pacer);
     fetchService.registerMetrics(metrics);
     endpoints.put(ApiKeys.FETCH, fetchService.getEndpoint(security));
 

@@ -96,6 +96,7 @@ final class SimulatedListener {
             directory,
             new FenceCheck(broker::getViewFreshness, log::confirmOwnership),
             List.of(loop),
+            _ -> worker,
             traffic,
             pacer);
     log.addListener(directory);

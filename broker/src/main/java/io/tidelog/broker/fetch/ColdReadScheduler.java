@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class ColdReadScheduler {
   private final PartitionDirectory directory;
   private final Connection connection;
   private final FetchRequest request;
+  private final Executor worker;
   private final ColdReadAccount tailAccount;
   private final ColdReadAccount objectAccount;
   private final ColdReadAccount retryAccount;
@@ -47,10 +49,12 @@ final class ColdReadScheduler {
   /** The entries of the latest evaluation whose read of a tail had no memory, in their order. */
   private final ArrayDeque<FetchEntry> deferredEntries = new ArrayDeque<>();
 
-  ColdReadScheduler(PartitionDirectory directory, Connection connection, FetchRequest request) {
+  ColdReadScheduler(
+      PartitionDirectory directory, Connection connection, FetchRequest request, Executor worker) {
     this.directory = directory;
     this.connection = connection;
     this.request = request;
+    this.worker = worker;
     MemoryBudget tails = connection.getResources().tailReadMemory();
     MemoryBudget objects = connection.getResources().coldReadMemory();
     tailAccount = new ColdReadAccount(tails, tails.getLimitBytes() / 2, MIN_READ_BYTES);
@@ -192,6 +196,8 @@ final class ColdReadScheduler {
         EmptyBatchSkipper.readRecords(
             startOffset,
             endOffset,
+            request.isFromKafkaGo(connection.getClient(), entry),
+            worker,
             offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
         reservation,
         endOffset,

@@ -66,7 +66,12 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     this.service = service;
     this.connection = connection;
     session = new FetchSession(service, connection, guard, this::onSessionChanged);
-    coldReads = new ColdReadScheduler(service.directory, connection, request);
+    coldReads =
+        new ColdReadScheduler(
+            service.directory,
+            connection,
+            request,
+            task -> service.getWorker.apply(connection).execute(task));
     plan =
         new FetchPlan(
             request,

@@ -16,7 +16,9 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -27,21 +29,25 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class FetchService implements Log.Listener {
   final PartitionDirectory directory;
   final FenceCheck fenceCheck;
+  final Function<Connection, Executor> getWorker;
   final TrafficMetrics metrics;
   final int maxResponseBytes;
   final FetchEntryBudget entryBudget = new FetchEntryBudget(HeapShare.getBytes(6));
   private final List<FetchLoop> loops;
   private final AtomicInteger lastSessionId = new AtomicInteger();
 
+  /** {@code getWorker} returns a connection's executor for decompressing a stored batch. */
   public FetchService(
       Settings settings,
       PartitionDirectory directory,
       FenceCheck fenceCheck,
       List<NetworkLoop> networkLoops,
+      Function<Connection, Executor> getWorker,
       TrafficMetrics metrics,
       Pacer pacer) {
     this.directory = directory;
     this.fenceCheck = fenceCheck;
+    this.getWorker = getWorker;
     this.metrics = metrics;
     maxResponseBytes = settings.getValue(ListenerSettings.FETCH_MAX_BYTES);
     loops =

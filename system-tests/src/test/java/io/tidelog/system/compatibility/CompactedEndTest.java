@@ -60,6 +60,47 @@ class CompactedEndTest {
     }
   }
 
+  @Test
+  void skipsACompressedBatchWhoseRecordsAreBelowTheFetchOffset() {
+    fixture.createTopic(
+        TOPIC, 1, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "100"));
+    fixture.moveTopics(0, TOPIC);
+    try (var producer =
+            fixture.createProducer(Map.of("compression.type", "gzip", "linger.ms", 60_000));
+        WireClient client = connectWithApiVersions(0)) {
+      for (var keys : List.of(List.of("retained", "superseded"), List.of("superseded"))) {
+        for (String key : keys) {
+          var _ = producer.send(new ProducerRecord<>(TOPIC, key, "value"));
+        }
+        producer.flush();
+      }
+      // The new owner has no batch in its hot cache.
+      fixture.moveTopics(1, TOPIC);
+      TestCluster.waitUntil(
+          "the record at offset 1 is compacted away",
+          () -> fetchOffsetsOfOneBatch(client, 0).equals(List.of(0L)));
+
+      TestCluster.waitUntil(
+          "a Fetch at offset 1 returns offset 2",
+          () -> fetchOffsetsOfOneBatch(client, 1).equals(List.of(2L)));
+    }
+  }
+
+  private static List<Long> fetchOffsetsOfOneBatch(WireClient client, long fetchOffset) {
+    FetchResponseData response =
+        client.callBroker(
+            Batches.createFetchRequest(TOPIC, fetchOffset, 1)
+                .setMaxBytes(1)
+                .setMinBytes(1)
+                .setMaxWaitMs(1000),
+            KAFKA_GO_FETCH_VERSION);
+    List<Long> offsets = new ArrayList<>();
+    FetchResponse.recordsOrFail(response.responses().getFirst().partitions().getFirst())
+        .records()
+        .forEach(record -> offsets.add(record.offset()));
+    return offsets;
+  }
+
   private KafkaProducer<String, String> createTransactionalProducer(String transactionalId) {
     var producer =
         fixture.createProducer(
