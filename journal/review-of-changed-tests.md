@@ -1,0 +1,45 @@
+# Review of the changed tests, from `bce3e774` to `8c2ece60`
+
+A model that wrote none of these changes compared them with `bce3e774` and with the release `8f42828f`. It read the code and ran no test.
+No seed changed, and no limit was raised.
+
+## Verdicts
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `9db6d603` | `DifferentialTest` commits two probe offsets after every generated commit | **Weaker than `bce3e774`.** A confirmed write to the same offsets partition now precedes each later read, which hides an acknowledged commit that is not yet visible. The cause of J53 is inferred, and the failure never recurred. Probing only after a commit that stored no offset would be as strict |
+| `3b580e8f` | Idle moves | Stricter than both. The release's check applies to every move, and that of `bce3e774` remains |
+| `3b580e8f` | Slow requests and fencing fail CI | Stricter than both: `bce3e774` only reported them, and the release had neither check. Every former violation still fails `tidelog fault-test` |
+| `d73519df` | A failed step after a request timeout is only reported | Weaker than `3b580e8f`, and as strict as both baselines. **The exemption is too wide:** any earlier call of that producer that took 2 s excuses all its later failures, even if the call succeeded during startup |
+| `0d369736` | The producer budget fills only after the period without faults | Accepted. The timing changes only if that period ends over 60 s after the writer's creation. The old test was wrong then: it blamed moves for intended refusals. The required number of fills is unchanged. J59 records the failure, but not this change |
+| `bb66d8af` | The fault test no longer restarts a controller after a full disk | Stricter than both: the controller must resume without help, and no halt is exempt. The comment on `ProcessFaults.fillDisk` still describes the restart |
+| `a857b6fb` | Three new tests | Only formatting |
+| `beff0f63` | Bounds on idle queries and on reads | Stricter than both. The former assertions remain |
+| `6513dd2a` | `WalRecoveryFuzzTest` | Stricter than both. The case of two markers must now pass, with the same seeds and two more kinds of damage |
+| `61d6f1ce` | `DuplicateTimestampTest` | Stricter: it must pass, and covers two batches and a move. Its sleep of 200 ms became two of 100 ms |
+| `8eaec209` | `KeyCompactionTest` | Stricter: two expected failures must now pass |
+| `370584a9` | `TransactionTransitionsTest` expects a timeout instead of a fencing for a late commit | Accepted. It still asserts `PRODUCER_FENCED` as the error code, and now also the fencing of a replaced instance |
+| `8c2ece60` | The late commit of `LibrdkafkaTimeoutTest` becomes an expected failure | Accepted. The test is newer than both baselines, and its fix was undone |
+| `64ec8fdf` | `BootIdTest` expects `MOUNTED` instead of `UNKNOWN` | Accepted. It follows the product, and the former cases of `ClockAgreementTest` are unchanged |
+| `416b4f4a` | `ClientStates` ignores the close time | As strict. The product no longer has one |
+
+The other changes add cases, adapt signatures, or install MirrorMaker's jar.
+
+## Possible intermittent failures on a busy host
+
+| Test | Trigger |
+|---|---|
+| `MigrationGuideTest.setsThePositionsOfRewoundAndLateGroupsOrFails` | Its last script runs once, and must start a JVM, join a group and read the checkpoints within `timeout 20` and `--timeout-ms 10000`. Otherwise it exits with 0 instead of 1 |
+| `DuplicateTimestampTest`, after the move | A scrape that waits 200 ms reports older statistics, so `unuploaded_bytes` can be 0 before the upload. The new owner can then read the batch, and the test expects -1 |
+| `DuplicateTimestampTest`, on one owner | A lookup of over 1 s returns -1, and the test does not retry |
+| `LibrdkafkaTimeoutTest` | `transaction.timeout.ms=5000` also limits the first delivery, and the transaction that must commit |
+| `FaultRunnerTest` | `SLOW_REQUEST` now fails CI, and the slowest commit of six runs took 4.7 s. Only a slow concurrent plain send raises its limit of 5 s |
+| `FaultRunnerTest`, rarely | If a restarted controller logs a full disk before `Restarted this controller`, `NodeMonitor` reports its next restart as `NODE_CRASH` |
+
+## Assertions that cannot fail CI
+
+- With `deterministic = false`, a test passes whether or not its assertions hold. The new ones are `delaysNoAbortOfLibrdkafka`, `LibrdkafkaCommitRetryTest`,
+  `releasesJavaAdminClientFromAnUnansweredHandshake`, `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` and two targets of `servesNoWrongContentUnderAValidChecksum`.
+- `abortsAndContinuesAfterALateCommit` accepts any failure of its client, including a commit that succeeds after the timeout.
+- A concurrent plain send of 2.4 s raises the limit of `SLOW_REQUEST` beyond the period of 12 s. A move can cause that latency on an idle host too.
+- `ReleaseReplayTest` and `upgradesTheBrokersBeforeTheControllersUnderLoad` are skipped without the release's build, even in CI.
