@@ -20,7 +20,7 @@ Each kind fails `tidelog fault-test`.
 | Anomaly | Condition | In `FaultRunnerTest` |
 |---|---|---|
 | `FALSE_FENCING` | No timeout, and no earlier initialization that timed out. A slow host only adds such excuses | Fails |
-| `SLOW_REQUEST` | Over 5 s plus three times the slowest concurrent plain send, or a step that fails before any request timeout of its producer | Fails |
+| `SLOW_REQUEST` | Over 5 s plus three times the slowest concurrent plain send, or a step that fails without a request timeout of its producer in the 15 s before | Fails |
 | `SLOW_ABORT` | An abort of librdkafka takes over 5 s | Expected failure of [frameworks-5](frameworks-5.md) |
 | `SLOW_REQUEST_UNDER_LOAD` | Any other request over 5 s, or failed step | Reported |
 | `LATE_FENCING` | A fencing over 15 s after an initialization that timed out, and after the faults that could delay it | Reported |
@@ -30,3 +30,4 @@ for that long. The plain sends measure the host, and `SLOW_MOVE` limits them to 
 
 Of six runs at load averages of 70 to 120 on 32 cores, none had one of these five anomalies. The slowest commit, of the shared Admin client, took 4.7 s.
 One `aged` run failed with `SLOW_MOVE`: its clients took 90 s to start, so `ProducerBudgetWriter` had filled the budget before the period without faults.
+The writer now waits for the end of that period.

@@ -24,4 +24,4 @@ its epoch, now also for AddPartitionsToTxn and AddOffsetsToTxn. The application 
 **Undone, for the commit.** The same error let its producer continue too, but it can be a wrong answer. A delayed AddPartitionsToTxn of a closed connection can open an empty
 transaction after a commit whose response was lost. If the commit's retry then takes a whole transaction timeout, the application would be told to abort a committed transaction.
 
-**Tests.** `LibrdkafkaTimeoutTest` fails without the fix, and its `abortsAndContinuesAfterALateCommit` is expected to fail. `findings/ledger/silent_coordinator_fences_producer.py` still shows the wait, now with the error that requires an abort.
+**Tests.** `LibrdkafkaTimeoutTest` fails without the fix, and its `abortsAndContinuesAfterALateCommit` is expected to fail. `findings/ledger/silent_coordinator_fences_producer.py` still shows the wait.

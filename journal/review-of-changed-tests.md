@@ -43,3 +43,9 @@ The other changes add cases, adapt signatures, or install MirrorMaker's jar.
 - `abortsAndContinuesAfterALateCommit` accepts any failure of its client, including a commit that succeeds after the timeout.
 - A concurrent plain send of 2.4 s raises the limit of `SLOW_REQUEST` beyond the period of 12 s. A move can cause that latency on an idle host too.
 - `ReleaseReplayTest` and `upgradesTheBrokersBeforeTheControllersUnderLoad` are skipped without the release's build, even in CI.
+
+## Corrections
+
+These followed the review. `DifferentialTest` probes only after a commit that stored nothing. A request timeout excuses failures for 15 s.
+`fencesALateCommit` checks the late commit's error, and its transactions may take 20 s. The tests of the migration and of the append time poll where the review names a race.
+The limit of `SLOW_REQUEST` and the message of `NodeMonitor` are unchanged.

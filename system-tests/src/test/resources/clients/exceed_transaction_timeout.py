@@ -5,7 +5,7 @@ import sys
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 bootstrap, name = sys.argv[1:]
-producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name, "transaction.timeout.ms": 5000, "log_level": 0})
+producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name, "transaction.timeout.ms": 20000, "log_level": 0})
 producer.init_transactions(60)
 producer.begin_transaction()
 producer.produce(name, "aborted", partition=0)

@@ -2,6 +2,7 @@ package io.tidelog.system.compatibility;
 
 import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.CommandRun;
@@ -33,7 +34,19 @@ class LibrdkafkaTimeoutTest {
     assertContinuesAfter("commit");
   }
 
+  @Test
+  void fencesALateCommit() throws IOException {
+    String error = runAfterTimeout("fenced-commit", 1);
+    assertTrue(error.contains("_FENCED"), error);
+  }
+
   private static void assertContinuesAfter(String call) throws IOException {
+    var _ = runAfterTimeout(call, 0);
+    assertEquals(List.of("committed"), FIXTURE.readCommittedValues(call));
+  }
+
+  /** Returns the client's error output. */
+  private static String runAfterTimeout(String call, int expectedExitCode) throws IOException {
     Path python = Path.of("../.tools/python/bin/python");
     Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
     FIXTURE.createTopic(call, 2);
@@ -54,8 +67,7 @@ class LibrdkafkaTimeoutTest {
 
       client.getProcess().outputWriter().append(call + "\n").flush();
 
-      var _ = client.assertExitCode(0);
-      assertEquals(List.of("committed"), FIXTURE.readCommittedValues(call));
+      return client.assertExitCode(expectedExitCode).getError();
     }
   }
 }

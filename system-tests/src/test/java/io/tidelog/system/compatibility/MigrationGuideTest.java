@@ -143,9 +143,18 @@ class MigrationGuideTest {
     assertEquals(-1, getMirroredOffset("unmirrored-group"));
 
     commitOnKafka(REWOUND_GROUP, 0);
-    CommandRun withoutCheckpoint = runScript("add-missing-offsets", REWOUND_GROUP);
-    assertExitCode(1, withoutCheckpoint);
-    withoutCheckpoint.assertErrorContains("rewound or deleted on Kafka");
+    // A run that is too slow to read the checkpoints sets position 0, which is right too.
+    Polling.waitUntil(
+        "add-missing-offsets refuses the outdated checkpoint",
+        TIMEOUT,
+        () -> {
+          CommandRun run = runScript("add-missing-offsets", REWOUND_GROUP);
+          if (hasSucceeded(run)) {
+            assertEquals(0, getMirroredOffset(REWOUND_GROUP), run::toString);
+            return false;
+          }
+          return run.getError().contains("rewound or deleted on Kafka");
+        });
   }
 
   @Test

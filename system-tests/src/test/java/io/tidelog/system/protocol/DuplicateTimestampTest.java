@@ -10,6 +10,7 @@ import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -31,8 +32,8 @@ class DuplicateTimestampTest {
       Polling.sleepFor(Duration.ofMillis(100));
 
       assertTrue(firstTimeMs > 0 && secondTimeMs > firstTimeMs, firstTimeMs + ", " + secondTimeMs);
-      assertEquals(firstTimeMs, sendBatch(client, "timed", 0));
-      assertEquals(secondTimeMs, sendBatch(client, "timed", 1));
+      assertEquals(firstTimeMs, retryUntilTimed(client, 0));
+      assertEquals(secondTimeMs, retryUntilTimed(client, 1));
     }
   }
 
@@ -42,9 +43,16 @@ class DuplicateTimestampTest {
     try (var client = FIXTURE.createTopic("moved", 1, CONFIGS)) {
       storedTimeMs = sendBatch(client, "moved", 0);
     }
+    var view = FIXTURE.failover.admin.fetchView();
+    long walEpoch = FIXTURE.failover.getWal(0).wal().walEpoch();
     TestCluster.waitUntil(
-        "broker 0 has uploaded its WAL",
-        () -> FIXTURE.getMetric(0, "tidelog_log_unuploaded_bytes") == 0);
+        "broker 0 has uploaded the batch",
+        () ->
+            FIXTURE.failover.admin.listWalPartitions(walEpoch).stream()
+                .anyMatch(
+                    partition ->
+                        view.findTopic(partition.partitionId()).name().equals("moved")
+                            && partition.tails().getFirst().startOffset() > 0));
     FIXTURE.failover.setObjectStoreAvailable(false);
     try (var client = FIXTURE.moveTopic("moved", 1)) {
       assertEquals(-1, sendBatch(client, "moved", 0));
@@ -55,6 +63,15 @@ class DuplicateTimestampTest {
     } finally {
       FIXTURE.failover.setObjectStoreAvailable(true);
     }
+  }
+
+  /** A lookup that takes over 1 s yields no time. */
+  private static long retryUntilTimed(WireClient client, int sequence) {
+    return LongStream.generate(() -> sendBatch(client, "timed", sequence))
+        .limit(30)
+        .filter(timeMs -> timeMs != -1)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the append time in the response. */

@@ -27,6 +27,8 @@ final class MoveDelayChecks {
   /** The sequential requests of one call: a lookup, and one to each of two coordinators. */
   private static final int MAX_ROUND_TRIP_COUNT = 3;
 
+  private static final long MAX_ABANDONED_REQUEST_AGE_NS = TimeUnit.SECONDS.toNanos(15);
+
   private final ClientTrace trace;
   private final FaultFreePeriod period;
   private final Violations<Anomaly> violations;
@@ -168,14 +170,14 @@ final class MoveDelayChecks {
         : Anomaly.SLOW_REQUEST_UNDER_LOAD;
   }
 
-  /** A request that its client abandoned can fail that call, and later ones of its producer. */
+  /** A request that its client abandoned can fail that call, and its producer's next ones. */
   private boolean followsRequestTimeout(TransactionCall call) {
     return trace.getEvents(TransactionCall.class).stream()
         .anyMatch(
             earlier ->
                 earlier.resent()
                     && earlier.producer().equals(call.producer())
-                    && earlier.startNs() <= call.startNs());
+                    && earlier.startNs() <= call.startNs() && call.startNs() - earlier.endNs() <= MAX_ABANDONED_REQUEST_AGE_NS);
   }
 
   private boolean isAwaitedBySlowAbort(Send send) {

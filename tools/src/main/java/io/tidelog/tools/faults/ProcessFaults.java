@@ -193,7 +193,7 @@ final class ProcessFaults {
     return kill;
   }
 
-  /** A controller that cannot write its log is expected to stop, so it is restarted afterwards. */
+  /** A controller that cannot write its log must resume by itself once there is space. */
   private Action fillDisk(LocalNode node) throws IOException {
     Runnable restoreCapacity = cluster.fillDisk(node);
     return () -> {

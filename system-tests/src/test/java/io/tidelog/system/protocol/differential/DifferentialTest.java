@@ -195,12 +195,12 @@ class DifferentialTest {
     if (ASYNCHRONOUS_API.matcher(apiKey.name()).matches()) {
       awaitPropagation(servers);
     }
-    if (apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.TXN_OFFSET_COMMIT) {
-      // Otherwise an earlier sequence's timer could publish a group on only one server.
-      servers.forEach(ServerUnderTest::publishGroups);
-    }
     Map<String, String> actual = flattenResponse(responses.get(0), names, servers.get(0));
     Map<String, String> expected = flattenResponse(responses.get(1), names, servers.get(1));
+    if ((apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.TXN_OFFSET_COMMIT) && !actual.containsValue("NONE")) {
+      // The commit stored nothing, so an earlier sequence's timer could publish a group on only one server.
+      servers.forEach(ServerUnderTest::publishGroups);
+    }
     String exchange =
         "    %s version %d %s%n    Tidelog %s%n    Kafka   %s%n"
             .formatted(
