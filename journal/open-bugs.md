@@ -25,6 +25,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
+| atomicity-2 | See the proof in [atomicity-2.md](atomicity-2.md) | None in CI: `findings/atomicity/commit_after_loss.py` needs the previous release |
 | bucket-5 | Partly fixed: see [bucket-5.md](bucket-5.md) | `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` |
 | J12 | See [J12.md](J12.md) | `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` |
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
@@ -37,17 +38,15 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | procedures-2 | Partly fixed, with a proof for its script: see [procedures-2.md](procedures-2.md) | `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether` |
 | ledger-2, isolation-2, witness-3 | The skip is fixed: see [ledger-2.md](ledger-2.md) and [witness-3.md](witness-3.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
 | ledger-5 | See the proof in [ledger-5.md](ledger-5.md) | `LibrdkafkaTimeoutTest.abortsAndContinuesAfterALateCommit`, `findings/ledger/silent_coordinator_fences_producer.py` |
-| ledger-6 | Fixed as reported: see [ledger-6.md](ledger-6.md) | None for the rest, which was found by reading |
-| operator-17 | Fixed, except after an upgrade through `8f42828f`: see [operator-17.md](operator-17.md) | None for the rest, which was found by reading |
+| atomicity-3 | Not tried: see [atomicity-3.md](atomicity-3.md) | `findings/atomicity/send_after_timeout_is_fatal.py` |
+| coordinators-10, witness-4 | Fixed as reported: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | None for the rest, which was found by reading and not tried |
 | J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
 | J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
 | J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
 | J54 | The append time is fixed. [J54.md](J54.md) assesses the other differences | None: `DifferentialTest` lists them in `KnownDifferences` |
 | guards-3 | See [guards-3.md](guards-3.md) | `CommandAdmissionTest.sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding` |
 | J18 | Partly fixed: see [J18.md](J18.md) | `StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` |
-| tools-4 | Fixed as reported: see [tools-4.md](tools-4.md) | None for the rest, which was found by reading |
-| pipelines-2 | Fixed as reported. The README names what remains, which was not tried | `KeyCompactionTest.keepsTheLastRecordBeforeAnOpenTransaction` |
-| pipelines-3 | Fixed as reported. The README names what remains, which was not tried | `KeyCompactionTest.servesNoControlBatchWithoutARecord` |
+| tools-4 | Partly fixed: see the proof in [tools-4.md](tools-4.md) | `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused` |
 | guards-7 | Fixed as reported. The README names what remains, which was not tried | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
 | fleet-12 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
 | capacity-2 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
@@ -67,7 +66,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
-| J5 | Fixed as reported: see [J5.md](J5.md) | None for the rest, which was found by reading |
+| J5 | Fixed as reported: see [J5.md](J5.md) | `BrokerDepartureTest.releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators`, which has always passed |
 | clients-6 | The fix was undone: see [departures-1.md](departures-1.md) | `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader` |
 | frameworks-5 | Partly fixed: see [frameworks-5.md](frameworks-5.md) | `findings/frameworks/abort-during-move.py` |
 | J4 | See the proof in [J4.md](J4.md) | `BrokerDepartureTest.releasesJavaAdminClientFromAnUnansweredHandshake` |

@@ -27,7 +27,7 @@ public final class SettingsReference implements Runnable {
       | Value | Forms |
       |---|---|
       | A size, whose key contains `bytes` | A number of bytes, or a unit: `512MiB`, `1.5 GiB`, `25MB` |
-      | A duration, whose key ends in a unit | A number in that unit, or its own: `500us`, `250ms`, `30s`, `5min`, `12h`, `7d`. A retention or expiration refuses `m`, which could mean months |
+      | A duration, whose key ends in a unit | A number in that unit, or its own: `500us`, `250ms`, `30s`, `5min`, `12h`, `7d`. A retention or expiration refuses `M`, which could mean months, and a topic default also `m` |
       | A choice, `true` or `false` | Any letter case |
       | A secret | The value, or `KEY.file` with the name of a file that holds it: `cluster.secret.file=/run/secrets/cluster` |
 

@@ -57,7 +57,8 @@ public final class Quantities {
     Long factor =
         matcher.matches() ? factorsByUnit.get(matcher.group(2).toLowerCase(Locale.ROOT)) : null;
     if (factor != null
-        && matcher.group(2).equalsIgnoreCase("m")
+        && (matcher.group(2).equals("M")
+            || (matcher.group(2).equals("m") && key.startsWith("log.")))
         && RETENTION_KEY.matcher(key).find()) {
       throw new IllegalArgumentException(
           "the unit %s can mean minutes or months; use min for minutes, or d for days"

@@ -16,6 +16,7 @@ class QuantitiesTest {
     "timeout.ms, 30s, 30000",
     "timeout.ms, 5m, 300000",
     "log.retention.ms, 6MIN, 360000",
+    "producer.id.expiration.ms, 30m, 1800000",
     "interval.us, 0.5MS, 500",
     "retention.minutes, 7 days, 10080"
   })
@@ -34,9 +35,9 @@ class QuantitiesTest {
     "retention.minutes, 1s",
     "log.retention.ms, 6M",
     "log.retention.hours, 120m",
-    "offsets.retention.minutes, 6 m",
+    "offsets.retention.minutes, 6 M",
     "log.cleaner.min.compaction.lag.ms, 1M",
-    "producer.id.expiration.ms, 1m",
+    "producer.id.expiration.ms, 1M",
     "rpc.port, 9kB"
   })
   void refusesAmbiguousInexactAndMismatchedValues(String key, String text) {

@@ -177,7 +177,8 @@ final class MoveDelayChecks {
             earlier ->
                 earlier.resent()
                     && earlier.producer().equals(call.producer())
-                    && earlier.startNs() <= call.startNs() && call.startNs() - earlier.endNs() <= MAX_ABANDONED_REQUEST_AGE_NS);
+                    && earlier.startNs() <= call.startNs()
+                    && call.startNs() - earlier.endNs() <= MAX_ABANDONED_REQUEST_AGE_NS);
   }
 
   private boolean isAwaitedBySlowAbort(Send send) {

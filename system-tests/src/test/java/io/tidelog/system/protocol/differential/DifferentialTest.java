@@ -197,8 +197,10 @@ class DifferentialTest {
     }
     Map<String, String> actual = flattenResponse(responses.get(0), names, servers.get(0));
     Map<String, String> expected = flattenResponse(responses.get(1), names, servers.get(1));
-    if ((apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.TXN_OFFSET_COMMIT) && !actual.containsValue("NONE")) {
-      // The commit stored nothing, so an earlier sequence's timer could publish a group on only one server.
+    if ((apiKey == ApiKeys.OFFSET_COMMIT || apiKey == ApiKeys.TXN_OFFSET_COMMIT)
+        && !actual.containsValue("NONE")) {
+      // The commit stored nothing, so an earlier sequence's timer could publish a group on only one
+      // server.
       servers.forEach(ServerUnderTest::publishGroups);
     }
     String exchange =
