@@ -57,7 +57,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
 | J25 | Partly fixed: see [J25.md](J25.md) | `PartialNetworkFaultTest.keepsABrokerEmptyThroughALongCutOfAMinority` |
 | J24 | Partly fixed: see [J24.md](J24.md) | `PartialNetworkFaultTest.endsAFailedTrialWithinFiveSeconds` |
-| membership-1 | Tried without success: see [membership-1.md](membership-1.md) | `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove` |
+| membership-1, adapters-4 | Tried without success: see [membership-1.md](membership-1.md) and [adapters-4.md](adapters-4.md) | `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove` |
 | services-2 | See the proof in [services-2.md](services-2.md) | `VolumeProvisioningTest.servesWithAReturnedServiceAfterTheOnlyServiceOfTheMirrorFails` |
 | detection-2, detection-4 | See [detection-2.md](detection-2.md) and [detection-4.md](detection-4.md) | `PartialNetworkFaultTest.keepsABrokerWhoseClientBehindNatHasFailed` |
 | detection-5 | Partly fixed: see [detection-5.md](detection-5.md) | `PartialNetworkFaultTest.evacuatesEachBrokerWithRoundTripsOfOneSecondAlthoughAnIdleHostAnswers` |
@@ -77,6 +77,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J19 | See [J19.md](J19.md) | `StalledProducerThreadTest.keepsTheProducerUsableAfterABatchWasOvertaken` |
 | J20 | The client's error was not tried; [the checker is stricter](J20.md) | `findings/limits/timeout_after_purge_is_fatal.py` |
 | J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
+| adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | In `RetryTrackerTest`, with a model of the client |
+| adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | None for the admin client |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |
