@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,11 @@ final class RaftEndpoints {
     verifyLeader(request.getServerRequest(), request.getLeaderTerm());
     if (RatisInternals.isLoadingSnapshot(division)) {
       throw new IOException("The previous snapshot is still loading");
+    }
+    if (request.getSnapshotChunk().getRequestIndex() == 0
+        && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      // Ratis keeps the files of each failed transfer, so retries would fill the disk.
+      FileUtils.deleteFully(division.getRaftStorage().getStorageDir().getTmpDir());
     }
     var reply = division.getRaftServer().installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {

@@ -5,9 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.rpc.RpcClient;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -19,11 +22,11 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A leader that takes a snapshot just after it has sent one sends the follower a second one. */
 class SnapshotInstallationTest {
   private static final long TERM = 100;
   private static final long CALL_TIMEOUT_MS = 60_000;
 
+  /** A leader that takes a snapshot just after it has sent one sends the follower a second one. */
   @Test
   void loadsSnapshotThatArrivesWhileAnotherIsLoading(@TempDir Path directory) {
     try (var quorum = new TestQuorum(directory, 3)) {
@@ -49,8 +52,34 @@ class SnapshotInstallationTest {
     }
   }
 
-  /** Acts as the leader 1, and returns whether member 0 answered without an error. */
+  /** A leader repeats a transfer that fails, for example on a full disk, under a new request id. */
+  @Test
+  void deletesTheFilesOfIncompleteTransfers(@TempDir Path directory) throws IOException {
+    try (var quorum = new TestQuorum(directory, 3)) {
+      quorum.startMembers(0, 1, 2);
+      quorum.commitKey("entry", 0);
+      quorum.awaitKey("entry");
+      quorum.stopMembers(1, 2);
+
+      assertTrue(sendFirstChunk(quorum, 1000, "incomplete", false));
+      assertTrue(sendFirstChunk(quorum, 1000, "incomplete", false));
+      assertTrue(sendSnapshot(quorum, 1000, "complete"));
+
+      waitUntil(() -> quorum.getMember(0).keys.contains("complete"));
+      String fileName = SimpleStateMachineStorage.getSnapshotFileName(TERM, 1000);
+      quorum.stopMembers(0);
+      try (Stream<Path> files = Files.walk(quorum.getDirectory(0))) {
+        assertEquals(1, files.filter(file -> file.endsWith(fileName)).count());
+      }
+    }
+  }
+
   private static boolean sendSnapshot(TestQuorum quorum, long index, String key) {
+    return sendFirstChunk(quorum, index, key, true);
+  }
+
+  /** Acts as the leader 1, and returns whether member 0 answered without an error. */
+  private static boolean sendFirstChunk(TestQuorum quorum, long index, String key, boolean done) {
     ByteString data = ByteString.copyFromUtf8(key);
     var file =
         FileChunkProto.newBuilder()
@@ -58,7 +87,7 @@ class SnapshotInstallationTest {
             .setTotalSize(data.size())
             .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(data.toByteArray())))
             .setData(data)
-            .setDone(true);
+            .setDone(done);
     byte[] request =
         InstallSnapshotRequestProto.newBuilder()
             .setServerRequest(
@@ -76,7 +105,7 @@ class SnapshotInstallationTest {
                     .setTermIndex(TermIndexProto.newBuilder().setTerm(TERM).setIndex(index))
                     .addFileChunks(file)
                     .setTotalSize(data.size())
-                    .setDone(true))
+                    .setDone(done))
             .build()
             .toByteArray();
     try (var client = new RpcClient(quorum.getMember(0).group.next(), quorum.getSettings(1))) {
