@@ -1,11 +1,15 @@
-# atomicity-2: a transaction commits after a loss under a controller of the previous release
+# atomicity-2: under a controller of the previous release, a transaction still committed after `abandon-wal`
 
-It stays open until the controllers are upgraded.
+**Found by** the independent test of atomicity, as a gap in the fix of [witness-1](witness-1.md). With upgraded brokers, consumers received only a part of the transaction.
 
-**Found by** the independent check of the transaction fixes, which repeated [witness-1](witness-1.md) with upgraded brokers and a controller of `8f42828f`.
+**Cause.** That controller sends lost ranges only to brokers with a role in the partition, so other coordinators counted none.
 
-**Cause.** That controller sends a partition's lost ranges only to the brokers with a role in it, so the coordinator may not learn of them.
+**Fix.** It does send the cluster's entries to every broker. Unless every controller reports the new feature level, `abandon-wal` first increments the entry of
+`UnpublishedLosses`, which coordinators add to each partition's count of lost ranges. The previous release ignores the entry.
 
-**Why there is no fix.** The released controller cannot change. For a lost sealed tail, it sends the other brokers no update of the partition at all.
+**Cost.** In that case every open transaction must be aborted, also on other partitions. Before `finish-upgrade`, a controller that does not answer has the same effect, and delays the command by up to 10 s.
 
-**Test.** `findings/atomicity/commit_after_loss.py`, with `OLD_LAUNCHER`. It is not in CI.
+**Limits,** by reading. The command and the coordinator must be of this release. Under the old controller, a coordinator that loses its role in a partition
+with an earlier lost range stops counting that range, which can offset the increment.
+
+**Test.** `AbandonWalTest.refusesThatCommitUnderAControllerOfThePreviousRelease`, which needs the previous release.

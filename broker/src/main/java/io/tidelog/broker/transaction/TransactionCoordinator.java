@@ -16,6 +16,7 @@ import io.tidelog.log.LogSettings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.UnpublishedLosses;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.HashSet;
@@ -64,8 +65,10 @@ final class TransactionCoordinator {
             producerIds::takeId,
             clock::getTimeMs,
             partitionId -> {
-              Partition partition = logAccess.getView().findPartition(partitionId);
-              return partition == null ? 0 : partition.lostRanges().size();
+              ClusterView view = logAccess.getView();
+              Partition partition = view.findPartition(partitionId);
+              return UnpublishedLosses.getCount(view.entries())
+                  + (partition == null ? 0 : partition.lostRanges().size());
             });
     var context =
         new TransactionShard.Context(

@@ -6,7 +6,9 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
@@ -16,13 +18,16 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.UnpublishedLosses;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Precondition;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +95,7 @@ public final class AbandonWalCommand implements Runnable {
                   .formatted(wal.holderBrokerId(), wal.walEpoch()));
         }
       }
+      publishLossIfNeeded(settings, admin);
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
       Polling.waitUntil(
@@ -99,6 +105,26 @@ public final class AbandonWalCommand implements Runnable {
               admin.listWalPartitions(wal.walEpoch()).stream()
                   .noneMatch(partition -> partition.walEpoch() == wal.walEpoch()));
       System.out.println("Abandoned WAL " + wal.walEpoch() + ". Its partitions are writable.");
+    }
+  }
+
+  /**
+   * May precede AbandonWal, because the WAL is not writable: a transaction that begins afterwards
+   * has no record in it.
+   */
+  private static void publishLossIfNeeded(Settings settings, ClusterAdmin admin) {
+    // The first release with this level also sends lost ranges to every broker.
+    int level = FeatureLevel.NONZERO_FIRST_OFFSET;
+    Map<String, byte[]> entries = admin.fetchView().entries();
+    if (ActiveFeatureLevel.getLevel(entries) < level
+        && !FinishUpgradeCommand.checkNodes(
+                settings, FinishUpgradeCommand.listControllers(settings), level)
+            .isEmpty()) {
+      admin.submitCommand(
+          new TopicCommand.UpdateEntries(
+              UnpublishedLosses.createEntry(UnpublishedLosses.getCount(entries) + 1), List.of()));
+      System.out.println(
+          "A controller may run the previous release, so every open transaction must be aborted.");
     }
   }
 

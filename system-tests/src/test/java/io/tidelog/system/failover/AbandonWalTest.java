@@ -41,6 +41,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -410,6 +411,46 @@ class AbandonWalTest {
       producer.commitTransaction();
       consumer.assign(List.of(new TopicPartition("healthy", 0)));
       assertEquals("whole", KafkaClients.pollRecords(consumer, 1).getFirst().value());
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "rolling.release.launcher", matches = ".+")
+  void refusesThatCommitUnderAControllerOfThePreviousRelease() throws Exception {
+    try (var fixture = new FailoverFixture(3, Map.of());
+        var admin = fixture.cluster.createClusterAdmin();
+        var producer =
+            KafkaClients.createProducer(
+                fixture.cluster.getBootstrap(),
+                Map.of("transactional.id", "open", "transaction.timeout.ms", "600000"))) {
+      var _ =
+          CommandRun.startCommand(
+                  new ProcessBuilder(
+                      System.getProperty("rolling.release.launcher"),
+                      "restart",
+                      "controller",
+                      "--all",
+                      "--dir=" + fixture.cluster.getDirectory()))
+              .assertExitCode(0);
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 2);
+      producer.initTransactions();
+      fixture.moveTopic(Topic.TRANSACTION_STATE, 1);
+      fixture.setObjectStoreAvailable(false);
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(TOPIC, "lost")).get();
+
+      Wal wal = abandonWalOfBroker2(fixture);
+      // The coordinator has no role in the partition after this move and the lost WAL's removal.
+      fixture.moveTopic(TOPIC, 0);
+      TestCluster.waitUntil(
+          "the lost WAL is removed", () -> !admin.fetchView().wals().containsKey(wal.walEpoch()));
+      assertThrows(TransactionAbortableException.class, producer::commitTransaction);
+
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(TOPIC, "whole")).get();
+      producer.commitTransaction();
     }
   }
 
