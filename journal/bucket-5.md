@@ -25,10 +25,13 @@ the bucket. A failed backup therefore ends the wait too, and a lossy restore bef
 
 By reading, another case remains: a recoverer uploads the lost tail and is replaced before its handoff, so its successor skips
 2^30 offsets again. A lossy restore before the next backup continues at that same offset.
+No fix was tried. The successor could end the tail at its recorded `LostRange`, but the controller drops that range once the
+log start passes it, and a recoverer of the previous release would still skip again.
 
 ## Test
 
 `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsThatMayHaveFollowedAnAbandonedWal`, and the supervisor's
 `TakeoverTest.reopensPartitionsOfAbandonedWalOnlyAfterABackup`.
 
-`FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` shows the first remaining case, and is expected to fail.
+`FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` shows the first remaining case, and
+`aLossyRestoreSkipsTheOffsetsAfterTheReplacedRecovererOfAnAbandonedWal` the second, on the controller's state alone. Both are expected to fail.

@@ -8,6 +8,9 @@ The topic was re-created during a takeover, and the group skipped its first 1,00
 **Fix.** `RetainingOffsetManager.commitOffset` always stores version 4. Ignoring the retention time, as the report suggested, would expire
 a client's 30 days after 7, so a longer one postpones the commit's timestamp. A shorter one is ignored, which agrees with promise G3.
 
-**What remains.** An offset that the previous release stored in version 1 has no id until its next commit, and no code can tell its topic.
+**What remains.** An offset that the previous release stored in version 1 has no id until its next commit. A topic that is re-created
+while no shard is loaded inherits it. If that precedes the first load by this release, no stored data can tell the offset's topic.
+After that load, the shard could store each such offset again with the topic's present id. That was not tried.
 
 **Tests.** `CorrectedShardTest.hidesAnOffsetWithARequestedRetentionFromARecreatedTopic` and `keepsAnOffsetForItsRequestedRetention`.
+`hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove` shows what remains, and is expected to fail.

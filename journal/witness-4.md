@@ -13,7 +13,10 @@ expires. Each broker also reports its latest outage, so a new leader and a resta
 
 **Limits, by reading.** A pass on a broker of the previous release is unprotected. A new leader learns only each broker's latest outage, and none of a
 process that has ended. The leader notices a silence after 10 s, which matters only if `delete.retention.ms` is below about 40 s.
+No fix was tried for an ended process. It needs outages in the replicated state, and therefore a new command and feature level.
+A leader that assumed the worst instead would expire no horizon for `delete.retention.ms` after each election.
 
 **Tests.** `DelayedKeyCompactionTest.keepsATombstoneForItsRetentionAfterTheOwnerWasCutOff`,
 `JobTimeCheckTest.expiresNoHorizonWhileARunningBrokerIsSilent` and `learnsOfAnOutageBeforeItsTermFromTheBrokers`,
 and `findings/witness/cut_owner_hides_tombstone.py`.
+`JobTimeCheckTest.learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm` is expected to fail: the new leader counts 11 s of an outage of 65 s.

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
@@ -85,6 +86,24 @@ final class JobTimeCheckTest {
     cluster.electLeader(2);
     cluster.scheduler.runFor(5000);
     assertOutageAbout(65_000, cluster);
+  }
+
+  /** Only the silent broker and the former leader knew of the outage. */
+  @Test
+  @ExpectedFailure(bug = "witness-4")
+  void learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm() {
+    var cluster = new ClockFixture(3, 3, 4);
+    cluster.scheduler.runFor(60_000);
+    cluster.stopNode(1);
+    cluster.scheduler.runFor(65_000);
+    cluster.fenceBroker(1);
+
+    cluster.stopController(0);
+    cluster.electLeader(1);
+    cluster.scheduler.runFor(5000);
+
+    long outageMs = getOutageMs(cluster);
+    assertTrue(outageMs >= 65_000, "outageMs=" + outageMs + " is below the silence of 65000 ms");
   }
 
   private static void assertOutageAbout(long expectedMs, ClockFixture cluster) {

@@ -208,6 +208,37 @@ class FleetTransitionsTest {
     assertTrue(nextOffset > assignedOffset, "nextOffset=" + nextOffset + " was assigned before");
   }
 
+  /** A recoverer's LostTails ends the open tail at the end of {@link LostRange#of}. */
+  @Test
+  @ExpectedFailure(bug = "bucket-5")
+  void aLossyRestoreSkipsTheOffsetsAfterTheReplacedRecovererOfAnAbandonedWal() throws IOException {
+    fixture.fenceBroker(0);
+    fixture.applyCommand(new OperatorCommand.AbandonWal(walEpoch));
+    byte[] backup = fixture.state.encodeSnapshot();
+    fixture.assignRecoverer(walEpoch, 2);
+    LostRange uploaded = LostRange.of(fixture.getPartition(partitionId).tails().getLast());
+    // The effect of the first recoverer's CommitFlush.
+    fixture
+        .state
+        .getPartitions()
+        .raiseTailStartOffset(partitionId, uploaded.leaderEpoch(), uploaded.endOffset(), List.of());
+    fixture.fenceBroker(2);
+    fixture.assignRecoverer(walEpoch, 1);
+    long assignedOffset = getLostEndOffset(fixture.state);
+    fixture.movePartition(partitionId, secondWalEpoch, assignedOffset);
+
+    var restored = new ClusterState();
+    restored.loadBackup(new ByteArrayInputStream(backup));
+
+    long nextOffset = getLostEndOffset(restored);
+    assertTrue(nextOffset > assignedOffset, "nextOffset=" + nextOffset + " was assigned before");
+  }
+
+  private long getLostEndOffset(ClusterState state) {
+    return LostRange.of(state.getPartitions().getPartition(partitionId).tails().getLast())
+        .endOffset();
+  }
+
   private Volume getVolume() {
     return fixture.state.getFleet().getVolume(fixture.getWal(walEpoch));
   }

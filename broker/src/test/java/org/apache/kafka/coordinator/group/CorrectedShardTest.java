@@ -4,6 +4,7 @@ import static org.apache.kafka.coordinator.group.ShardFixture.RETENTION_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tidelog.common.ExpectedFailure;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
@@ -186,12 +187,29 @@ class CorrectedShardTest {
     assertEquals(7, fixture.fetchOffset());
   }
 
+  /** No shard is loaded during the deletion, so none receives onTopicsDeleted. */
+  @Test
+  @ExpectedFailure(bug = "coordinators-10")
+  void hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove() {
+    loadOffsetWithoutTopicId();
+    fixture.storeRecords(fixture.shard.cleanupGroupMetadata());
+
+    reloadShard(NEW_TOPIC_ID);
+    fixture.topicId = NEW_TOPIC_ID;
+
+    assertEquals(-1, fixture.fetchOffset());
+  }
+
   private void loadOffsetWithoutTopicId() {
     fixture.topicId = Uuid.ZERO_UUID;
     fixture.commitOffset(1000, -1);
+    reloadShard(oldTopic.id());
+  }
+
+  private void reloadShard(Uuid topicId) {
     fixture.expireOffsets(0);
     MetadataDelta delta = new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
-    delta.replay(new TopicRecord().setName(oldTopic.name()).setTopicId(oldTopic.id()));
+    delta.replay(new TopicRecord().setName(oldTopic.name()).setTopicId(topicId));
     fixture.shard.onLoaded(
         new KRaftCoordinatorMetadataImage(delta.apply(MetadataProvenance.EMPTY)));
   }
