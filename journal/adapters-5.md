@@ -14,4 +14,6 @@ Closing then would withhold the offsets of the request's other partitions from a
 **Not fixed.** Its admin client keeps raising `KafkaConnectionError` once a broker has stopped, even after that broker's return. `KafkaClient.await_ready`
 raises if the node's last connection has failed, before it would reconnect, so no broker gets a request to answer.
 
-**Test.** `StaleMetadataTest.kafkaPythonFindsEndOffsetsAfterAMove`.
+**Tests.** `StaleMetadataTest.kafkaPythonFindsEndOffsetsAfterAMove`.
+`BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` shows the admin client's failure, and is expected to fail.
+It shortens `metadata_max_age_ms`, because the calls succeed until the client's metadata lists the returned broker.

@@ -77,7 +77,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J20 | The client's error was not tried; [the checker is stricter](J20.md) | `findings/limits/timeout_after_purge_is_fatal.py` |
 | J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
-| adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | None for the admin client |
+| adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |

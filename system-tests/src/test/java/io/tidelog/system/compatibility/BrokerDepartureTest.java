@@ -103,6 +103,20 @@ class BrokerDepartureTest {
     }
   }
 
+  /** In step 2 the client notices the closed connection, and in step 3 the returned broker. */
+  @Test
+  @ExpectedFailure(bug = "adapters-5", deterministic = false)
+  void reconnectsTheKafkaPythonAdminClientToARestartedBroker() throws IOException {
+    try (CommandRun client = startProducer("kafka_python_list_groups.py", "listed")) {
+      runStep(client, 1);
+      killBroker();
+      runStep(client, 2);
+      restoreBrokers();
+      runStep(client, 3);
+      assertTrue(client.getOutput().contains("step=3 error=None"), client::toString);
+    }
+  }
+
   @Test
   @ExpectedFailure(bug = "clients-6", deterministic = false)
   void releasesJavaAdminClientFromItsCachedLeader() throws IOException {
