@@ -11,3 +11,5 @@ Without `--into`, the command still writes nothing.
 **Cost.** One read and one write of each volume in each poll.
 
 **Test.** `MirrorTakeoverTest.aRestoreBesideALiveClusterRefusesAfterAStallOfWrites`, which fails without the fix.
+
+With 400 ms for each volume operation, the independent check measured 65 to 68 s for a full restart of the controllers instead of 17 s, and 103 to 107 s for a restore instead of 63 s.

@@ -98,10 +98,11 @@ final class ClockAgreement {
 
   private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
     observeBrokers();
-    ClockQuery.Outage outage = request.lastOutage();
-    if (outage != null && request.reporterId() >= 0) {
-      long endTimeMs = clockReports.getLeaderTime().termAgeMs() - outage.ageMs();
-      outages.addPeriod(endTimeMs - outage.durationMs(), endTimeMs);
+    if (request.reporterId() >= 0) {
+      for (ClockQuery.Outage outage : request.outages()) {
+        long endTimeMs = clockReports.getLeaderTime().termAgeMs() - outage.ageMs();
+        outages.addPeriod(endTimeMs - outage.durationMs(), endTimeMs);
+      }
     }
     if (request.hostId().isEmpty()) {
       brokers.get().stream()

@@ -88,6 +88,24 @@ final class JobTimeCheckTest {
     assertOutageAbout(65_000, cluster);
   }
 
+  @Test
+  void learnsOfAnOutageThatAShorterOneFollowed() {
+    var cluster = new ClockFixture(3, 3, 4);
+    cluster.scheduler.runFor(60_000);
+    for (long durationMs : new long[] {65_000, 7000}) {
+      cluster.endTerm();
+      cluster.scheduler.runFor(durationMs);
+      cluster.electLeader(1);
+      cluster.scheduler.runFor(5000);
+    }
+
+    cluster.electLeader(2);
+    cluster.scheduler.runFor(5000);
+
+    long outageMs = cluster.getLeader().computeOutageDurationMs(60_000, 0);
+    assertTrue(outageMs >= 72_000 && outageMs < 100_000, "outageMs=" + outageMs);
+  }
+
   /** Only the silent broker and the former leader knew of the outage. */
   @Test
   @ExpectedFailure(bug = "witness-4")

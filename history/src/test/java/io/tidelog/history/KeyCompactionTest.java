@@ -592,6 +592,20 @@ class KeyCompactionTest {
   }
 
   @Test
+  void reportsNoFailedPassOnceItsRecordsAreDeleted() {
+    PartitionModel fatal = fixture.createPartition(EAGER);
+    var _ = crashWorkers(fatal);
+    fatal.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+    flushAndRun(3_600_000);
+    assertEquals(1, fixture.controller.listJobProblems().size());
+
+    fixture.controller.advanceLogStartOffset(fatal.partitionId, 2);
+    fixture.scheduler.runFor(600_000);
+
+    assertEquals(List.of(), fixture.controller.listJobProblems());
+  }
+
+  @Test
   @ExpectedFailure(bug = "J17")
   void endsNoFurtherBrokerAfterThreeCrashes() {
     PartitionModel fatal = fixture.createPartition(EAGER);

@@ -8,6 +8,7 @@ import io.tidelog.metadata.protocol.ClockQuery.AgreedTime;
 import io.tidelog.metadata.protocol.ClockQuery.LeaderTime;
 import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import io.tidelog.metadata.protocol.ControllerClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -134,7 +135,7 @@ public final class SynchronizedClock implements ClusterClock {
                 reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)),
                 bootId,
                 bootTimeMs,
-                findLastOutage())),
+                listOutages())),
         answer -> {
           long delayMs = applyAnswer(answer, sendTimeNs) ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS;
           LeaderTime answered = answer.leaderTime();
@@ -187,16 +188,15 @@ public final class SynchronizedClock implements ClusterClock {
     return lowerBound != null;
   }
 
-  private ClockQuery.@Nullable Outage findLastOutage() {
+  private List<ClockQuery.Outage> listOutages() {
+    List<ClockQuery.Outage> outages = new ArrayList<>();
+    outageDurationsMs.forEach(
+        past -> outages.add(new ClockQuery.Outage(past.value(), getAgeMs(past))));
     Sample<Long> latest = lowerBound;
     if (latest != null && getAgeMs(latest) > MAX_EXTRAPOLATION_MS) {
-      return new ClockQuery.Outage(getAgeMs(latest), 0);
+      outages.add(new ClockQuery.Outage(getAgeMs(latest), 0));
     }
-    if (outageDurationsMs.isEmpty()) {
-      return null;
-    }
-    Sample<Long> last = outageDurationsMs.getLast();
-    return new ClockQuery.Outage(last.value(), getAgeMs(last));
+    return outages;
   }
 
   private void recordOutage(long endTimeNs) {

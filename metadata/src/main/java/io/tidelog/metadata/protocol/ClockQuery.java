@@ -56,7 +56,7 @@ public sealed interface ClockQuery<R> extends Query<R> {
    * @param reference the last confirmed bounds, advanced by the monotonic clock
    * @param bootId that of the node's kernel, or one of the constants of BootId
    * @param bootTimeMs {@code wallTimeMs} less the monotonic clock
-   * @param lastOutage the present or the latest one, which this leader may not have observed
+   * @param outages the present and the latest ones, which this leader may not have observed
    */
   @Tag(301)
   record ExchangeTime(
@@ -68,7 +68,7 @@ public sealed interface ClockQuery<R> extends Query<R> {
       @Nullable TimeBounds reference,
       String bootId,
       long bootTimeMs,
-      @Nullable Outage lastOutage)
+      List<Outage> outages)
       implements ClockQuery<AgreedTime> {
     @Override
     public Class<AgreedTime> getResultType() {

@@ -248,7 +248,8 @@ final class JobTable {
       case KEY_COMPACTION -> {
         int topicNumber = PartitionIds.getTopicNumber(key.subject());
         yield host.findTopic(topicNumber) == null
-            || !host.getRetentionPolicy(topicNumber).compacted();
+            || !host.getRetentionPolicy(topicNumber).compacted()
+            || KeyCompactionPlanner.isClean(indexes.describePartition(key.subject()), job.timeMs());
       }
       case DELETION, INDEX_UPDATE, ORPHAN_SCAN -> false;
     };

@@ -79,6 +79,14 @@ final class KeyCompactionPlanner {
     return job;
   }
 
+  /** Returns whether a pass at {@code timeMs} would have nothing to remove from {@code index}. */
+  static boolean isClean(PartitionIndex index, long timeMs) {
+    CleanerState state = CleanerState.of(index.history().root(), index.decodeFoldableExtents());
+    return state.dirtySizeBytes() == 0
+        && state.passOutcome() != PassOutcome.MAP_FULL
+        && timeMs < state.deleteHorizonMs();
+  }
+
   /** The timeout prolongs the life of tombstones, so it grows only after a failure. */
   private static long computeTimeoutMs(
       PartitionHistory history, HistoryQuery.FindJob request, int failureCount) {
