@@ -4,12 +4,6 @@
 
 **Cause.** That controller sends lost ranges only to brokers with a role in the partition, so other coordinators counted none.
 
-**Fix.** It does send the cluster's entries to every broker. Unless every controller reports the new feature level, `abandon-wal` first increments the entry of
-`UnpublishedLosses`, which coordinators add to each partition's count of lost ranges. The previous release ignores the entry.
-
-**Cost.** In that case every open transaction must be aborted, also on other partitions. Before `finish-upgrade`, a controller that does not answer has the same effect, and delays the command by up to 10 s.
-
-**Limits,** by reading. The command and the coordinator must be of this release. Under the old controller, a coordinator that loses its role in a partition
-with an earlier lost range stops counting that range, which can offset the increment.
+**Fix.** It does send the cluster's entries to every broker, so [witness-1](witness-1.md) now uses one. A first version added a global count to the lost ranges, which left [quorum-2](quorum-2.md).
 
 **Test.** `AbandonWalTest.refusesThatCommitUnderAControllerOfThePreviousRelease`, which needs the previous release.

@@ -4,12 +4,13 @@
 
 **Cause.** The loss aborted the transaction only on the affected partition. Its coordinator did not know of the loss.
 
-**Fix.** Every broker now receives each partition's lost ranges. A transaction stores how many its partitions had when they joined, and its commit gets
-`TRANSACTION_ABORTABLE` if they have more. The count is an appended component of `TransactionRecord`, so it survives a change of coordinator.
+**Fix.** `abandon-wal` first stores a cluster entry that lists the WAL's partitions (`PartitionLosses`). A transaction stores how many losses its partitions had when they joined,
+and its commit gets `TRANSACTION_ABORTABLE` if they have more. The count is an appended component of `TransactionRecord`, so it survives a change of coordinator.
 
-**Cost.** One lookup for each partition of a commit. A transaction is also refused if the lost tail had none of its records.
+**Failed attempt.** The first fix counted lost ranges, which failed in three ways: [atomicity-2](atomicity-2.md), [quorum-1](quorum-1.md) and [quorum-2](quorum-2.md).
 
-**Limits,** by reading. A commit that reaches the coordinator before the loss does is the case of [J34](J34.md). A transaction that the previous release began is not checked.
-If retention removes an earlier lost range of the same transaction's partitions while it is open, the counts can be equal.
+**Cost.** One lookup for each partition of a commit, and 8 bytes for each partition of an abandoned WAL, for ever. A transaction is also refused if the lost tail had none of its records.
+
+**Limits,** by reading. A commit that reaches the coordinator before the entry does is the case of [J34](J34.md). The command and the transaction's coordinators must be of this release.
 
 **Tests.** `AbandonWalTest.refusesToCommitATransactionThatWasOpenAtTheLoss`, which failed before the fix, and `TransactionTransitionsTest.refusesACommitOnlyAfterALossInAPartitionThatHadJoined`.

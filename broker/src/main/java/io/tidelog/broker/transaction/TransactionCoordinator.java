@@ -15,8 +15,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.log.LogSettings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.UnpublishedLosses;
+import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.HashSet;
@@ -60,16 +59,12 @@ final class TransactionCoordinator {
                         new BrokerCommand.AllocateProducerIds(count), ALLOCATION_TIMEOUT_MS)
                     .thenApply(CommandResult::value),
             scheduler);
+    var losses = new PartitionLosses();
     rules =
         new TransactionTransitions(
             producerIds::takeId,
             clock::getTimeMs,
-            partitionId -> {
-              ClusterView view = logAccess.getView();
-              Partition partition = view.findPartition(partitionId);
-              return UnpublishedLosses.getCount(view.entries())
-                  + (partition == null ? 0 : partition.lostRanges().size());
-            });
+            partitionId -> losses.getLossCount(logAccess.getView().entries(), partitionId));
     var context =
         new TransactionShard.Context(
             logAccess,

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionIds sorted; empty unless the transaction is ongoing or prepared
  * @param marker the latest marker, or null if no transaction has ended
  * @param timedOut whether the prepared or completed transaction was aborted by its timeout
- * @param lostRangeCount the lost ranges that the partitions of the ongoing transaction had when
- *     they joined it, or null if none is ongoing or an earlier release began it
+ * @param lossCount the losses that the partitions of the ongoing transaction had when they joined
+ *     it, or null if none is ongoing or an earlier release began it
  */
 @Stored("transaction-record")
 record TransactionRecord(
@@ -36,7 +36,7 @@ record TransactionRecord(
     long startTimeMs,
     long updateTimeMs,
     boolean timedOut,
-    @Nullable Integer lostRangeCount) {
+    @Nullable Integer lossCount) {
 
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
@@ -104,7 +104,7 @@ record TransactionRecord(
         startTimeMs,
         nowMs,
         timedOut,
-        /* lostRangeCount= */ null);
+        /* lossCount= */ null);
   }
 
   TransactionRecord markTimedOut() {
@@ -118,6 +118,6 @@ record TransactionRecord(
         startTimeMs,
         updateTimeMs,
         /* timedOut= */ true,
-        lostRangeCount);
+        lossCount);
   }
 }

@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class TransactionTransitions {
   private final LongSupplier producerIds;
   private final LongSupplier wallClockMs;
-  private final LongToIntFunction countLostRanges;
+  private final LongToIntFunction countLosses;
 
   /**
    * {@code producerIds} is called only if {@link #mayNeedProducerId} holds, at most once each time.
-   * {@code countLostRanges} takes a partition id.
+   * {@code countLosses} takes a partition id.
    */
   TransactionTransitions(
-      LongSupplier producerIds, LongSupplier wallClockMs, LongToIntFunction countLostRanges) {
-    this.countLostRanges = countLostRanges;
+      LongSupplier producerIds, LongSupplier wallClockMs, LongToIntFunction countLosses) {
+    this.countLosses = countLosses;
     this.producerIds = producerIds;
     this.wallClockMs = wallClockMs;
   }
@@ -80,12 +80,10 @@ final class TransactionTransitions {
             .sorted()
             .distinct()
             .toList();
-    Integer lostRangeCount =
-        current.state() == State.ONGOING ? current.lostRangeCount() : Integer.valueOf(0);
-    if (lostRangeCount != null) {
-      lostRangeCount +=
-          sumLostRanges(
-              partitionIds.stream().distinct().filter(id -> !current.containsPartition(id)));
+    Integer lossCount = current.state() == State.ONGOING ? current.lossCount() : Integer.valueOf(0);
+    if (lossCount != null) {
+      lossCount +=
+          sumLosses(partitionIds.stream().distinct().filter(id -> !current.containsPartition(id)));
     }
     return new TransactionRecord(
         State.ONGOING,
@@ -97,7 +95,7 @@ final class TransactionTransitions {
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
         nowMs,
         /* timedOut= */ false,
-        lostRangeCount);
+        lossCount);
   }
 
   /** Handles EndTxn before version 5, which keeps the epoch. */
@@ -175,10 +173,8 @@ final class TransactionTransitions {
       ProducerIdentity markerIdentity,
       ProducerIdentity next,
       ProducerIdentity previous) {
-    Integer lostRangeCount = current.lostRangeCount();
-    if (commit
-        && lostRangeCount != null
-        && sumLostRanges(current.partitionIds().stream()) > lostRangeCount) {
+    Integer lossCount = current.lossCount();
+    if (commit && lossCount != null && sumLosses(current.partitionIds().stream()) > lossCount) {
       throw Errors.TRANSACTION_ABORTABLE.exception(
           "A partition lost offsets during the transaction");
     }
@@ -199,11 +195,11 @@ final class TransactionTransitions {
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
         nowMs,
         /* timedOut= */ false,
-        /* lostRangeCount= */ null);
+        /* lossCount= */ null);
   }
 
-  private int sumLostRanges(Stream<Long> partitionIds) {
-    return partitionIds.mapToInt(countLostRanges::applyAsInt).sum();
+  private int sumLosses(Stream<Long> partitionIds) {
+    return partitionIds.mapToInt(countLosses::applyAsInt).sum();
   }
 
   private ProducerIdentity advanceIdentity(ProducerIdentity identity) {
@@ -227,6 +223,6 @@ final class TransactionTransitions {
         -1,
         wallClockMs.getAsLong(),
         /* timedOut= */ false,
-        /* lostRangeCount= */ null);
+        /* lossCount= */ null);
   }
 }

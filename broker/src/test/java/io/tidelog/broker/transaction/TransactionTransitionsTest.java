@@ -22,21 +22,21 @@ class TransactionTransitionsTest {
   private static final ProducerIdentity SECOND = FIRST.incrementEpoch();
 
   private final AtomicLong nextProducerId = new AtomicLong(FIRST.id());
-  private final Map<Long, Integer> lostRangeCounts = new HashMap<>(Map.of(3L, 1, 5L, 2));
+  private final Map<Long, Integer> lossCounts = new HashMap<>(Map.of(3L, 1, 5L, 2));
   private final TransactionTransitions rules =
       new TransactionTransitions(
-          nextProducerId::getAndIncrement, () -> 5000, id -> lostRangeCounts.getOrDefault(id, 0));
+          nextProducerId::getAndIncrement, () -> 5000, id -> lossCounts.getOrDefault(id, 0));
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, 1000);
   private final TransactionRecord ongoing = rules.addPartitions(empty, FIRST, List.of(9L, 3L));
 
   @Test
   void refusesACommitOnlyAfterALossInAPartitionThatHadJoined() {
-    lostRangeCounts.put(7L, 1);
+    lossCounts.put(7L, 1);
     TransactionRecord extended = rules.addPartitions(ongoing, FIRST, List.of(3L, 5L, 5L));
     assertEquals(State.PREPARE_COMMIT, rules.endWithSameEpoch(extended, FIRST, true).state());
 
-    lostRangeCounts.put(9L, 1);
+    lossCounts.put(9L, 1);
     TransactionRecord affected = rules.addPartitions(extended, FIRST, List.of(7L, 9L));
     assertError(Errors.TRANSACTION_ABORTABLE, () -> rules.endWithSameEpoch(affected, FIRST, true));
     assertError(Errors.TRANSACTION_ABORTABLE, () -> rules.endWithNewEpoch(affected, FIRST, true));

@@ -6,9 +6,7 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeManager;
-import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
@@ -16,9 +14,9 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.UnpublishedLosses;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
@@ -95,7 +93,7 @@ public final class AbandonWalCommand implements Runnable {
                   .formatted(wal.holderBrokerId(), wal.walEpoch()));
         }
       }
-      publishLossIfNeeded(settings, admin);
+      publishLoss(admin, wal.walEpoch());
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
       Polling.waitUntil(
@@ -109,22 +107,14 @@ public final class AbandonWalCommand implements Runnable {
   }
 
   /**
-   * May precede AbandonWal, because the WAL is not writable: a transaction that begins afterwards
-   * has no record in it.
+   * Lets the coordinators refuse the commits of affected transactions. May precede AbandonWal,
+   * because the WAL is not writable: a transaction that begins afterwards has no record in it.
    */
-  private static void publishLossIfNeeded(Settings settings, ClusterAdmin admin) {
-    // The first release with this level also sends lost ranges to every broker.
-    int level = FeatureLevel.NONZERO_FIRST_OFFSET;
-    Map<String, byte[]> entries = admin.fetchView().entries();
-    if (ActiveFeatureLevel.getLevel(entries) < level
-        && !FinishUpgradeCommand.checkNodes(
-                settings, FinishUpgradeCommand.listControllers(settings), level)
-            .isEmpty()) {
-      admin.submitCommand(
-          new TopicCommand.UpdateEntries(
-              UnpublishedLosses.createEntry(UnpublishedLosses.getCount(entries) + 1), List.of()));
-      System.out.println(
-          "A controller may run the previous release, so every open transaction must be aborted.");
+  private static void publishLoss(ClusterAdmin admin, long walEpoch) {
+    String key = PartitionLosses.getKey(walEpoch);
+    if (!admin.fetchView().entries().containsKey(key)) {
+      byte[] value = PartitionLosses.encodeValue(admin.listWalPartitions(walEpoch));
+      admin.submitCommand(new TopicCommand.UpdateEntries(Map.of(key, value), List.of()));
     }
   }
 

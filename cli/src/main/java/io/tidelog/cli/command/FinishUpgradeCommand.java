@@ -50,16 +50,11 @@ public final class FinishUpgradeCommand implements Runnable {
     System.out.println("Feature level " + level + " is active.");
   }
 
-  static Map<Address, String> listControllers(Settings settings) {
+  private static Map<Address, String> listNodes(Settings settings, ClusterAdmin admin) {
     Map<Address, String> namesByAddress = new LinkedHashMap<>();
     settings
         .getValue(ControllerClientSettings.CONTROLLER_ADDRESSES)
         .forEach(address -> namesByAddress.put(address, "The controller"));
-    return namesByAddress;
-  }
-
-  private static Map<Address, String> listNodes(Settings settings, ClusterAdmin admin) {
-    Map<Address, String> namesByAddress = listControllers(settings);
     if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)) {
       settings
           .getValue(VolumeSettings.SERVICE_ADDRESSES)
@@ -72,21 +67,16 @@ public final class FinishUpgradeCommand implements Runnable {
   }
 
   private static void requireSupport(Settings settings, Map<Address, String> nodes, int level) {
-    String failures = checkNodes(settings, nodes, level);
-    if (!failures.isEmpty()) {
-      throw new OperationException("Cannot activate feature level " + level + "." + failures);
-    }
-  }
-
-  /** Returns a line for each of {@code nodes} that is not known to support {@code level}. */
-  static String checkNodes(Settings settings, Map<Address, String> nodes, int level) {
     EventLoopGroup group = Transport.createGroup("upgrade", 1);
     try (var client = new RpcClient(group.next(), settings)) {
       List<CompletableFuture<String>> checks =
           nodes.entrySet().stream()
               .map(node -> checkNode(client, node.getValue(), node.getKey(), level))
               .toList();
-      return checks.stream().map(CompletableFuture::join).collect(Collectors.joining());
+      String failures = checks.stream().map(CompletableFuture::join).collect(Collectors.joining());
+      if (!failures.isEmpty()) {
+        throw new OperationException("Cannot activate feature level " + level + "." + failures);
+      }
     } finally {
       Transport.closeGroup(group);
     }

@@ -6,9 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ownership of a partition. Every broker gets current values of {@code leaderEpoch} and {@code
- * walEpoch}, and of {@code lostRanges}. The other components are current only on a broker that
- * holds the owning WAL, the attempt's target WAL or the WAL of a tail. Any other broker sees no
- * attempt and no tails.
+ * walEpoch}. The other components are current only on a broker that holds the owning WAL, the
+ * attempt's target WAL or the WAL of a tail. Any other broker sees no attempt and no tails.
  *
  * @param leaderEpoch the topic's firstLeaderEpoch at creation, when the partition starts empty in
  *     its WAL without a handoff
@@ -58,8 +57,7 @@ public record Partition(
 
   /** Returns what a broker without a role in this partition receives. */
   public Partition toRoute() {
-    return new Partition(
-        partitionId, leaderEpoch, walEpoch, null, logStartOffset, List.of(), lostRanges);
+    return new Partition(partitionId, leaderEpoch, walEpoch, null, logStartOffset, List.of());
   }
 
   /** Returns the tail of {@code tailLeaderEpoch}, or null if there is none. */

@@ -129,9 +129,7 @@ public final class PartitionTable {
     if (!oldKeys.equals(newKeys)) {
       updateIndex(partitionId, oldKeys, newKeys);
     }
-    if (previous == null
-        || previous.partition().leaderEpoch() != partition.leaderEpoch()
-        || !previous.partition().lostRanges().equals(partition.lostRanges())) {
+    if (previous == null || previous.partition().leaderEpoch() != partition.leaderEpoch()) {
       changes.recordRouteChange(partitionId);
     }
     notifyHolders(partitionId, oldKeys);

@@ -30,6 +30,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -400,7 +401,16 @@ class AbandonWalTest {
       }
 
       var _ = abandonWalOfBroker2(fixture);
-      producer.send(new ProducerRecord<>(TOPIC, "partial")).get();
+      long offset = producer.send(new ProducerRecord<>(TOPIC, "partial")).get().offset();
+      // This removes the lost range.
+      try (Admin admin =
+          Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()))) {
+        admin
+            .deleteRecords(
+                Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(offset)))
+            .all()
+            .get();
+      }
       fixture.moveTopic(Topic.TRANSACTION_STATE, 1);
       assertThrows(TransactionAbortableException.class, producer::commitTransaction);
 

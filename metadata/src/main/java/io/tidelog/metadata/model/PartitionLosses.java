@@ -1,0 +1,46 @@
+package io.tidelog.metadata.model;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts the abandoned WALs that had a tail of each partition. Each such WAL has a cluster entry
+ * that lists its partitions, and that is never changed. Unlike the number of lost ranges, a count
+ * therefore never decreases, and every broker receives it. Not thread-safe.
+ */
+public final class PartitionLosses {
+  private static final String KEY_PREFIX = "lost-wal/";
+
+  private Map<String, byte[]> decodedEntries = Map.of();
+  private final Map<Long, Integer> countsByPartitionId = new HashMap<>();
+
+  public static String getKey(long walEpoch) {
+    return KEY_PREFIX + walEpoch;
+  }
+
+  public static byte[] encodeValue(List<Partition> partitions) {
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES * partitions.size());
+    partitions.forEach(partition -> value.putLong(partition.partitionId()));
+    return value.array();
+  }
+
+  /** {@code entries} are decoded again only if they are another instance than in the last call. */
+  @SuppressWarnings("ReferenceEquality") // A view keeps the instance until an entry changes.
+  public int getLossCount(Map<String, byte[]> entries, long partitionId) {
+    if (entries != decodedEntries) {
+      decodedEntries = entries;
+      countsByPartitionId.clear();
+      entries.forEach(
+          (key, value) -> {
+            if (key.startsWith(KEY_PREFIX)) {
+              for (ByteBuffer ids = ByteBuffer.wrap(value); ids.hasRemaining(); ) {
+                countsByPartitionId.merge(ids.getLong(), 1, Integer::sum);
+              }
+            }
+          });
+    }
+    return countsByPartitionId.getOrDefault(partitionId, 0);
+  }
+}
