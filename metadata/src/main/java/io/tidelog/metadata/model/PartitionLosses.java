@@ -13,6 +13,11 @@ import java.util.Map;
 public final class PartitionLosses {
   private static final String KEY_PREFIX = "lost-wal/";
 
+  /** All entries share 4 MiB, so a longer list is replaced by {@link #ALL_PARTITIONS}. */
+  private static final int MAX_LISTED_COUNT = 4096;
+
+  private static final long ALL_PARTITIONS = -1;
+
   private Map<String, byte[]> decodedEntries = Map.of();
   private final Map<Long, Integer> countsByPartitionId = new HashMap<>();
 
@@ -21,6 +26,9 @@ public final class PartitionLosses {
   }
 
   public static byte[] encodeValue(List<Partition> partitions) {
+    if (partitions.size() > MAX_LISTED_COUNT) {
+      return ByteBuffer.allocate(Long.BYTES).putLong(ALL_PARTITIONS).array();
+    }
     ByteBuffer value = ByteBuffer.allocate(Long.BYTES * partitions.size());
     partitions.forEach(partition -> value.putLong(partition.partitionId()));
     return value.array();
@@ -41,6 +49,7 @@ public final class PartitionLosses {
             }
           });
     }
-    return countsByPartitionId.getOrDefault(partitionId, 0);
+    return countsByPartitionId.getOrDefault(partitionId, 0)
+        + countsByPartitionId.getOrDefault(ALL_PARTITIONS, 0);
   }
 }
