@@ -22,3 +22,12 @@ The medians of the CPU time are equal. Three brokers do not show what the probe 
 
 With the fixes of clients and operations, and the batch checks of J38, the same comparison gave 21.1, 22.0 and 19.7 CPU s/GB, against 21.5, 19.2 and 20.3 for `8f42828f`.
 The acknowledgement p99 was 21.2, 24.2 and 20.7 ms, against 22.9, 18.4 and 20.1.
+
+With the fixes of transactions, compaction and elections:
+
+| Commit | CPU s/GB | Acknowledgement p50, ms | p99, ms | CPU time that the host withheld, s |
+|---|---|---|---|---|
+| `8f42828f` | 24.1, 20.7, 23.1 | 22.1, 11.1, 14.2 | 51.5, 21.6, 35.8 | 260, 4, 112 |
+| `62b126cb` | 23.6, 19.9, 19.6 | 13.8, 10.8, 10.7 | 32.5, 19.7, 20.2 | 337, 2, 8 |
+
+The withheld time explains the differences, and no cost shows in the runs without it.
