@@ -49,3 +49,32 @@ The other changes add cases, adapt signatures, or install MirrorMaker's jar.
 These followed the review. `DifferentialTest` probes only after a commit that stored nothing. A request timeout excuses failures for 15 s.
 `fencesALateCommit` checks the late commit's error, and its transactions may take 20 s. The tests of the migration and of the append time poll where the review names a race.
 The limit of `SLOW_REQUEST` and the message of `NodeMonitor` are unchanged.
+
+## Later changes, from `8c2ece60` to `62b126cb`
+
+A model that wrote none of these changes read them, including the corrections above, and ran no test. No seed changed.
+The only raised limit is the transaction timeout of `LibrdkafkaTimeoutTest`.
+
+| Commit | Change | Limits, timing or workload | Verdict |
+|---|---|---|---|
+| `dbe944d9` | `DelayedKeyCompactionTest` has three brokers instead of two | Workload. The same seed yields another schedule | The assertions are the same, but **the four former cases no longer run with two brokers**, and only the new cases need three. The leader now reports the controller outage too, so no test depends on the worker's own `getOutageDurationMs`, which is the only protection under a leader of the previous release |
+| `9c211cf9` | `DuplicateTimestampTest` retries a response without a time | 30 attempts instead of 1 | **Weaker.** A wrong time still fails it, but a broker that answers every first retry with -1 passes. Retrying only after a response that took 1 s would be as strict. The new wait for the upload is stricter |
+| `9c211cf9` | `MigrationGuideTest` repeats its last script | Attempts for 5 minutes instead of 1 | **Weaker.** It ignores runs that fail with another error, and no longer requires exit code 1. A run that succeeds must set position 0, which is correct |
+| `e57d58a5` | `AbandonWalTest` deletes the lost range before the commit | Workload | Stricter for the present code, which ignores lost ranges. **It replaces the former case:** CI has a commit with a retained range only under a controller of the previous release |
+| `9c211cf9` | `DifferentialTest` probes only after a commit that stored nothing | Fewer probes | Stricter than `8c2ece60`. A read directly after a successful commit is checked as in `bce3e774`. J53 still describes a probe after each commit |
+| `9c211cf9` | A request timeout excuses failed calls for 15 s | New limit | Stricter, but 15 s exceed the period of 12 s, so a timeout within the period still excuses the rest of it. No test covers the limit |
+| `9c211cf9` | `LibrdkafkaTimeoutTest` | `transaction.timeout.ms` is 20 s instead of 5 s | As strict: it waits for the abort's state, still for 90 s. `fencesALateCommit` adds a check |
+| `aea0e00f` | `QuantitiesTest` refuses `M` instead of `m` for two settings | Inputs | Accepted. The former cases required the refusal that broke upgrades (diskfull-2). Topic defaults must still refuse `m` |
+| `5204eb03` | `recreated_topic_offsets.py` reads `PREVIOUS_LAUNCHER` instead of `OLD_LAUNCHER` | Workload of `findings/run`, which sets only the latter | Accepted: it now runs the case that showed monitoring-1. **No row of the index runs the variant with an upgrade,** and `findings/monitoring.md` has the former name |
+| `5204eb03` | `findings/index.tsv` marks isolation-1, procedures-1 and monitoring-1 as fixed | None | Accepted. Their scripts must now pass, but leave CI. Each bug has a test in CI |
+
+The other changes add cases, rename variables or adapt signatures.
+
+| Test | Possible intermittent failure on a busy host |
+|---|---|
+| `AbandonWalTest.refusesToCommitATransactionThatWasOpenAtTheLoss` | A takeover, a run of `abandon-wal`, a move and now DeleteRecords must fit into the default transaction timeout of 60 s. The variant for the previous release allows 600 s |
+| `FailedElectionTest`, rarely | It assumes no election between `awaitLeader` and the creation of `raft-meta.tmp`, with an election timeout of 400 ms. Otherwise it can stop a follower and time out |
+| The two new expected failures of `BrokerDepartureTest`, rarely | A wait of over 90 s throws `OperationException`, which `ExpectedFailure` does not excuse. One test waits for a takeover under the load of 48 producers. The other's client can block for 30 s in each of a step's 10 calls |
+| `FaultRunnerTest` | Both triggers above remain |
+
+Both new expected failures have `deterministic = false`, so none of their assertions can fail CI. That includes the step before the kill.
