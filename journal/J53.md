@@ -9,7 +9,7 @@ of the last record, so the group is `Dead` until any other group writes to its o
 An earlier sequence's session timeout is such a write. It happens at another instant on each server, and the Kafka of that time also
 had the groups of earlier runs. The names contain the time, so the same seed selects other partitions in each run.
 
-**Fix.** In the test, since both servers behave alike and no offset is affected. After each commit, it writes to both groups' partitions.
+**Fix.** In the test, since both servers behave alike and no offset is affected. After a commit that stored nothing, it writes to both groups' partitions.
 
 **Test.** `DifferentialTest.verifyGroupOfARefusedCommit` shows both states on Kafka and on Tidelog.
 

@@ -78,3 +78,6 @@ The other changes add cases, rename variables or adapt signatures.
 | `FaultRunnerTest` | Both triggers above remain |
 
 Both new expected failures have `deterministic = false`, so none of their assertions can fail CI. That includes the step before the kill.
+
+After the second review, `DuplicateTimestampTest` retries only a response that took 1 s, and `MigrationGuideTest` requires exit code 1 of every failed run.
+The former cases of `DelayedKeyCompactionTest` have two brokers again. `AbandonWalTest` runs with and without the deletion, and with a transaction timeout of 600 s.

@@ -17,7 +17,6 @@ import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,20 +27,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DelayedKeyCompactionTest {
   private static final long DELETE_RETENTION_MS = 30_000;
 
-  private final Scenario scenario =
-      new Scenario(
-          3,
-          1,
-          1 << 20,
-          Map.of(
-              "flush.interval.ms", "200",
-              "history.poll.interval.ms", "200",
-              "history.index.interval.ms", "1000"));
-  private final SimulatedCluster cluster = scenario.cluster;
   private final long[] lastReadTimesMs = new long[3];
+  private Scenario scenario;
+  private SimulatedCluster cluster;
 
-  @BeforeEach
-  void uploadRecords() {
+  private void uploadRecords(int brokerCount) {
+    scenario =
+        new Scenario(
+            brokerCount,
+            1,
+            1 << 20,
+            Map.of(
+                "flush.interval.ms", "200",
+                "history.poll.interval.ms", "200",
+                "history.index.interval.ms", "1000"));
+    cluster = scenario.cluster;
     cluster.getObjects().setLatencyMs(1, 2);
     appendRecord(1, new byte[1]);
     appendRecord(1, null);
@@ -55,6 +55,7 @@ class DelayedKeyCompactionTest {
   @CsvSource({"1, 0", "4000, 0", "35000, 0", "2500, 50000"})
   void keepsATombstoneForItsRetentionAfterTheValueHasDisappeared(
       long delayMs, long controllerOutageMs) {
+    uploadRecords(2);
     cluster.getObjects().setLatencyMs(delayMs, delayMs + 1);
     enableCompaction();
     cluster.getScheduler().runFor(2000);
@@ -72,6 +73,7 @@ class DelayedKeyCompactionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void keepsATombstoneForItsRetentionAfterTheOwnerWasCutOff(int otherBrokerId) {
+    uploadRecords(3);
     SimulatedNetwork network = cluster.getNetwork();
     for (int brokerId : List.of(0, otherBrokerId)) {
       String nodeName = SimulatedBroker.getNodeName(brokerId);

@@ -153,7 +153,9 @@ class MigrationGuideTest {
             assertEquals(0, getMirroredOffset(REWOUND_GROUP), run::toString);
             return false;
           }
-          return run.getError().contains("rewound or deleted on Kafka");
+          assertExitCode(1, run);
+          run.assertErrorContains("rewound or deleted on Kafka");
+          return true;
         });
   }
 

@@ -44,7 +44,7 @@ import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The operator's command for a broker and a volume that are both gone. */
 class AbandonWalTest {
@@ -377,12 +377,14 @@ class AbandonWalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesToCommitATransactionThatWasOpenAtTheLoss(boolean sealed) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void refusesToCommitATransactionThatWasOpenAtTheLoss(boolean sealed, boolean deletesLostRange)
+      throws Exception {
     try (var fixture = new FailoverFixture(3, Map.of());
         var producer =
             KafkaClients.createProducer(
-                fixture.cluster.getBootstrap(), Map.of("transactional.id", "open"));
+                fixture.cluster.getBootstrap(),
+                Map.of("transactional.id", "open", "transaction.timeout.ms", "600000"));
         var consumer =
             KafkaClients.createConsumer(
                 fixture.cluster.getBootstrap(),
@@ -402,14 +404,15 @@ class AbandonWalTest {
 
       var _ = abandonWalOfBroker2(fixture);
       long offset = producer.send(new ProducerRecord<>(TOPIC, "partial")).get().offset();
-      // This removes the lost range.
-      try (Admin admin =
-          Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()))) {
-        admin
-            .deleteRecords(
-                Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(offset)))
-            .all()
-            .get();
+      if (deletesLostRange) {
+        try (Admin admin =
+            Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()))) {
+          admin
+              .deleteRecords(
+                  Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(offset)))
+              .all()
+              .get();
+        }
       }
       fixture.moveTopic(Topic.TRANSACTION_STATE, 1);
       assertThrows(TransactionAbortableException.class, producer::commitTransaction);

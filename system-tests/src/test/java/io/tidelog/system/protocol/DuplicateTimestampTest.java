@@ -10,7 +10,6 @@ import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -67,11 +66,14 @@ class DuplicateTimestampTest {
 
   /** A lookup that takes over 1 s yields no time. */
   private static long retryUntilTimed(WireClient client, int sequence) {
-    return LongStream.generate(() -> sendBatch(client, "timed", sequence))
-        .limit(30)
-        .filter(timeMs -> timeMs != -1)
-        .findFirst()
-        .orElseThrow();
+    for (int attempt = 0; attempt < 30; attempt++) {
+      long startNanos = System.nanoTime();
+      long timeMs = sendBatch(client, "timed", sequence);
+      if (timeMs != -1 || Duration.ofNanos(System.nanoTime() - startNanos).toMillis() < 1000) {
+        return timeMs;
+      }
+    }
+    return -1;
   }
 
   /** Returns the append time in the response. */
