@@ -9,3 +9,4 @@
 which failed the broker's whole answer. It now skips those.
 
 **Tests.** `BrokerInspectionTest` and `findings/monitoring/recreated_topic_offsets.py`.
+That script also passes with `PREVIOUS_LAUNCHER`, where the offsets have no topic id.
