@@ -9,8 +9,21 @@ partitions of the other two stayed offline. The fix of [fleet-12](fleet-12.md) c
 
 **Cost.** The state of two reloaded WALs can be in memory.
 
-**Limits.** Two stalled reloads still block a third, because their volumes can resume together and the state must fit in memory.
-
 **Tests.** `StateCapacityTest.reloadsAWalWhileTheVolumeOfAnotherIsStalled`, and `findings/capacity/stalled-reload-blocks-other-wals`.
 
-`StateCapacityTest.reloadsAWalWhileTheVolumesOfTwoOthersAreStalled` shows a remaining case, and is expected to fail.
+## Two stalled volumes
+
+**Found by** reading. Two stalled reloads blocked a third, because their volumes can resume together and the state must fit in memory.
+
+**Cause.** A reload counted against that limit even if its volume had never answered.
+
+**Fix.** A reload starts only after a read of the WAL's markers has succeeded (`RecoveredWal.probeVolume`). A WAL that waits repeats
+the read in every tick. Any number of volumes that have stalled or failed before their reloads therefore block nothing.
+
+**Cost.** A waiting WAL reads 8 KiB every 250 ms. A reload can start one tick later.
+
+**What remains.** Two volumes that each stop in the middle of their own reload, at least 10 s apart, still block a third. Each may
+hold most of its WAL's state by then, and a volume read cannot be cancelled, so a third reload needs more memory.
+
+**Tests.** `StateCapacityTest.reloadsAWalWhileTheVolumesOfTwoOthersAreStalled` and `reloadsAWalAfterAnotherHasStalledWhileWaitingForAStalledReload`.
+`reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` shows the remaining case, and is expected to fail.

@@ -18,4 +18,21 @@ backlog stays loaded, and the next one waits.
 
 **Tests.** `StateCapacityTest.servesAllCoordinatorsOnASurvivorThatCannotHoldAllRecoveredWals`, and `findings/fleet/coordinators-offline-beyond-capacity`.
 
-`StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` shows a remaining case, and is expected to fail.
+## During an outage of the object store
+
+`StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` shows this remaining case, and is expected to fail.
+
+**Failed attempt.** While a WAL with coordinators had no recoverer, a full broker also unloaded WALs with a backlog. It reloaded them for
+their upload once no such WAL was left. That passed the test, but an unloaded WAL neither serves nor uploads the tails of the
+partitions that have already moved. In the simulation, with one survivor:
+
+| Failed brokers | Without the attempt | With it |
+|---|---|---|
+| Five | Some coordinators are offline during the outage. All served partitions are readable | The coordinators are served within 10 s. After 5 s, about 30 of the served partitions refused reads of their tails |
+| Four, and one of their volumes stalls | Some coordinators are offline. All served partitions are readable, and uploaded after the outage | Some coordinators are offline. 32 of 117 served partitions refused reads throughout, and were not uploaded 60 s after the outage |
+
+The attempt was undone: it can leave acknowledged records unreadable and on a single volume, while the bug ends with the outage.
+A timeout would bound that, but each reload would start another flush, and a flush keeps its segments for the whole outage.
+
+A fix must drop the offline partitions of a WAL while it serves and uploads the others, which needs a recovery of part of a WAL.
+Without that, it needs the memory for one more WAL.

@@ -23,8 +23,22 @@ The constants come from the live heap of one shard after a full collection, with
 
 **Cost.** A broker with 2 GiB of heap accepts about 340,000 groups of one offset. The estimates themselves take about 200 bytes for such a group, which the table includes, and one more lookup for each committed offset.
 
-**What remains.** The reported share is exact only between brokers with the same ratio of heap to capacity. A broker whose WAL bounds its capacity understates its groups for one with a smaller heap.
-
 **Tests.** `GroupLimitTest.refusesSmallGroupsAtTheHeapLimitAndReleasesDeletedOnes` and `releasesTheHeapOfAFailedWrite`, `GroupSizesTest`, `CoordinatorStateSamplerTest`.
 
-`CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` shows a remaining case, and is expected to fail.
+## Brokers with different heaps
+
+The reported share is exact only between brokers with the same ratio of heap to capacity. A broker whose WAL bounds its capacity understates its groups for one with a smaller heap.
+`CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` shows this, and is expected to fail.
+
+| Attempt | Result |
+|---|---|
+| Every broker counts half of a partition's heap, as one whose heap bounds its capacity does | The test still fails, because the report ends at exactly full. Groups that take 1/8 of a large broker's heap capacity also count as all of it, so an equal broker with groups of its own cannot take them over |
+| The same without ending at exactly full | The test passes, and `reportsExistingStateAboveTheHeapCapacityAsExactlyFull` fails. The groups exceed their own broker's capacity, so they stay offline after its restart |
+| The same with a capacity that ignores the WAL. Not built | Placement no longer sees which WAL has room. With the default heap and WAL, the autoscaler would see 2/3 of the demand, and offsets would be refused first |
+
+Each harms fleets of equal brokers, so none was kept.
+
+**Why one size cannot be right.** Take two brokers with the same WAL and different heaps, both of which hold a WAL's worth of transactional ids.
+The controller compares a sum of sizes with one capacity for each broker. If both capacities stand for the WAL, they are equal, and any groups that the
+larger broker may hold also fit on the smaller. If they differ, then either the smaller is refused ids that it can hold, or the larger is sent more than its WAL accepts.
+A fix needs the heap as a second size in the replicated state, where it decides on moves and drains. That is a new command and a new feature level.

@@ -475,6 +475,8 @@ public final class BrokerLog implements Log {
         && reloaded.stream().allMatch(RecoveredWal::isReloadOverdue)) {
       requested.reloadTails();
     }
+    // A volume can stall while its WAL waits for another reload.
+    wals.stream().filter(RecoveredWal::needsReload).forEach(RecoveredWal::probeVolume);
   }
 
   private List<RecoveredWal> listRecoveredWals() {

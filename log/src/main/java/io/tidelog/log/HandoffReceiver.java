@@ -53,9 +53,7 @@ final class HandoffReceiver {
           response.complete(new PeerResponse.StatesStored());
           pendingResponses.removeIf(CompletableFuture::isDone);
         };
-    long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
-    if (snapshots.isEmpty()
-        || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
+    if (snapshots.isEmpty() || !checkpointer.storeSnapshots(snapshots, newTails, onDurable)) {
       newTails.forEach(WalTail::release);
       return refuseStates(request, "the request is empty or the state ring has no room");
     }

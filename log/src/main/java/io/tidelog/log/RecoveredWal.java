@@ -9,6 +9,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.WalLayout;
+import io.tidelog.wal.WalMarkers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,9 @@ final class RecoveredWal extends HeldWal {
   private long idleTickCount;
   private long reloadStartNs;
   private boolean recovering;
+
+  /** Whether the last read of {@link #probeVolume} has yet to succeed. */
+  private boolean probePending;
 
   private SegmentSource segments = new LostTails();
 
@@ -130,6 +134,7 @@ final class RecoveredWal extends HeldWal {
       idleTickCount = 0;
       if (loadPhase == LoadPhase.UNLOADED) {
         loadPhase = LoadPhase.RELOAD_REQUESTED;
+        probeVolume();
       }
     }
   }
@@ -158,8 +163,18 @@ final class RecoveredWal extends HeldWal {
     return loadPhase == LoadPhase.UNLOADED;
   }
 
+  /** A reload counts against the broker's memory, so none starts on a volume that fails reads. */
   boolean needsReload() {
-    return loadPhase == LoadPhase.RELOAD_REQUESTED;
+    return loadPhase == LoadPhase.RELOAD_REQUESTED && !probePending;
+  }
+
+  /** Makes {@link #needsReload} false until a read of the volume succeeds. */
+  void probeVolume() {
+    probePending = true;
+    context.scheduler.onCompletion(
+        WalMarkers.readMarkers(requireNonNull(reservedVolume), WalLayout.of(wal)),
+        _ -> probePending = false,
+        error -> opener.retryStep(this::probeVolume, error));
   }
 
   boolean hasReloadedPartitions() {

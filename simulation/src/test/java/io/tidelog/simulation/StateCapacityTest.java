@@ -14,6 +14,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
@@ -108,7 +109,6 @@ class StateCapacityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "capacity-5")
   void reloadsAWalWhileTheVolumesOfTwoOthersAreStalled() {
     // The healthy WAL is blocked only if it is the last one to be reloaded.
     for (int healthyIndex = 0; healthyIndex < 3; healthyIndex++) {
@@ -144,6 +144,18 @@ class StateCapacityTest {
   }
 
   @Test
+  void reloadsAWalAfterAnotherHasStalledWhileWaitingForAStalledReload() {
+    assertEquals(0, countOfflinePartitionsAfterTwoStalls(1_000));
+  }
+
+  /** The second reload starts in the first tick after the timeout of the first. */
+  @Test
+  @ExpectedFailure(bug = "capacity-5")
+  void reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads() {
+    assertEquals(0, countOfflinePartitionsAfterTwoStalls(10_100));
+  }
+
+  @Test
   void servesTheCoordinatorsOnASurvivorWhoseStateRingHoldsLittleElse() {
     var scenario = new Scenario(2, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
@@ -158,7 +170,6 @@ class StateCapacityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "capacity-2")
   void servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing() {
     var scenario = new Scenario(3, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
@@ -180,10 +191,61 @@ class StateCapacityTest {
     assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
   }
 
+  /** The reserve is 21,845 bytes. Without the earlier takeover, the coordinator would fit. */
+  @Test
+  @ExpectedFailure(bug = "capacity-2")
+  void servesACoordinatorAboveTheReserveAfterAnEarlierTakeoverHasFilledTheStateRing() {
+    var scenario = new Scenario(3, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> coordinators = createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(2));
+    createTopic(scenario, "earlier", Collections.nCopies(800, 1));
+    createTopic(scenario, "idle-0", Collections.nCopies(5_050, 0));
+    createTopic(scenario, "idle-2", Collections.nCopies(5_050, 2));
+    cluster.getReferences().clear();
+    cluster.getScheduler().runFor(1_500);
+    appendGroupRecord(cluster.getBroker(2), coordinators.getFirst(), 25_000);
+    cluster.getScheduler().runFor(500);
+    cluster.getBroker(1).killProcess(false);
+    cluster.getScheduler().runFor(3_000);
+    cluster.getBroker(2).killProcess(false);
+
+    cluster.getScheduler().runFor(2_000);
+    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+  }
+
+  @Test
+  void keepsTheCoordinatorsReserveOfTheStateRingForATakeover() {
+    var scenario = new Scenario(2, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> coordinators = createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(1));
+    createTopic(scenario, "idle", Collections.nCopies(5_400, 0));
+    cluster.getReferences().clear();
+    cluster.getScheduler().runFor(1_500);
+    appendGroupRecord(cluster.getBroker(1), coordinators.getFirst(), 10_000);
+
+    cluster.submitCommand(
+        new TopicCommand.ReassignPartitions(Map.of(coordinators.getFirst().getPartitionId(), 0)));
+    cluster.runUntil(
+        "broker 0 refuses the move",
+        () -> cluster.getBroker(0).getLog().getEventCount(LogEvent.HANDOFF_REFUSED) > 0);
+
+    cluster.getBroker(1).killProcess(false);
+    cluster.runUntil("broker 0 serves the coordinator", () -> areServed(cluster, coordinators));
+  }
+
   /** GroupStateLimit admits members up to a sixth of the ring, whatever the other state takes. */
   @Test
-  @ExpectedFailure(bug = "capacity-4")
   void recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing() {
+    verifyRestartWithMembersBesideANearlyFullStateRing(10_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "capacity-4")
+  void recoversItsOwnWalAfterMembersHaveExceededTheCoordinatorsReserve() {
+    verifyRestartWithMembersBesideANearlyFullStateRing(30_000);
+  }
+
+  private static void verifyRestartWithMembersBesideANearlyFullStateRing(int memberBytes) {
     var scenario = new Scenario(1, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions =
@@ -191,14 +253,7 @@ class StateCapacityTest {
     partitions.addAll(createTopic(scenario, "idle", Collections.nCopies(5_400, 0)));
     cluster.getReferences().removeAll(partitions);
     cluster.getScheduler().runFor(1_500);
-    MemoryRecords members =
-        MemoryRecords.withRecords(
-            Compression.NONE, new SimpleRecord(new byte[1], new byte[10_000]));
-    cluster
-        .getBroker(0)
-        .findActivePartition(partitions.getFirst().getPartitionId())
-        .appendBatch(
-            Unpooled.wrappedBuffer(members.buffer()), 0, members.sizeInBytes(), new AppendResult());
+    appendGroupRecord(cluster.getBroker(0), partitions.getFirst(), memberBytes);
     cluster.getScheduler().runFor(500);
     cluster.getBroker(0).killProcess(false);
     cluster.restartBroker(0);
@@ -244,6 +299,52 @@ class StateCapacityTest {
       scenario.produceBytes(producer, 50_000, 50_000);
       assertEquals(0, log.getEventCount(LogEvent.WAL_FAILED));
     }
+  }
+
+  /**
+   * Stalls the first of three unloaded WALs once its reload has started, and the second in the
+   * first tick after {@code delayMs}. Returns the partitions that the third still owns after 30 s.
+   */
+  private static int countOfflinePartitionsAfterTwoStalls(long delayMs) {
+    var scenario =
+        new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
+    SimulatedCluster cluster = scenario.cluster;
+    createTopic(scenario, "filler", Collections.nCopies(118, 0));
+    List<Integer> brokerIds = List.of(1, 2, 3);
+    brokerIds.forEach(id -> createTopic(scenario, "topic-" + id, Collections.nCopies(10, id)));
+    brokerIds.forEach(id -> cluster.getBroker(id).killProcess(false));
+    var log = cluster.getBroker(0).getLog();
+    cluster.runUntil(
+        "all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
+    List<Wal> wals =
+        cluster.getState().getFleet().getWals().stream()
+            .filter(wal -> log.getStatistics().unloadedHolderEpochs().contains(wal.holderEpoch()))
+            .sorted(Comparator.comparingLong(Wal::holderEpoch))
+            .toList();
+    cluster.submitCommand(
+        new TopicCommand.DeleteTopics(
+            List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
+    scenario.runUntil(() -> log.getStatistics().unloadedHolderEpochs().isEmpty());
+
+    var faults = cluster.getVolumes().getFaults();
+    scenario.runUntil(() -> log.getTickAgeNs() == 0);
+    faults.setProbability(VolumeFault.STALL, wals.get(0).volumeId(), 1);
+    cluster.getScheduler().runFor(delayMs);
+    scenario.runUntil(() -> log.getTickAgeNs() == 0);
+    faults.setProbability(VolumeFault.STALL, wals.get(1).volumeId(), 1);
+    cluster.getScheduler().runFor(30_000);
+    return cluster.getState().getPartitions().getOwnedIds(wals.get(2).walEpoch()).size();
+  }
+
+  private static void appendGroupRecord(
+      SimulatedBroker broker, ReferenceLog coordinator, int valueBytes) {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            Compression.NONE, new SimpleRecord(new byte[1], new byte[valueBytes]));
+    broker
+        .findActivePartition(coordinator.getPartitionId())
+        .appendBatch(
+            Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), new AppendResult());
   }
 
   /** Gives each of the brokers 1 to 3 a topic of 85 partitions with one batch each. */
