@@ -46,11 +46,11 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | guards-3 | See [guards-3.md](guards-3.md) | `CommandAdmissionTest.sendsStoredTopicsThatExceedAnRpcMessageWithoutPadding` |
 | J18 | Partly fixed: see [J18.md](J18.md) | `StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` |
 | tools-4 | Partly fixed: see the proof in [tools-4.md](tools-4.md) | `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused` |
-| guards-7 | Fixed as reported. The README names what remains, which was not tried | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
-| fleet-12 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
-| capacity-2 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
-| capacity-4 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` |
-| capacity-5 | Fixed as reported. The README names what remains, which was not tried | `StateCapacityTest.reloadsAWalWhileTheVolumesOfTwoOthersAreStalled` |
+| guards-7 | Fixed as reported. For the rest, see the proof in [guards-7.md](guards-7.md) | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
+| fleet-12 | Fixed as reported. The rest was tried without success: see [fleet-12.md](fleet-12.md) | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
+| capacity-2 | Partly fixed: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesACoordinatorAboveTheReserveAfterAnEarlierTakeoverHasFilledTheStateRing` |
+| capacity-4 | Partly fixed: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveExceededTheCoordinatorsReserve` |
+| capacity-5 | Partly fixed: see [capacity-5.md](capacity-5.md) | `StateCapacityTest.reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` |
 | listener-2 | See [listener-2.md](listener-2.md) | `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined` |
 | evidence-1 | Partly fixed: see [evidence-1.md](evidence-1.md) | `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup` |
 | J17 | Partly fixed: see [J17.md](J17.md) | `KeyCompactionTest.endsNoFurtherBrokerAfterThreeCrashes` |
