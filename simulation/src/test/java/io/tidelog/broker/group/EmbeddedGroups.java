@@ -3,6 +3,7 @@ package io.tidelog.broker.group;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.ClusterNodes;
@@ -55,7 +56,7 @@ public final class EmbeddedGroups {
             logAccess,
             verifier,
             clock,
-            new SingleThread(scheduler, appendFails),
+            new SingleThread(scheduler, appendFails, logAccess),
             HEAP_CAPACITY_BYTES);
     log.addListener(logAccess);
     log.addListener(service);
@@ -109,7 +110,7 @@ public final class EmbeddedGroups {
                     : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
   }
 
-  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails)
+  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails, LogAccess logAccess)
       implements CoordinatorThreads {
     @Override
     public Executor getMetadataExecutor() {
@@ -127,7 +128,8 @@ public final class EmbeddedGroups {
               offsetsLog,
               scheduler,
               time,
-              budget);
+              budget,
+              name -> TopicLookup.findTopicId(logAccess.getView(), name));
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

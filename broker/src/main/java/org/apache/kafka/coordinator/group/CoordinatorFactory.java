@@ -2,6 +2,8 @@ package org.apache.kafka.coordinator.group;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -22,7 +24,8 @@ public record CoordinatorFactory(
     GroupCoordinatorMetrics metrics,
     Timer timer,
     Time time,
-    GroupBudget budget) {
+    GroupBudget budget,
+    Function<String, Uuid> topicIdLookup) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
@@ -44,7 +47,8 @@ public record CoordinatorFactory(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
     return builder
         .withCoordinatorShardBuilderSupplier(
-            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget))
+            () ->
+                new CorrectedShardBuilder(config, groupConfigs, authorizer, budget, topicIdLookup))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)
