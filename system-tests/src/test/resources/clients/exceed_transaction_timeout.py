@@ -15,6 +15,8 @@ try:
     call = input()
     if call == "produce":
         producer.produce(name, "aborted", partition=1)
+    elif call in ("produce-again", "produce-replaced"):
+        producer.produce(name, "aborted", partition=0)
     elif call == "offsets":
         group_metadata = Consumer({"group.id": name}).consumer_group_metadata()
         producer.send_offsets_to_transaction([TopicPartition(name, 0, 1)], group_metadata, 60)

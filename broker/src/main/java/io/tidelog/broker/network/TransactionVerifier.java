@@ -17,6 +17,9 @@ public interface TransactionVerifier {
    * 12 adds them to it. Called on the log's thread; must not block, and must complete within a
    * bounded time, because the connection's later requests wait.
    *
+   * @param abortAfterTimeout whether a transaction that has timed out gets
+   *     INVALID_PRODUCER_ID_MAPPING, after which librdkafka aborts, instead of the
+   *     INVALID_PRODUCER_EPOCH that is fatal for it
    * @return the Produce error of each partition that must be refused
    */
   CompletableFuture<Map<TopicPartition, Errors>> verifyPartitions(
@@ -24,5 +27,6 @@ public interface TransactionVerifier {
       long producerId,
       short producerEpoch,
       List<TopicPartition> partitions,
-      short produceVersion);
+      short produceVersion,
+      boolean abortAfterTimeout);
 }

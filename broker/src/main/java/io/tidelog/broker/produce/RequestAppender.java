@@ -203,7 +203,8 @@ final class RequestAppender {
                 entries.getFirst().producerId,
                 entries.getFirst().producerEpoch,
                 entries.stream().map(RequestAppender::getTopicPartition).toList(),
-                operation.request.version),
+                operation.request.version,
+                operation.getProcessor().connection.getClient().isLibrdkafkaClient()),
             errors ->
                 finishVerification(
                     operation,

@@ -45,7 +45,8 @@ final class PartitionVerifier implements TransactionVerifier, OffsetCommitVerifi
       long producerId,
       short producerEpoch,
       List<TopicPartition> partitions,
-      short produceVersion) {
+      short produceVersion,
+      boolean abortAfterTimeout) {
     ClusterView view = views.get();
     Map<TopicPartition, Errors> errors = new HashMap<>();
     Map<Long, TopicPartition> partitionsById = new LinkedHashMap<>();
@@ -63,7 +64,8 @@ final class PartitionVerifier implements TransactionVerifier, OffsetCommitVerifi
             transactionalId,
             new ProducerIdentity(producerId, producerEpoch),
             List.copyOf(partitionsById.keySet()),
-            produceVersion >= FIRST_ADDING_PRODUCE_VERSION);
+            produceVersion >= FIRST_ADDING_PRODUCE_VERSION,
+            abortAfterTimeout);
     return callCoordinator(
             request, produceVersion >= FIRST_ABORTABLE_PRODUCE_VERSION, Errors.NOT_ENOUGH_REPLICAS)
         .thenApply(
@@ -86,7 +88,8 @@ final class PartitionVerifier implements TransactionVerifier, OffsetCommitVerifi
             transactionalId,
             new ProducerIdentity(producerId, producerEpoch),
             List.of(partitionId),
-            requestVersion >= FIRST_ADDING_OFFSET_COMMIT_VERSION);
+            requestVersion >= FIRST_ADDING_OFFSET_COMMIT_VERSION,
+            /* abortAfterTimeout= */ false);
     // Clients know COORDINATOR_LOAD_IN_PROGRESS here from version 2.
     Errors retriable =
         requestVersion < 2 ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.COORDINATOR_LOAD_IN_PROGRESS;

@@ -211,8 +211,15 @@ final class TransactionCoordinator {
                         .filter(id -> !record.containsPartition(id))
                         .toList()))
         .exceptionally(
-            failure ->
-                new VerifyResponse(CoordinatorTopic.toCoordinatorError(failure).code(), List.of()));
+            failure -> {
+              Errors error =
+                  request.abortAfterTimeout()
+                          && Errors.maybeUnwrapException(failure)
+                              instanceof TransactionTimedOutException
+                      ? Errors.INVALID_PRODUCER_ID_MAPPING
+                      : CoordinatorTopic.toCoordinatorError(failure);
+              return new VerifyResponse(error.code(), List.of());
+            });
   }
 
   CompletableFuture<TransactionRecord> describeTransaction(String transactionalId) {

@@ -34,9 +34,17 @@ final class TransactionRpc {
   /** The partitions on which the marker is not known to be durable. */
   record MarkerResponse(List<Long> failedPartitionIds) {}
 
-  /** With {@code add}, the partitions are added to the transaction instead of being verified. */
+  /**
+   * With {@code add}, the partitions are added to the transaction instead of being verified. With
+   * {@code abortAfterTimeout}, a producer whose epoch only a timeout has advanced gets
+   * INVALID_PRODUCER_ID_MAPPING instead of PRODUCER_FENCED.
+   */
   record VerifyRequest(
-      String transactionalId, ProducerIdentity producer, List<Long> partitionIds, boolean add) {}
+      String transactionalId,
+      ProducerIdentity producer,
+      List<Long> partitionIds,
+      boolean add,
+      boolean abortAfterTimeout) {}
 
   /** A Kafka error code, and if that is NONE, the partitions that are not in the transaction. */
   record VerifyResponse(short errorCode, List<Long> missingPartitionIds) {}

@@ -23,7 +23,7 @@ class LibrdkafkaTimeoutTest {
   @AutoClose private static final KafkaFixture FIXTURE = new KafkaFixture();
 
   @ParameterizedTest
-  @ValueSource(strings = {"produce", "offsets"})
+  @ValueSource(strings = {"produce", "produce-again", "offsets"})
   void abortsAndContinuesAfterTheTimeout(String call) throws IOException {
     assertContinuesAfter(call);
   }
@@ -40,13 +40,27 @@ class LibrdkafkaTimeoutTest {
     assertTrue(error.contains("_FENCED"), error);
   }
 
+  @Test
+  void fencesASendIfAnotherInstanceFollowedTheTimeout() throws IOException {
+    String call = "produce-replaced";
+    String error =
+        runAfterTimeout(
+            call, 1, () -> getResult(FIXTURE.getAdmin().fenceProducers(List.of(call)).all()));
+    assertTrue(error.contains("_FENCED") && error.contains("ProduceRequest"), error);
+  }
+
   private static void assertContinuesAfter(String call) throws IOException {
     var _ = runAfterTimeout(call, 0);
     assertEquals(List.of("committed"), FIXTURE.readCommittedValues(call));
   }
 
-  /** Returns the client's error output. */
   private static String runAfterTimeout(String call, int expectedExitCode) throws IOException {
+    return runAfterTimeout(call, expectedExitCode, () -> {});
+  }
+
+  /** Returns the client's error output. */
+  private static String runAfterTimeout(String call, int expectedExitCode, Runnable beforeCall)
+      throws IOException {
     Path python = Path.of("../.tools/python/bin/python");
     Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");
     FIXTURE.createTopic(call, 2);
@@ -64,6 +78,7 @@ class LibrdkafkaTimeoutTest {
               getResult(FIXTURE.getAdmin().describeTransactions(List.of(call)).description(call))
                       .state()
                   == TransactionState.COMPLETE_ABORT);
+      beforeCall.run();
 
       client.getProcess().outputWriter().append(call + "\n").flush();
 
