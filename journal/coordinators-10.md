@@ -27,3 +27,4 @@ creation time with which to compare it.
 
 **Tests.** In `CorrectedShardTest`: `hidesAnOffsetWithARequestedRetentionFromARecreatedTopic` and `keepsAnOffsetForItsRequestedRetention` for new
 commits; `hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove` and the tests after it for those of the previous release.
+`hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedBeforeTheFirstLoad` shows what remains, and is expected to fail.

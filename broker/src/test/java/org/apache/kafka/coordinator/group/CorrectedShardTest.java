@@ -4,6 +4,7 @@ import static org.apache.kafka.coordinator.group.ShardFixture.RETENTION_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tidelog.common.ExpectedFailure;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -275,6 +276,21 @@ class CorrectedShardTest {
     fixture.storeRecords(fixture.shard.cleanupGroupMetadata());
 
     fixture.topicId = NEW_TOPIC_ID;
+    assertEquals(-1, fixture.fetchOffset());
+  }
+
+  /** The stored record is the same as that of a commit in the new topic. */
+  @Test
+  @ExpectedFailure(bug = "coordinators-10")
+  void hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedBeforeTheFirstLoad() {
+    fixture.topicId = Uuid.ZERO_UUID;
+    fixture.commitOffset(1000, -1);
+    fixture.topicId = NEW_TOPIC_ID;
+    fixture.viewTopicId = NEW_TOPIC_ID;
+
+    reloadShard(NEW_TOPIC_ID);
+    fixture.runImmediateTimers();
+
     assertEquals(-1, fixture.fetchOffset());
   }
 
