@@ -37,8 +37,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | procedures-2 | Partly fixed, with a proof for its script: see [procedures-2.md](procedures-2.md) | `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether` |
 | ledger-2, isolation-2, witness-3 | The skip is fixed: see [ledger-2.md](ledger-2.md) and [witness-3.md](witness-3.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
 | ledger-5 | See the proof in [ledger-5.md](ledger-5.md) | `LibrdkafkaTimeoutTest.abortsAndContinuesAfterALateCommit`, `findings/ledger/silent_coordinator_fences_producer.py` |
-| atomicity-3 | Not tried: see [atomicity-3.md](atomicity-3.md) | `findings/atomicity/send_after_timeout_is_fatal.py` |
-| coordinators-10, witness-4 | Fixed as reported: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove`, `JobTimeCheckTest.learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm` |
+| coordinators-10, witness-4 | Fixed as reported: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedBeforeTheFirstLoad`, `JobTimeCheckTest.learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm` |
 | J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
 | J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
 | J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
@@ -74,7 +73,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J9 | Partly fixed: see [J9.md](J9.md) | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
 | J19 | See [J19.md](J19.md) | `StalledProducerThreadTest.keepsTheProducerUsableAfterABatchWasOvertaken` |
-| J20 | The client's error was not tried; [the checker is stricter](J20.md) | `findings/limits/timeout_after_purge_is_fatal.py` |
+| J20 | Tried without success: see [J20.md](J20.md) | `findings/limits/timeout_after_purge_is_fatal.py` |
 | J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
 | adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
