@@ -77,6 +77,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
 | adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
+| outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |

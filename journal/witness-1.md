@@ -9,9 +9,9 @@ and its commit gets `TRANSACTION_ABORTABLE` if they have more. The count is an a
 
 **Failed attempt.** The first fix counted lost ranges, which failed in three ways: [atomicity-2](atomicity-2.md), [quorum-1](quorum-1.md) and [quorum-2](quorum-2.md).
 
-**Cost.** One lookup for each partition of a commit, and up to 32 KiB of the 4 MiB for ACLs and other entries for each abandoned WAL, for ever. If those are full, the command fails and says so.
+**Cost.** One lookup for each partition of a commit, and up to 32 KiB of the 4 MiB for ACLs and other entries for each abandoned WAL, for ever.
 A WAL with over 4,096 partitions counts for all partitions. A transaction is also refused if the lost tail had none of its records.
 
-**Limits,** by reading. A commit that reaches the coordinator before the entry does is the case of [J34](J34.md). The command and the transaction's coordinators must be of this release.
+**Limits,** by reading. A commit that precedes the command is the case of [J34](J34.md). The command and the transaction's coordinators must be of this release.
 
 **Tests.** `AbandonWalTest.refusesToCommitATransactionThatWasOpenAtTheLoss`, which failed before the fix, and `TransactionTransitionsTest.refusesACommitOnlyAfterALossInAPartitionThatHadJoined`.

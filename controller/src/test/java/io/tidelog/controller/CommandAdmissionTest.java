@@ -12,7 +12,10 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -31,6 +34,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -71,6 +75,27 @@ final class CommandAdmissionTest {
         new BrokerCommand.OpenWal(
             applyCommand(new SupervisorCommand.AssignWal(0, brokerEpoch, volumeNumber))));
     applyCommand(createTopic(TOPIC_ID, "topic"));
+  }
+
+  @Test
+  void acceptsTheLossOfAWalAfterOtherEntriesHaveReachedTheirLimit() {
+    int entryCount = 0;
+    for (int sizeBytes = 1 << 21; sizeBytes > 0; sizeBytes /= 2) {
+      String value = "x".repeat(sizeBytes);
+      while (submitCommand(putEntry("acl/" + entryCount, value)).status() == Status.OK) {
+        entryCount++;
+      }
+    }
+    assertEquals(Status.OK, submitCommand(putEntry("acl/0", "y".repeat(1 << 21))).status());
+    ClusterView view = ClusterView.EMPTY.applyUpdate(state.getUpdate(0, 0));
+    List<Partition> partitions =
+        Collections.nCopies(1000, view.findPartition(PartitionIds.of(1, 0)));
+    Map<String, byte[]> loss =
+        Map.of(PartitionLosses.getKey(7), PartitionLosses.encodeValue(partitions, view.entries()));
+
+    assertEquals(
+        Status.OK, submitCommand(new TopicCommand.UpdateEntries(loss, List.of())).status());
+    assertEquals(1, new PartitionLosses().getLossCount(loss, PartitionIds.of(1, 0)));
   }
 
   static Stream<Arguments> listConflicts() {

@@ -606,6 +606,29 @@ class KeyCompactionTest {
   }
 
   @Test
+  void reportsNoFailureOfDeletedRecordsAfterTheNextRecord() {
+    PartitionModel model =
+        fixture.createPartition(Map.of("cleanup.policy", "compact", "segment.ms", "3600000"));
+    model.appendRecords(Compression.NONE, createRecord("a", "1"), createRecord("a", "2"));
+    fixture.uploadFlush();
+    fixture.store.corruptObject(fixture.store.getKeys().getFirst(), 65);
+    fixture.scheduler.runFor(7_200_000);
+    assertTrue(hasCompactionProblem());
+
+    fixture.controller.advanceLogStartOffset(model.partitionId, 2);
+    fixture.scheduler.runFor(600_000);
+    model.appendRecords(Compression.NONE, createRecord("a", "3"));
+    flushAndRun(600_000);
+
+    assertFalse(hasCompactionProblem());
+  }
+
+  private boolean hasCompactionProblem() {
+    return fixture.controller.listJobProblems().stream()
+        .anyMatch(problem -> problem.contains("KEY_COMPACTION"));
+  }
+
+  @Test
   @ExpectedFailure(bug = "J17")
   void endsNoFurtherBrokerAfterThreeCrashes() {
     PartitionModel fatal = fixture.createPartition(EAGER);

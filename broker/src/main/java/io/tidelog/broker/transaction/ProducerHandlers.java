@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the requests with which producers begin and end transactions. */
 final class ProducerHandlers {
+  private static final int FIRST_ABORTABLE_END_TXN_VERSION = 4;
   private static final int FIRST_NEW_EPOCH_END_TXN_VERSION = 5;
 
   private final TransactionCoordinator coordinator;
@@ -165,6 +166,12 @@ final class ProducerHandlers {
         data.committed()
             ? toErrorCode(failure, request.getVersion() >= 2)
             : toTransactionErrorCode(request, failure);
+    if (errorCode == Errors.TRANSACTION_ABORTABLE.code()
+        && request.getVersion() < FIRST_ABORTABLE_END_TXN_VERSION
+        && request.client().isJavaClient()) {
+      // An unknown error is fatal for this client. After this one, it aborts with InitProducerId.
+      return Errors.INVALID_PRODUCER_ID_MAPPING.code();
+    }
     boolean deferred =
         errorCode == Errors.INVALID_TXN_STATE.code()
             && data.committed()

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param marker the latest marker, or null if no transaction has ended
  * @param timedOut whether the prepared or completed transaction was aborted by its timeout
  * @param lossCount the losses that the partitions of the ongoing transaction had when they joined
- *     it, or null if none is ongoing or an earlier release began it
+ *     it. It is 0 if none is ongoing, and omits the partitions that an earlier release stored
  */
 @Stored("transaction-record")
 record TransactionRecord(
@@ -36,7 +36,7 @@ record TransactionRecord(
     long startTimeMs,
     long updateTimeMs,
     boolean timedOut,
-    @Nullable Integer lossCount) {
+    int lossCount) {
 
   private static final RecordCodec<TransactionRecord> CODEC =
       RecordCodec.of(TransactionRecord.class);
@@ -104,7 +104,7 @@ record TransactionRecord(
         startTimeMs,
         nowMs,
         timedOut,
-        /* lossCount= */ null);
+        /* lossCount= */ 0);
   }
 
   TransactionRecord markTimedOut() {

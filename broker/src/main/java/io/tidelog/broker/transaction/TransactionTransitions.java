@@ -80,11 +80,10 @@ final class TransactionTransitions {
             .sorted()
             .distinct()
             .toList();
-    Integer lossCount = current.state() == State.ONGOING ? current.lossCount() : Integer.valueOf(0);
-    if (lossCount != null) {
-      lossCount +=
-          sumLosses(partitionIds.stream().distinct().filter(id -> !current.containsPartition(id)));
-    }
+    int lossCount =
+        current.lossCount()
+            + sumLosses(
+                partitionIds.stream().distinct().filter(id -> !current.containsPartition(id)));
     return new TransactionRecord(
         State.ONGOING,
         producer,
@@ -173,8 +172,7 @@ final class TransactionTransitions {
       ProducerIdentity markerIdentity,
       ProducerIdentity next,
       ProducerIdentity previous) {
-    Integer lossCount = current.lossCount();
-    if (commit && lossCount != null && sumLosses(current.partitionIds().stream()) > lossCount) {
+    if (commit && sumLosses(current.partitionIds().stream()) > current.lossCount()) {
       throw Errors.TRANSACTION_ABORTABLE.exception(
           "A partition lost offsets during the transaction");
     }
@@ -195,7 +193,7 @@ final class TransactionTransitions {
         current.state() == State.ONGOING ? current.startTimeMs() : nowMs,
         nowMs,
         /* timedOut= */ false,
-        /* lossCount= */ null);
+        /* lossCount= */ 0);
   }
 
   private int sumLosses(Stream<Long> partitionIds) {
@@ -223,6 +221,6 @@ final class TransactionTransitions {
         -1,
         wallClockMs.getAsLong(),
         /* timedOut= */ false,
-        /* lossCount= */ null);
+        /* lossCount= */ 0);
   }
 }

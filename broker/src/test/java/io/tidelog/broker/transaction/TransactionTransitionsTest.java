@@ -44,6 +44,18 @@ class TransactionTransitionsTest {
   }
 
   @Test
+  void refusesACommitAfterALossIfThePreviousReleaseBeganTheTransaction() {
+    var stored =
+        new TransactionRecord(
+            State.ONGOING, FIRST, ProducerIdentity.NONE, List.of(9L), null, 1000, 0, 0, false, 0);
+    TransactionRecord extended = rules.addPartitions(stored, FIRST, List.of(3L, 7L));
+    assertEquals(State.PREPARE_COMMIT, rules.endWithSameEpoch(extended, FIRST, true).state());
+
+    lossCounts.put(7L, 1);
+    assertError(Errors.TRANSACTION_ABORTABLE, () -> rules.endWithSameEpoch(extended, FIRST, true));
+  }
+
+  @Test
   void givesNoIdentityTwiceForAnExpectedIdentityThatTheIdNeverHad() {
     var claimed = new ProducerIdentity(0, (short) 0);
     TransactionRecord first = rules.initializeProducer(null, claimed, 1000);

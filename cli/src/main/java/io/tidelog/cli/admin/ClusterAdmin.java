@@ -1,5 +1,7 @@
 package io.tidelog.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoopGroup;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -71,12 +74,26 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns the result of {@code command}, or throws if the controller refuses it. */
   @CanIgnoreReturnValue
   public CommandResult submitCommand(Command command) {
-    CommandResult result =
-        awaitResult(
-            command instanceof ConditionalCommand conditional
-                    && conditional.precondition().equals(Precondition.NONE)
-                ? ConditionalSubmission.submitCommand(client, conditional)
-                : client.submitCommand(command));
+    return submitCommand(command, Duration.ZERO);
+  }
+
+  /** Submits {@code command} again while it is UNAVAILABLE, for up to {@code retryTimeout}. */
+  @CanIgnoreReturnValue
+  public CommandResult submitCommand(Command command, Duration retryTimeout) {
+    var lastResult = new AtomicReference<CommandResult>();
+    Polling.pollUntil(
+        retryTimeout,
+        () -> {
+          CommandResult attempt =
+              awaitResult(
+                  command instanceof ConditionalCommand conditional
+                          && conditional.precondition().equals(Precondition.NONE)
+                      ? ConditionalSubmission.submitCommand(client, conditional)
+                      : client.submitCommand(command));
+          lastResult.set(attempt);
+          return attempt.status() != CommandResult.Status.UNAVAILABLE;
+        });
+    CommandResult result = requireNonNull(lastResult.get());
     if (result.status() != CommandResult.Status.OK) {
       throw new OperationException("The controller refused the command: " + result.message() + ".");
     }

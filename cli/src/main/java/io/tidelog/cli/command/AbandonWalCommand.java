@@ -95,7 +95,8 @@ public final class AbandonWalCommand implements Runnable {
       }
       publishLoss(admin, wal.walEpoch());
       admin.submitCommand(
-          new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)));
+          new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)),
+          timeoutOption.getTimeout());
       Polling.waitUntil(
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
           timeoutOption.getTimeout(),
@@ -112,8 +113,9 @@ public final class AbandonWalCommand implements Runnable {
    */
   private static void publishLoss(ClusterAdmin admin, long walEpoch) {
     String key = PartitionLosses.getKey(walEpoch);
-    if (!admin.fetchView().entries().containsKey(key)) {
-      byte[] value = PartitionLosses.encodeValue(admin.listWalPartitions(walEpoch));
+    Map<String, byte[]> entries = admin.fetchView().entries();
+    if (!entries.containsKey(key)) {
+      byte[] value = PartitionLosses.encodeValue(admin.listWalPartitions(walEpoch), entries);
       admin.submitCommand(new TopicCommand.UpdateEntries(Map.of(key, value), List.of()));
     }
   }

@@ -6,6 +6,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -52,6 +53,7 @@ public final class Supervisor implements AutoCloseable {
   private final Balancer balancer;
   private final Autoscaler autoscaler;
   private final TopicDeletionMonitor deletions;
+  private final LossPropagation losses;
   private final CapacityEstimator capacities;
   private final StallReports stalls;
   private final UploadMonitor uploads;
@@ -102,6 +104,8 @@ public final class Supervisor implements AutoCloseable {
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
     deletions = new TopicDeletionMonitor(context);
+    losses = new LossPropagation(context, deletions::getAppliedVersion);
+    losses.requireVersion(state.getVersion());
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, provisioner);
   }
 
@@ -139,6 +143,9 @@ public final class Supervisor implements AutoCloseable {
 
   /** Returns the answer to a command that should not be submitted, or null. */
   public @Nullable CommandResult findRefusal(Command command) {
+    if (command instanceof OperatorCommand.AbandonWal) {
+      return losses.findRefusal(state.getVersion());
+    }
     if (!(command instanceof BrokerCommand.RetireSlowWal(long walEpoch))) {
       return stateRings.findRefusal(command, state);
     }
@@ -188,6 +195,8 @@ public final class Supervisor implements AutoCloseable {
       }
       case TopicCommand.BeginTopicDeletions _, TopicCommand.DeleteTopics _ ->
           deletions.onDeletionsChanged();
+      case TopicCommand.UpdateEntries update when PartitionLosses.isLossUpdate(update.updates()) ->
+          losses.requireVersion(result.version());
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;

@@ -39,6 +39,10 @@ final class TopicDeletionMonitor {
     }
   }
 
+  long getAppliedVersion(int brokerId) {
+    return appliedVersionsByBrokerId.getOrDefault(brokerId, 0L);
+  }
+
   void onDeletionsChanged() {
     deletingTopics = null;
     appliedVersionsByBrokerId.keySet().removeIf(id -> context.getFleet().findBroker(id) == null);
@@ -51,7 +55,7 @@ final class TopicDeletionMonitor {
     long appliedVersion =
         context.getFleet().getBrokers().stream()
             .filter(Broker::isRunning)
-            .mapToLong(broker -> appliedVersionsByBrokerId.getOrDefault(broker.brokerId(), 0L))
+            .mapToLong(broker -> getAppliedVersion(broker.brokerId()))
             .min()
             .orElse(Long.MAX_VALUE);
     Set<Integer> unfencedTopicNumbers =

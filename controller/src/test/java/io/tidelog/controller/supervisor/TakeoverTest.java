@@ -3,14 +3,17 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -195,6 +198,27 @@ class TakeoverTest {
     assertEquals(70, fleet.describeCluster().unavailablePartitionCount());
     fleet.walLossStored = true;
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 1000);
+  }
+
+  @Test
+  void refusesToAbandonAWalUntilEveryRunningBrokerHasItsLoss() {
+    fleet.volumes.destroyVolume(wal.volumeId());
+    killVictimAndGetRecovererId();
+    fleet.applyCommand(
+        new TopicCommand.UpdateEntries(
+            Map.of(PartitionLosses.getKey(wal.walEpoch()), new byte[0]), List.of()));
+    long version = fleet.describeCluster().version();
+    Supervisor supervisor = fleet.getSupervisor();
+    for (int brokerId = 0; brokerId < VICTIM_ID; brokerId++) {
+      supervisor.onUpdatePoll(brokerId, brokerId == 3 ? version - 1 : version);
+    }
+    var abandonment = new OperatorCommand.AbandonWal(wal.walEpoch());
+
+    assertEquals(
+        "Brokers [3] have neither learned of the loss nor been fenced",
+        supervisor.findRefusal(abandonment).message());
+    supervisor.onUpdatePoll(3, version);
+    assertNull(supervisor.findRefusal(abandonment));
   }
 
   @Test

@@ -25,8 +25,16 @@ public final class PartitionLosses {
     return KEY_PREFIX + walEpoch;
   }
 
-  public static byte[] encodeValue(List<Partition> partitions) {
-    if (partitions.size() > MAX_LISTED_COUNT) {
+  /** Returns whether all of {@code updates}, and at least one, are entries of this class. */
+  public static boolean isLossUpdate(Map<String, byte[]> updates) {
+    return !updates.isEmpty()
+        && updates.keySet().stream().allMatch(key -> key.startsWith(KEY_PREFIX));
+  }
+
+  /** A list that does not fit beside {@code entries} is replaced by {@link #ALL_PARTITIONS} too. */
+  public static byte[] encodeValue(List<Partition> partitions, Map<String, byte[]> entries) {
+    long freeBytes = EntrySizes.MAX_UNRESERVED_BYTES - EntrySizes.sumSizes(entries, "");
+    if (partitions.size() > Math.min(MAX_LISTED_COUNT, freeBytes / Long.BYTES)) {
       return ByteBuffer.allocate(Long.BYTES).putLong(ALL_PARTITIONS).array();
     }
     ByteBuffer value = ByteBuffer.allocate(Long.BYTES * partitions.size());

@@ -4,6 +4,8 @@ import static io.tidelog.metadata.state.CommandRefusedException.requireCondition
 
 import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.EntrySizes;
+import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -14,6 +16,7 @@ import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -61,6 +64,10 @@ public final class AdmissionRules {
         case HistoryCommand.FinishJob finish ->
             finish.policiesByTopicNumber().forEach(this::checkPolicy);
         case SupervisorCommand.RemoveBroker remove -> checkRemoval(remove.brokerId());
+        case TopicCommand.UpdateEntries update -> {
+          checkPrecondition(update);
+          checkEntryReserve(update);
+        }
         default -> checkPrecondition(command);
       }
       return null;
@@ -113,6 +120,21 @@ public final class AdmissionRules {
           "Topic %s keeps more records than when the job was planned",
           topic.name());
     }
+  }
+
+  private void checkEntryReserve(TopicCommand.UpdateEntries update) {
+    Map<String, byte[]> entries = tables.topics.getEntries();
+    long sizeBytes =
+        EntrySizes.sumSizes(
+            TopicTransitions.mergeMaps(entries, update.updates(), update.removedKeys()), "");
+    requireCondition(
+        sizeBytes <= EntrySizes.MAX_UNRESERVED_BYTES
+            || sizeBytes <= EntrySizes.sumSizes(entries, "")
+            || PartitionLosses.isLossUpdate(update.updates()),
+        Status.INVALID,
+        "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
+        sizeBytes,
+        EntrySizes.MAX_UNRESERVED_BYTES);
   }
 
   private void checkRemoval(int brokerId) {

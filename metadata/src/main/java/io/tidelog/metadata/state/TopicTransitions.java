@@ -4,6 +4,7 @@ import static io.tidelog.metadata.state.CommandRefusedException.requireCondition
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.ReplicationFactors;
@@ -36,7 +37,6 @@ final class TopicTransitions {
   private static final int MAX_CREATED_PARTITION_COUNT = 100_000;
   private static final int MAX_NAME_LENGTH = 249;
   private static final int MAX_CONFIG_LENGTH = 16 << 10;
-  private static final int MAX_ENTRIES_SIZE_BYTES = 4 << 20;
 
   private final Tables tables;
   private final TopicTable topics;
@@ -228,30 +228,24 @@ final class TopicTransitions {
         .maxBytesByKeyPrefix()
         .forEach(
             (prefix, maxBytes) -> {
-              long prefixBytes = sumSizes(entries, prefix);
+              long prefixBytes = EntrySizes.sumSizes(entries, prefix);
               requireCondition(
-                  prefixBytes <= Math.max(maxBytes, sumSizes(topics.getEntries(), prefix)),
+                  prefixBytes
+                      <= Math.max(maxBytes, EntrySizes.sumSizes(topics.getEntries(), prefix)),
                   Status.INVALID,
                   "The entries under %s would take %d bytes; the maximum is %d",
                   prefix,
                   prefixBytes,
                   maxBytes);
             });
-    long sizeBytes = sumSizes(entries, "");
+    long sizeBytes = EntrySizes.sumSizes(entries, "");
     requireCondition(
-        sizeBytes <= MAX_ENTRIES_SIZE_BYTES,
+        sizeBytes <= EntrySizes.MAX_TOTAL_BYTES,
         Status.INVALID,
         "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
         sizeBytes,
-        MAX_ENTRIES_SIZE_BYTES);
+        EntrySizes.MAX_TOTAL_BYTES);
     new TopicDefaultTransitions(tables).replaceEntries(entries);
-  }
-
-  private static long sumSizes(Map<String, byte[]> entries, String keyPrefix) {
-    return entries.entrySet().stream()
-        .filter(entry -> entry.getKey().startsWith(keyPrefix))
-        .mapToLong(entry -> entry.getKey().length() + entry.getValue().length)
-        .sum();
   }
 
   private void setReplicationFactors(Map<Long, Integer> factorByPartitionId) {

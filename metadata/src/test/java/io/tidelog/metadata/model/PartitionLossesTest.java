@@ -41,6 +41,7 @@ class PartitionLossesTest {
     return PartitionLosses.encodeValue(
         LongStream.range(startId, endId)
             .mapToObj(id -> new Partition(id, 0, 7, null, 0, List.of()))
-            .toList());
+            .toList(),
+        Map.of());
   }
 }

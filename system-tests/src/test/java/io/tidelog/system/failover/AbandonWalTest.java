@@ -11,6 +11,7 @@ import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.failover.RecordingProducer.Library;
 import io.tidelog.tools.client.ConsumerClient;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
@@ -40,7 +42,12 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -415,6 +422,7 @@ class AbandonWalTest {
         }
       }
       fixture.moveTopic(Topic.TRANSACTION_STATE, 1);
+      assertEquals(Errors.INVALID_PRODUCER_ID_MAPPING, commitAsEarlierJavaClient(fixture));
       assertThrows(TransactionAbortableException.class, producer::commitTransaction);
 
       producer.abortTransaction();
@@ -424,6 +432,35 @@ class AbandonWalTest {
       producer.commitTransaction();
       consumer.assign(List.of(new TopicPartition("healthy", 0)));
       assertEquals("whole", KafkaClients.pollRecords(consumer, 1).getFirst().value());
+    }
+  }
+
+  /** Sends version 3 of EndTxn, for which TRANSACTION_ABORTABLE is fatal, to broker 1. */
+  private static Errors commitAsEarlierJavaClient(FailoverFixture fixture) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()));
+        var client = new WireClient(fixture.cluster.getKafkaAddress(1))) {
+      var transaction = admin.describeTransactions(List.of("open")).description("open").get();
+      var _ =
+          client.callBroker(
+              new ApiVersionsRequestData()
+                  .setClientSoftwareName("apache-kafka-java")
+                  .setClientSoftwareVersion("2.8.2"),
+              3);
+      var commit =
+          new EndTxnRequestData()
+              .setTransactionalId("open")
+              .setProducerId(transaction.producerId())
+              .setProducerEpoch((short) transaction.producerEpoch())
+              .setCommitted(true);
+      var error = new AtomicReference<Errors>();
+      TestCluster.waitUntil(
+          "EndTxn has no retriable error",
+          () -> {
+            EndTxnResponseData response = client.callBroker(commit, 3);
+            error.set(Errors.forCode(response.errorCode()));
+            return !(error.get().exception() instanceof RetriableException);
+          });
+      return error.get();
     }
   }
 

@@ -62,7 +62,9 @@ final class KeyCompactionPlanner {
       }
       PartitionIndex index = indexes.describePartition(history.partitionId());
       List<Extent> foldable = index.decodeFoldableExtents();
-      if (isDue(history, CleanerState.of(history.root(), foldable), policy, request)) {
+      // Only the result of a pass clears or confirms a failure.
+      if (jobs.getFailureCount(key) > 0
+          || isDue(history, CleanerState.of(history.root(), foldable), policy, request)) {
         oldestPassTimeMs = passTimeMs;
         job =
             new MaintenanceJob.KeyCompaction(
