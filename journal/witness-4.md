@@ -11,12 +11,21 @@ expires. Each broker also reports its latest outages, so a new leader and a rest
 **Cost.** For `delete.retention.ms` after an outage or an election, tombstones and markers stay longer by its duration and about 40 s.
 `ExchangeTime` and the job each have an appended component, which the previous release ignores.
 
-**Limits, by reading.** A pass on a broker of the previous release is unprotected. A new leader learns no outage of a
-process that has ended. The leader notices a silence after 10 s, which matters only if `delete.retention.ms` is below about 40 s.
-No fix was tried for an ended process. It needs outages in the replicated state, and therefore a new command and feature level.
-A leader that assumed the worst instead would expire no horizon for `delete.retention.ms` after each election.
+**A broker that has ended.** Only that broker and the former leader knew of its outage, so a new leader counted 11 s of 65 s.
+The leader now returns its list of outages with the time (`OutageHistory`), and every broker and controller passes its copy to the next leader.
+The time from the newest copy to the new term counts as an outage too. If no node has a copy, the leader assumes an outage of one hour.
+This needs no stored command and no feature level.
 
-**Tests.** `DelayedKeyCompactionTest.keepsATombstoneForItsRetentionAfterTheOwnerWasCutOff`,
-`JobTimeCheckTest.expiresNoHorizonWhileARunningBrokerIsSilent` and `learnsOfAnOutageBeforeItsTermFromTheBrokers`,
-and `findings/witness/cut_owner_hides_tombstone.py`.
-`JobTimeCheckTest.learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm` is expected to fail: the new leader counts 11 s of an outage of 65 s.
+An unlimited assumption was rejected: a cluster that restarts once per `delete.retention.ms` would never remove a tombstone.
+
+It costs an appended component in `ExchangeTime` and in its answer, up to about 800 bytes in each answer. Earlier elections now stay counted, at about 11 s each.
+For `delete.retention.ms` after a restart of all nodes, or after the first election of a leader of this release, tombstones and markers stay up to an hour longer.
+
+**Limits.** Outages of over an hour count as one hour if all nodes restart together during them, or within `delete.retention.ms` afterwards.
+By reading, a pass on a broker of the previous release is unprotected, and the leader notices a silence after 10 s,
+which matters only if `delete.retention.ms` is below about 40 s.
+
+**Tests.** `DelayedKeyCompactionTest.keepsATombstoneForItsRetentionAfterTheOwnerWasCutOff`, `findings/witness/cut_owner_hides_tombstone.py`, and in `JobTimeCheckTest`:
+`expiresNoHorizonWhileARunningBrokerIsSilent`, `learnsOfAnOutageBeforeItsTermFromTheBrokers`, `learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm`,
+`countsTheTimeWithoutALeaderAfterEveryBrokerHasRestarted`, `keepsAnOutageThroughARollingRestartWithDelayedMessages` and
+`assumesAnOutageOfAnHourAfterEveryNodeHasRestarted`. `learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` is expected to fail.

@@ -1,8 +1,13 @@
 package io.tidelog.controller;
 
+import io.tidelog.metadata.protocol.ClockQuery.Outage;
+import io.tidelog.metadata.protocol.ClockQuery.OutageHistory;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The periods in which a running broker did not reach the leader, and may therefore have served an
@@ -11,8 +16,17 @@ import java.util.TreeMap;
 final class BrokerOutages {
   private static final int MAX_PERIOD_COUNT = 64;
 
+  /**
+   * The outage that is assumed before a term if no node has a history. Without a limit, a cluster
+   * that restarts once per delete.retention.ms would keep its tombstones forever.
+   */
+  private static final long ASSUMED_OUTAGE_MS = 3_600_000;
+
   /** Disjoint periods. */
   private final TreeMap<Long, Long> endTimesByStartTimeMs = new TreeMap<>();
+
+  /** The time up to which the earlier leaders' outages are known, or null without a history. */
+  private @Nullable Long historyEndTimeMs;
 
   private long lastCompleteTimeMs;
   private boolean complete;
@@ -23,12 +37,45 @@ final class BrokerOutages {
     if (allReported) {
       lastCompleteTimeMs = timeMs;
     } else {
-      addPeriod(lastCompleteTimeMs - ClockReports.REPORT_TIMEOUT_MS, timeMs);
+      addPeriod(endTimesByStartTimeMs, lastCompleteTimeMs - ClockReports.REPORT_TIMEOUT_MS, timeMs);
     }
   }
 
-  /** Adding a period again has no effect. It may precede the term. */
-  void addPeriod(long startTimeMs, long endTimeMs) {
+  /** Adding an outage again has no effect. It may precede the term. */
+  void addOutages(long timeMs, List<Outage> outages) {
+    for (Outage outage : outages) {
+      long endTimeMs = timeMs - outage.ageMs();
+      addPeriod(endTimesByStartTimeMs, endTimeMs - outage.durationMs(), endTimeMs);
+    }
+  }
+
+  /** {@code history} is that of an earlier leader, with ages as of {@code timeMs}. */
+  void addHistory(long timeMs, @Nullable OutageHistory history) {
+    if (history != null) {
+      addOutages(timeMs, history.outages());
+      long endTimeMs = timeMs - history.ageMs();
+      historyEndTimeMs =
+          historyEndTimeMs == null ? endTimeMs : Math.max(historyEndTimeMs, endTimeMs);
+    }
+  }
+
+  /** A silence that started after {@code oldestReportTimeMs} may not have been observed yet. */
+  OutageHistory createHistory(long timeMs, long oldestReportTimeMs) {
+    return new OutageHistory(listOutages(timeMs), timeMs - oldestReportTimeMs);
+  }
+
+  /** A broker that has ended since may have served between the history's end and this term. */
+  private List<Outage> listOutages(long timeMs) {
+    var periods = new TreeMap<>(endTimesByStartTimeMs);
+    addPeriod(
+        periods, historyEndTimeMs == null ? -ASSUMED_OUTAGE_MS : Math.min(historyEndTimeMs, 0), 0);
+    return periods.entrySet().stream()
+        .map(period -> new Outage(period.getValue() - period.getKey(), timeMs - period.getValue()))
+        .toList();
+  }
+
+  private static void addPeriod(
+      NavigableMap<Long, Long> endTimesByStartTimeMs, long startTimeMs, long endTimeMs) {
     for (Iterator<Map.Entry<Long, Long>> periods = endTimesByStartTimeMs.entrySet().iterator();
         periods.hasNext(); ) {
       Map.Entry<Long, Long> period = periods.next();
@@ -55,9 +102,9 @@ final class BrokerOutages {
       return Long.MAX_VALUE;
     }
     long durationMs =
-        endTimesByStartTimeMs.entrySet().stream()
-            .filter(period -> timeMs - period.getValue() <= windowMs)
-            .mapToLong(period -> period.getValue() - period.getKey())
+        listOutages(timeMs).stream()
+            .filter(outage -> outage.ageMs() <= windowMs)
+            .mapToLong(Outage::durationMs)
             .sum();
     return durationMs == 0 ? 0 : durationMs + marginMs;
   }

@@ -82,7 +82,7 @@ final class ClockAgreement {
 
   ClockQuery.AgreedTime readTime() {
     List<Report> reports = clockReports.listReports();
-    return createAnswer(findAgreement(reports), reports);
+    return createAnswer(findAgreement(reports), reports, null);
   }
 
   /** See {@link BrokerOutages#computeDurationMs}. */
@@ -98,18 +98,18 @@ final class ClockAgreement {
 
   private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
     observeBrokers();
+    long termAgeMs = clockReports.getLeaderTime().termAgeMs();
     if (request.reporterId() >= 0) {
-      for (ClockQuery.Outage outage : request.outages()) {
-        long endTimeMs = clockReports.getLeaderTime().termAgeMs() - outage.ageMs();
-        outages.addPeriod(endTimeMs - outage.durationMs(), endTimeMs);
-      }
+      outages.addOutages(termAgeMs, request.outages());
     }
+    ClockQuery.OutageHistory history = null;
     if (request.hostId().isEmpty()) {
       brokers.get().stream()
           .filter(broker -> broker.brokerId() == request.reporterId())
           .forEach(broker -> clockReports.addReport(request, broker.hostId()));
-    } else {
-      clockReports.addReport(request, request.hostId());
+    } else if (clockReports.addReport(request, request.hostId())) {
+      outages.addHistory(termAgeMs, request.outageHistory());
+      history = outages.createHistory(termAgeMs, clockReports.getOldestReportTimeMs());
     }
     List<Report> reports = clockReports.listReports();
     Agreement agreement = findAgreement(reports);
@@ -117,22 +117,24 @@ final class ClockAgreement {
     if (agreement == null
         || (!agreement.votes().hasMajority()
             && !getReporterIds(reports).contains(request.reporterId()))) {
-      return createAnswer(null, reports);
+      return createAnswer(null, reports, history);
     }
-    long termAgeMs = clockReports.getLeaderTime().termAgeMs();
     if (termAgeMs - warningTermAgeMs >= WARNING_INTERVAL_MS) {
       for (String problem : listProblems(agreement)) {
         LOG.warn("{}", problem);
         warningTermAgeMs = termAgeMs;
       }
     }
-    return createAnswer(agreement, reports);
+    return createAnswer(agreement, reports, history);
   }
 
-  private ClockQuery.AgreedTime createAnswer(@Nullable Agreement agreement, List<Report> reports) {
+  private ClockQuery.AgreedTime createAnswer(
+      @Nullable Agreement agreement,
+      List<Report> reports,
+      ClockQuery.@Nullable OutageHistory history) {
     ClockQuery.LeaderTime leaderTime = clockReports.getLeaderTime();
     if (agreement == null) {
-      return new ClockQuery.AgreedTime(0, 0, leaderTime, null, false);
+      return new ClockQuery.AgreedTime(0, 0, leaderTime, null, false, history);
     }
     TimeBounds bounds = agreement.bounds();
     long expiryTimeMs = computeExpiryTimeMs(agreement, reports);
@@ -141,7 +143,8 @@ final class ClockAgreement {
         expiryTimeMs,
         leaderTime,
         bounds,
-        agreement.confirmed());
+        agreement.confirmed(),
+        history);
   }
 
   /** Returns null while too few hosts have reported. */

@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClockQuery.ExchangeTime;
@@ -59,12 +60,14 @@ final class ClockReports {
         termStartTimeNs, TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - termStartTimeNs));
   }
 
-  void addReport(ExchangeTime request, String hostId) {
+  /** Returns false if the report is ignored because of its delay. */
+  @CanIgnoreReturnValue
+  boolean addReport(ExchangeTime request, String hostId) {
     long termAgeMs = getLeaderTime().termAgeMs();
     long maxDelayMs = computeMaxDelayMs(request, termAgeMs);
     arrivalsByReporterId.put(request.reporterId(), new Arrival(request, termAgeMs));
     if (maxDelayMs > ClockQuery.MAX_DELAY_MS) {
-      return;
+      return false;
     }
     Report previous = reportsByReporterId.get(request.reporterId());
     Report expected = previous == null ? null : previous.advanceTime(termAgeMs);
@@ -87,6 +90,12 @@ final class ClockReports {
                 ? null
                 : addDelay(reference, delayMs, expected == null ? null : expected.reference()),
             termAgeMs));
+    return true;
+  }
+
+  /** Returns the term's age at the oldest report that {@link #listReports} last returned. */
+  long getOldestReportTimeMs() {
+    return reportsByReporterId.values().stream().mapToLong(Report::termAgeMs).min().orElse(0);
   }
 
   /** Returns the recent reports, advanced to the present. */

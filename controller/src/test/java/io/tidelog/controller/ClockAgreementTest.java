@@ -456,7 +456,7 @@ final class ClockAgreementTest {
         .getLeader()
         .answerQuery(
             new ClockQuery.ExchangeTime(
-                brokerId, wallTimeMs, wallTimeMs, "", null, null, "", 0, List.of()));
+                brokerId, wallTimeMs, wallTimeMs, "", null, null, "", 0, List.of(), null));
   }
 
   /** Runs for {@code durationMs}, and checks each bound's difference from the true time. */

@@ -8,6 +8,7 @@ import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
@@ -108,7 +109,6 @@ final class JobTimeCheckTest {
 
   /** Only the silent broker and the former leader knew of the outage. */
   @Test
-  @ExpectedFailure(bug = "witness-4")
   void learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm() {
     var cluster = new ClockFixture(3, 3, 4);
     cluster.scheduler.runFor(60_000);
@@ -122,6 +122,96 @@ final class JobTimeCheckTest {
 
     long outageMs = getOutageMs(cluster);
     assertTrue(outageMs >= 65_000, "outageMs=" + outageMs + " is below the silence of 65000 ms");
+  }
+
+  @Test
+  void countsTheTimeWithoutALeaderAfterEveryBrokerHasRestarted() {
+    var cluster = new ClockFixture(3, 3);
+    cluster.scheduler.runFor(60_000);
+    cluster.endTerm();
+    cluster.scheduler.runFor(65_000);
+    cluster.startBroker(0, 3);
+
+    cluster.electLeader(1);
+    cluster.scheduler.runFor(5000);
+
+    assertOutageAbout(65_000, cluster);
+  }
+
+  @Test
+  void keepsAnOutageThroughARollingRestartWithDelayedMessages() {
+    var cluster = new ClockFixture(3, 3, 4);
+    cluster.messageDelayMs = () -> 50;
+    cluster.scheduler.runFor(1_000_000);
+    cluster.stopNode(1);
+    cluster.scheduler.runFor(200_000);
+    cluster.fenceBroker(1);
+
+    cluster.startBroker(0, 3);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.startController(nodeId);
+      cluster.electLeader((nodeId + 1) % 3);
+      cluster.scheduler.runFor(200_000);
+    }
+
+    // Each election adds about 11 s.
+    long outageMs = cluster.getLeader().computeOutageDurationMs(900_000, 0);
+    assertTrue(outageMs >= 200_000 && outageMs < 245_000, "outageMs=" + outageMs);
+  }
+
+  @Test
+  void ignoresTheAgeOfAnOlderHistory() {
+    var cluster = new ClockFixture(3, 3);
+    cluster.scheduler.runFor(60_000);
+    cluster.electLeader(1);
+    cluster.scheduler.runFor(60_000);
+    cluster.electLeader(2);
+    cluster.scheduler.runFor(5000);
+    ClockAgreement leader = cluster.getLeader();
+
+    leader.answerQuery(
+        new ClockQuery.ExchangeTime(
+            ClockQuery.getControllerReporterId(0),
+            cluster.scheduler.getWallTimeMs(),
+            0,
+            "h0",
+            leader.readTime().leaderTime(),
+            null,
+            "",
+            0,
+            List.of(),
+            new ClockQuery.OutageHistory(List.of(), 100_000)));
+
+    assertOutageAbout(0, cluster);
+  }
+
+  @Test
+  void assumesAnOutageOfAnHourAfterEveryNodeHasRestarted() {
+    ClockFixture cluster = restartNodesAfterOutage(65_000);
+
+    assertOutageAbout(3_600_000, cluster);
+    cluster.scheduler.runFor(20_000);
+    assertEquals(0, getOutageMs(cluster));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "witness-4")
+  void learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted() {
+    long outageMs = getOutageMs(restartNodesAfterOutage(7_200_000));
+
+    assertTrue(outageMs >= 7_200_000, "outageMs=" + outageMs + " is below 7200000 ms");
+  }
+
+  private static ClockFixture restartNodesAfterOutage(long outageMs) {
+    var cluster = new ClockFixture(1, 1);
+    cluster.scheduler.runFor(60_000);
+    cluster.endTerm();
+    cluster.scheduler.runFor(outageMs);
+    cluster.startBroker(0, 1);
+    cluster.startController(0);
+    cluster.electLeader(0);
+    cluster.scheduler.runFor(5000);
+    return cluster;
   }
 
   private static void assertOutageAbout(long expectedMs, ClockFixture cluster) {

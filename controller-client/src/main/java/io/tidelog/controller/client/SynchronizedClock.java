@@ -6,6 +6,7 @@ import io.tidelog.common.SteadyClock;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClockQuery.AgreedTime;
 import io.tidelog.metadata.protocol.ClockQuery.LeaderTime;
+import io.tidelog.metadata.protocol.ClockQuery.OutageHistory;
 import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ public final class SynchronizedClock implements ClusterClock {
   private @Nullable SteadyClock steadyClock;
   private @Nullable Sample<LeaderTime> leaderTime;
   private @Nullable Sample<TimeBounds> reference;
+  private @Nullable Sample<OutageHistory> outageHistory;
+  private long historyTermStartTimeNs;
 
   private SynchronizedClock(
       int reporterId,
@@ -135,7 +138,8 @@ public final class SynchronizedClock implements ClusterClock {
                 reference == null ? null : reference.value().addElapsedTime(getAgeMs(reference)),
                 bootId,
                 bootTimeMs,
-                listOutages())),
+                listOutages(),
+                findEarlierHistory(sentLeaderTime))),
         answer -> {
           long delayMs = applyAnswer(answer, sendTimeNs) ? EXCHANGE_INTERVAL_MS : RETRY_DELAY_MS;
           LeaderTime answered = answer.leaderTime();
@@ -157,6 +161,12 @@ public final class SynchronizedClock implements ClusterClock {
     long timeNs = scheduler.getTimeNs();
     leaderTime = answer.leaderTime() == null ? null : new Sample<>(answer.leaderTime(), timeNs);
     long maxDelayMs = TimeUnit.NANOSECONDS.toMillis(timeNs - sendTimeNs);
+    if (answer.outageHistory() != null
+        && answer.leaderTime() != null
+        && maxDelayMs <= ClockQuery.MAX_DELAY_MS) {
+      outageHistory = new Sample<>(answer.outageHistory(), timeNs);
+      historyTermStartTimeNs = answer.leaderTime().termStartTimeNs();
+    }
     TimeBounds bounds = answer.bounds();
     long upperMs = bounds == null ? answer.timeMs() : bounds.upperMs();
     if (upperMs <= 0 || maxDelayMs > ClockQuery.MAX_DELAY_MS) {
@@ -197,6 +207,15 @@ public final class SynchronizedClock implements ClusterClock {
       outages.add(new ClockQuery.Outage(getAgeMs(latest), 0));
     }
     return outages;
+  }
+
+  /** A leader must not receive its own history, whose times each round trip would shift. */
+  private @Nullable OutageHistory findEarlierHistory(@Nullable LeaderTime sentLeaderTime) {
+    return outageHistory == null
+            || sentLeaderTime == null
+            || sentLeaderTime.termStartTimeNs() == historyTermStartTimeNs
+        ? null
+        : outageHistory.value().addElapsedTime(getAgeMs(outageHistory));
   }
 
   private void recordOutage(long endTimeNs) {

@@ -45,6 +45,21 @@ public sealed interface ClockQuery<R> extends Query<R> {
   record Outage(long durationMs, long ageMs) {}
 
   /**
+   * The brokers' outages that a leader knows. The nodes pass them on to its successor.
+   *
+   * @param ageMs an outage that started within this time may be missing
+   */
+  record OutageHistory(List<Outage> outages, long ageMs) {
+    public OutageHistory addElapsedTime(long elapsedMs) {
+      return new OutageHistory(
+          outages.stream()
+              .map(outage -> new Outage(outage.durationMs(), outage.ageMs() + elapsedMs))
+              .toList(),
+          ageMs + elapsedMs);
+    }
+  }
+
+  /**
    * Reports a node's wall time, and returns the cluster's. A broker of an earlier release sends
    * only the first three components.
    *
@@ -57,6 +72,7 @@ public sealed interface ClockQuery<R> extends Query<R> {
    * @param bootId that of the node's kernel, or one of the constants of BootId
    * @param bootTimeMs {@code wallTimeMs} less the monotonic clock
    * @param outages the present and the latest ones, which this leader may not have observed
+   * @param outageHistory the latest one received, unless it is of the term of {@code leaderTime}
    */
   @Tag(301)
   record ExchangeTime(
@@ -68,7 +84,8 @@ public sealed interface ClockQuery<R> extends Query<R> {
       @Nullable TimeBounds reference,
       String bootId,
       long bootTimeMs,
-      List<Outage> outages)
+      List<Outage> outages,
+      @Nullable OutageHistory outageHistory)
       implements ClockQuery<AgreedTime> {
     @Override
     public Class<AgreedTime> getResultType() {
@@ -84,15 +101,18 @@ public sealed interface ClockQuery<R> extends Query<R> {
    *     while nothing may expire
    * @param bounds null while too few nodes have reported to this leader
    * @param confirmed whether {@code bounds} follow from two or more wall clocks alone
+   * @param outageHistory includes the request's. It is null if the request's delay has no known
+   *     limit
    */
   record AgreedTime(
       long timeMs,
       long expiryTimeMs,
       @Nullable LeaderTime leaderTime,
       @Nullable TimeBounds bounds,
-      boolean confirmed) {
+      boolean confirmed,
+      @Nullable OutageHistory outageHistory) {
     public AgreedTime(long timeMs, long expiryTimeMs) {
-      this(timeMs, expiryTimeMs, null, null, false);
+      this(timeMs, expiryTimeMs, null, null, false, null);
     }
   }
 
