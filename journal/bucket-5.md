@@ -23,15 +23,28 @@ After `abandon-wal` or a lossy restore, partitions reopen about a second later.
 The first attempt waited until a backup succeeded. It failed `AbandonWalTest`, which requires partitions to reopen during an outage of
 the bucket. A failed backup therefore ends the wait too, and a lossy restore before the next stored one still reuses offsets.
 
-By reading, another case remains: a recoverer uploads the lost tail and is replaced before its handoff, so its successor skips
-2^30 offsets again. A lossy restore before the next backup continues at that same offset.
-No fix was tried. The successor could end the tail at its recorded `LostRange`, but the controller drops that range once the
-log start passes it, and a recoverer of the previous release would still skip again.
+A restore that skips further, such as 2^40 offsets, was considered and not built, because it would break a promise in every lossy restore.
+The restore reads the same backup whether or not an `abandon-wal` followed it, since neither the bucket nor the mirror has that decision.
+C13 makes it continue 2^30 offsets after the tail's start, and W15 makes `abandon-wal` continue at the same offset. A fix must therefore
+change one of these numbers, or keep the partitions offline until a backup succeeds.
+
+## A replaced recoverer
+
+A recoverer uploaded the lost tail, which raised the tail's start, and was replaced before its handoff. Its successor skipped 2^30 offsets
+from the new start. No lost range recorded them, and a lossy restore before the next backup continued at that same offset.
+
+A recoverer now ends an open tail at its recorded `LostRange` (`Partition.getLostEndOffset`). If retention has removed that range, the tail
+is empty. No command or format changes.
+
+Two cases still skip again, by reading: a successor of the previous release, and a removed range of a tail that may be of release 0.1.0,
+which recorded no ranges. A cluster's first topics count as such if all brokers have restarted since the WAL was created.
 
 ## Test
 
 `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsThatMayHaveFollowedAnAbandonedWal`, and the supervisor's
 `TakeoverTest.reopensPartitionsOfAbandonedWalOnlyAfterABackup`.
 
-`FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` shows the first remaining case, and
-`aLossyRestoreSkipsTheOffsetsAfterTheReplacedRecovererOfAnAbandonedWal` the second, on the controller's state alone. Both are expected to fail.
+For the replaced recoverer: `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterTheReplacedRecovererOfAnAbandonedWal`, and
+`LostWalTest.aReplacedRecovererDoesNotSkipOffsetsAgain`, which runs the brokers' code with and without the range.
+
+`FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` shows the open case, and is expected to fail.

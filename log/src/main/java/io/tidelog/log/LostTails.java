@@ -52,14 +52,13 @@ final class LostTails implements SegmentSource {
   @Override
   public void releaseSegments(long number) {}
 
-  WalTail createTail(long partitionId, Tail bounds, boolean internal) {
+  WalTail createTail(long partitionId, Tail bounds, long endOffset, boolean internal) {
     List<OpenTransaction> transactions = bounds.listTransactionsToAbort();
     var tail =
         WalTail.createOpen(
             new TailKey(partitionId, bounds.leaderEpoch()),
             PartitionState.createAfterLoss(bounds.startOffset(), internal, transactions));
     transactions.forEach(open -> appendBatch(tail, createMarker(open, tail.state.getEndOffset())));
-    long endOffset = LostRange.of(bounds).endOffset();
     if (tail.state.getEndOffset() < endOffset) {
       appendBatch(
           tail,

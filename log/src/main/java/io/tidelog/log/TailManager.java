@@ -132,9 +132,11 @@ final class TailManager {
     Topic topic = requireNonNull(context.getView().findTopic(partitionId));
     if (segments instanceof LostTails lostTails) {
       Tail completed = transactionScanner.completeTail(topic, partition, bounds);
+      long endOffset =
+          partition.getLostEndOffset(bounds, transactionScanner.mayHaveVersion1(topic, bounds));
       return completed == null
           ? null
-          : lostTails.createTail(partitionId, completed, topic.isInternal());
+          : lostTails.createTail(partitionId, completed, endOffset, topic.isInternal());
     }
     checkState(
         bounds.leaderEpoch() == topic.firstLeaderEpoch(),

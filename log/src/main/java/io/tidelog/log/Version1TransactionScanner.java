@@ -50,7 +50,10 @@ final class Version1TransactionScanner {
     var key = new TailKey(partition.partitionId(), tail.leaderEpoch());
     Scan scan = scansByKey.get(key);
     if (scan == null) {
-      if (!wasOpenWhenLost(partition, tail) || !mayHaveVersion1(topic, tail)) {
+      // The state of an internal topic is not loaded from its objects.
+      if (topic.isInternal()
+          || !wasOpenWhenLost(partition, tail)
+          || !mayHaveVersion1(topic, tail)) {
         return tail;
       }
       startScan(key);
@@ -76,12 +79,10 @@ final class Version1TransactionScanner {
 
   /**
    * A tail does not store its version. Version 1 had none of the components below, and its brokers
-   * had stopped before any broker registered with a partitionCapacity. The state of an internal
-   * topic is not loaded from its objects.
+   * had stopped before any broker registered with a partitionCapacity.
    */
-  private boolean mayHaveVersion1(Topic topic, Tail tail) {
-    return !topic.isInternal()
-        && topic.firstNewProducerId() == 0
+  boolean mayHaveVersion1(Topic topic, Tail tail) {
+    return topic.firstNewProducerId() == 0
         && topic.firstLeaderEpoch() == 0
         && topic.firstOffset() == 0
         && context.getView().brokers().values().stream()

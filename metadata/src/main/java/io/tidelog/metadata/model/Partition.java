@@ -44,6 +44,23 @@ public record Partition(
   }
 
   /**
+   * Returns the end of a tail of a lost WAL. That of an open tail is its recorded range's, because
+   * a recoverer's upload raises its start. The range is removed once logStartOffset passes it.
+   *
+   * @param mayBeUnrecorded whether the WAL may have been lost before ranges were recorded
+   */
+  public long getLostEndOffset(Tail tail, boolean mayBeUnrecorded) {
+    if (tail.endOffset() != Tail.OPEN_END) {
+      return tail.endOffset();
+    }
+    return lostRanges.stream()
+        .filter(range -> range.leaderEpoch() == tail.leaderEpoch())
+        .mapToLong(range -> Math.max(range.endOffset(), tail.startOffset()))
+        .max()
+        .orElse(mayBeUnrecorded ? LostRange.of(tail).endOffset() : tail.startOffset());
+  }
+
+  /**
    * Returns whether the owner, the attempt's target or the WAL of a tail is in {@code walEpochs}.
    */
   public boolean involvesAny(Set<Long> walEpochs) {

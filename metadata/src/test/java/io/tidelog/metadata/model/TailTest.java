@@ -24,4 +24,23 @@ class TailTest {
     assertEquals(List.of(succeeded, ended), sealed.listTransactionsToAbort());
     assertEquals(new LostRange(0, 10, 20), LostRange.of(sealed));
   }
+
+  @Test
+  void endsLostOpenTailAtItsRecordedRange() {
+    assertEquals(100, getLostEndOffset(List.of(new LostRange(0, 5, 100)), true));
+    assertEquals(10, getLostEndOffset(List.of(new LostRange(0, 5, 8)), true));
+  }
+
+  @Test
+  void skipsOffsetsWithoutARangeOnlyIfItMayBeUnrecorded() {
+    List<LostRange> earlierRanges = List.of(new LostRange(-1, 0, 5));
+
+    assertEquals(10, getLostEndOffset(earlierRanges, false));
+    assertEquals(10 + Wal.LOST_OFFSET_COUNT, getLostEndOffset(earlierRanges, true));
+  }
+
+  private long getLostEndOffset(List<LostRange> ranges, boolean mayBeUnrecorded) {
+    return new Partition(1, 0, 1, null, 0, List.of(openTail), ranges)
+        .getLostEndOffset(openTail, mayBeUnrecorded);
+  }
 }

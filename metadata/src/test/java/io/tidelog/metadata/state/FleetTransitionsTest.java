@@ -208,9 +208,8 @@ class FleetTransitionsTest {
     assertTrue(nextOffset > assignedOffset, "nextOffset=" + nextOffset + " was assigned before");
   }
 
-  /** A recoverer's LostTails ends the open tail at the end of {@link LostRange#of}. */
+  /** A recoverer's LostTails ends the open tail at {@link Partition#getLostEndOffset}. */
   @Test
-  @ExpectedFailure(bug = "bucket-5")
   void aLossyRestoreSkipsTheOffsetsAfterTheReplacedRecovererOfAnAbandonedWal() throws IOException {
     fixture.fenceBroker(0);
     fixture.applyCommand(new OperatorCommand.AbandonWal(walEpoch));
@@ -235,8 +234,8 @@ class FleetTransitionsTest {
   }
 
   private long getLostEndOffset(ClusterState state) {
-    return LostRange.of(state.getPartitions().getPartition(partitionId).tails().getLast())
-        .endOffset();
+    Partition partition = state.getPartitions().getPartition(partitionId);
+    return partition.getLostEndOffset(partition.tails().getLast(), false);
   }
 
   private Volume getVolume() {
