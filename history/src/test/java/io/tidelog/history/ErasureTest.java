@@ -14,6 +14,7 @@ import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectFooter;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.history.format.UsageTable;
+import io.tidelog.history.inspect.BucketVerifier;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.JobKey;
@@ -417,6 +418,23 @@ class ErasureTest {
         .filter(
             key -> fixture.readFooter(key).entriesByPartitionId().containsKey(model.partitionId))
         .count();
+  }
+
+  @Test
+  void verifiesARewrittenObjectAlthoughResponsesAreDamaged() {
+    fixture.appendBatches(deleted, 40, 1000);
+    fixture.appendJsonBatches(before, 40, 5);
+    fixture.appendJsonBatches(after, 40, 10);
+    fixture.uploadFlush();
+    fixture.scheduler.runFor(DEADLINE_MS);
+    fixture.controller.deleteTopic(2);
+    fixture.scheduler.runFor(DEADLINE_MS);
+
+    fixture.store.setFaultProbability(FakeObjectStore.Fault.CORRUPT_READ, 0.03);
+    for (int run = 0; run < 100; run++) {
+      var verifier = new BucketVerifier(fixture.createContext(), fixture.store, true);
+      assertEquals(List.of(), fixture.scheduler.awaitResult(verifier.verifyBucket()).problems());
+    }
   }
 
   private SimpleRecord createKeyedRecord() {

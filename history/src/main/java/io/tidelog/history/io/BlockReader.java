@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,31 +67,38 @@ public final class BlockReader {
     return rangeReader.readRange(range, false);
   }
 
+  /**
+   * Reads a layout with a few attempts. A header whose magic number or size is damaged in transit looks absent or truncated, so only repeated reads establish that.
+   */
   public CompletableFuture<ObjectLayout> readLayout(ObjectId objectId) {
-    return rangeReader.loadLayout(objectId);
+    return confirmLayout(objectId, 1);
   }
 
   /** Reads the footer of an object that had {@code originalSizeBytes} when it was committed. */
   public CompletableFuture<ObjectFooter> readFooter(ObjectId objectId, long originalSizeBytes) {
-    return readLayout(objectId)
-        .thenCompose(
-            layout -> {
-              int storedBytes =
-                  layout.holes().isEmpty()
-                      ? Math.toIntExact(originalSizeBytes)
-                      : layout.sizeBytes();
-              return rangeReader
-                  .readBytes(
-                      objectId,
-                      storedBytes - ObjectFooter.SUFFIX_SIZE_BYTES,
-                      ObjectFooter.SUFFIX_SIZE_BYTES)
-                  .thenApply(
-                      suffix ->
-                          ObjectFooter.locateFooter(
-                              objectId, layout.computeEndPosition(storedBytes), suffix.getLong()));
-            })
-        .thenCompose(location -> readPages(List.of(location)))
-        .thenApply(pages -> ObjectFooter.decodeFooter(pages.getFirst()));
+    return retryRead(() -> rangeReader.loadLayout(objectId), 1)
+        .thenCompose(layout -> readFooter(objectId, originalSizeBytes, layout));
+  }
+
+  public CompletableFuture<ObjectFooter> readFooter(
+      ObjectId objectId, long originalSizeBytes, ObjectLayout layout) {
+    int storedBytes =
+        layout.holes().isEmpty() ? Math.toIntExact(originalSizeBytes) : layout.sizeBytes();
+    Supplier<CompletableFuture<List<ByteBuf>>> read =
+        () ->
+            rangeReader
+                .readBytes(
+                    objectId,
+                    storedBytes - ObjectFooter.SUFFIX_SIZE_BYTES,
+                    ObjectFooter.SUFFIX_SIZE_BYTES)
+                .thenApply(
+                    suffix ->
+                        ObjectFooter.locateFooter(
+                            objectId, layout.computeEndPosition(storedBytes), suffix.getLong()))
+                .thenCompose(location -> rangeReader.readRange(List.of(location), true));
+    return retryRead(read, 1)
+        .thenApplyAsync(
+            pages -> ObjectFooter.decodeFooter(consumeBytes(pages.getFirst())), context.executor());
   }
 
   /** Like {@link #readBlocks}, but leaves the payloads compressed. */
@@ -114,7 +122,7 @@ public final class BlockReader {
             groupAdjacentBlocks(locations),
             MAX_PARALLEL_REQUEST_COUNT,
             range ->
-                retryRange(range, decompresses, 1)
+                retryRead(() -> rangeReader.readRange(range, decompresses), 1)
                     .thenAccept(
                         buffers ->
                             IntStream.range(0, range.size())
@@ -181,16 +189,24 @@ public final class BlockReader {
     return ranges;
   }
 
-  private CompletableFuture<List<ByteBuf>> retryRange(
-      List<BlockLocation> range, boolean decompresses, int attemptCount) {
-    return rangeReader
-        .readRange(range, decompresses)
+  private CompletableFuture<ObjectLayout> confirmLayout(ObjectId objectId, int readCount) {
+    CompletableFuture<ObjectLayout> read = retryRead(() -> rangeReader.loadLayout(objectId), 1);
+    if (readCount == MAX_ATTEMPT_COUNT) {
+      return read;
+    }
+    return read.handle((layout, failure) -> failure == null ? layout.holes().isEmpty() : ReadFailures.isMissing(failure))
+        .thenCompose(unconfirmed -> unconfirmed ? confirmLayout(objectId, readCount + 1) : read);
+  }
+
+  private <T> CompletableFuture<T> retryRead(
+      Supplier<CompletableFuture<T>> read, int attemptCount) {
+    return read.get()
         .exceptionallyCompose(
             failure ->
                 attemptCount == MAX_ATTEMPT_COUNT || ReadFailures.isMissing(failure)
                     ? CompletableFuture.failedFuture(failure)
                     : context
                         .awaitDelay(RETRY_DELAY_MS << attemptCount)
-                        .thenCompose(_ -> retryRange(range, decompresses, attemptCount + 1)));
+                        .thenCompose(_ -> retryRead(read, attemptCount + 1)));
   }
 }

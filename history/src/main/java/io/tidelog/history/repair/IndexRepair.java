@@ -293,7 +293,7 @@ public final class IndexRepair {
                       (long)
                           layout.computeEndPosition(
                               layout.holes().isEmpty() ? (int) sizeBytes : layout.sizeBytes()));
-                  return reader.readFooter(objectId, sizeBytes);
+                  return reader.readFooter(objectId, sizeBytes, layout);
                 })
             .thenAccept(
                 footer -> {

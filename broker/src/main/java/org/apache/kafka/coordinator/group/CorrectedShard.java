@@ -116,6 +116,12 @@ final class CorrectedShard extends GroupCoordinatorShard {
   public CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord>
       consumerGroupHeartbeat(
           AuthorizableRequestContext context, ConsumerGroupHeartbeatRequestData request) {
+    ClassicGroup group = findClassicGroup(request.groupId(), ClassicGroupState.PREPARING_REBALANCE);
+    if (request.memberEpoch() == 0 && group != null && group.protocolName().isEmpty()) {
+      // Kafka's conversion of the group throws without a protocol, which is fatal for the client.
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "The classic group has not completed its first rebalance.");
+    }
     return runOperation(request.groupId(), () -> super.consumerGroupHeartbeat(context, request));
   }
 

@@ -8,9 +8,12 @@ import io.tidelog.common.ExpectedFailure;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -65,6 +68,28 @@ class CorrectedShardTest {
 
     assertEquals(-1, fixture.fetchOffset());
     assertEquals(List.of(), fixture.shard.listGroups(List.of(), List.of(), Long.MAX_VALUE));
+  }
+
+  @Test
+  void refusesAConsumerRetriablyDuringTheFirstRebalanceOfAClassicGroup() {
+    var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
+    protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+    fixture.storeRecords(
+        fixture.shard.classicGroupJoin(
+            ShardFixture.createContext(ApiKeys.JOIN_GROUP),
+            new JoinGroupRequestData()
+                .setGroupId(ShardFixture.GROUP)
+                .setGroupInstanceId("instance")
+                .setSessionTimeoutMs(10_000)
+                .setRebalanceTimeoutMs(10_000)
+                .setProtocolType("consumer")
+                .setProtocols(protocols),
+            new CompletableFuture<>(),
+            true));
+
+    assertThrows(
+        CoordinatorLoadInProgressException.class,
+        () -> fixture.sendHeartbeat(GroupType.CONSUMER, 0));
   }
 
   @Test
