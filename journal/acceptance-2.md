@@ -4,7 +4,7 @@
 
 **Cause.** Blocks had four attempts, but the header of a rewritten object and the position of a footer had one. A damaged magic number or hole count also looks like an object without a header, or a truncated one.
 
-**Fix.** `BlockReader` retries all these reads. The verification and the repair take an object for dense or truncated only after four reads, and the repair reads the footer with that layout.
+**Fix.** `BlockReader` retries all these reads, and a header that exceeds its object counts as corrupt, which is retried too. The verification and the repair take an object for dense only after four reads, and the repair reads the footer with that layout.
 
 **Cost.** `history repair` makes two more small GETs for each object that it examines.
 

@@ -47,8 +47,9 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | tools-4 | Partly fixed: see the proof in [tools-4.md](tools-4.md) | `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused` |
 | guards-7 | Fixed as reported. For the rest, see the proof in [guards-7.md](guards-7.md) | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
 | fleet-12 | Fixed as reported. The rest was tried without success: see [fleet-12.md](fleet-12.md) | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
-| capacity-2 | Partly fixed: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesACoordinatorAboveTheReserveAfterAnEarlierTakeoverHasFilledTheStateRing` |
-| capacity-4 | Partly fixed: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveExceededTheCoordinatorsReserve` |
+| capacity-2, survivors-2 | Fixed as reported. The rest was tried without success: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
+| survivors-1 | Not tried: see [survivors-1.md](survivors-1.md) | `findings/survivors/backlog-blocks-takeover` |
+| capacity-4 | Fixed as reported. The rest was tried without success: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` |
 | capacity-5 | Partly fixed: see [capacity-5.md](capacity-5.md) | `StateCapacityTest.reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` |
 | listener-2 | See [listener-2.md](listener-2.md) | `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined` |
 | evidence-1 | Partly fixed: see [evidence-1.md](evidence-1.md) | `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup` |

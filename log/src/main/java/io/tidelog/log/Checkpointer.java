@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
-import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.StateWriter;
 import io.tidelog.wal.WalVolume;
@@ -13,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,17 +107,15 @@ final class Checkpointer {
   /**
    * Stores tails received in a handoff. Returns false, and stores nothing, if they do not fit.
    *
-   * @param newTails those of the snapshots' tails that this WAL does not have yet
+   * @param addedStateBytes the sum of {@link WalTail#getSnapshotSizeBytes} of the new tails
    */
   boolean storeSnapshots(
-      List<StateRecord.TailSnapshot> snapshots, List<WalTail> newTails, Runnable onConfirmed) {
+      List<StateRecord.TailSnapshot> snapshots, long addedStateBytes, Runnable onConfirmed) {
     long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
-    long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
     if (stateSizeBytes + addedStateBytes > ringSizeBytes / 4) {
       measureState();
     }
-    long excessBytes = stateSizeBytes + addedStateBytes - ringSizeBytes / 3;
-    if ((excessBytes > 0 && excessBytes > computeCoordinatorReserveBytes(newTails))
+    if (stateSizeBytes + addedStateBytes > ringSizeBytes / 3
         || writer.getUsedBytes() + writer.getQueuedBytes() + sizeBytes > ringSizeBytes * 5 / 8
         || writer.getQueuedBytes() > MAX_QUEUED_BYTES) {
       startRotation();
@@ -138,28 +133,6 @@ final class Checkpointer {
     }
     writer.submitFrames();
     return true;
-  }
-
-  /**
-   * Returns by how much {@code newTails} may take the state beyond a third of the ring: in a
-   * takeover, by the state of the internal partitions. The reserve is small because appends stop
-   * only at 5/8 of the ring, which leaves a rotation less than 3/8 for its copy of all state.
-   */
-  private long computeCoordinatorReserveBytes(List<WalTail> newTails) {
-    if (newTails.stream().anyMatch(this::hasWritableSource)) {
-      return 0;
-    }
-    ToLongFunction<WalTail> getInternalBytes =
-        tail -> tail.state.isInternal() ? tail.getSnapshotSizeBytes() : 0;
-    return Math.min(
-        ringSizeBytes / 48,
-        tails.sumOverTails(getInternalBytes) + newTails.stream().mapToLong(getInternalBytes).sum());
-  }
-
-  private boolean hasWritableSource(WalTail incomingTail) {
-    Partition partition = context.getView().findPartition(incomingTail.key.partitionId());
-    Wal source = partition == null ? null : context.getView().wals().get(partition.walEpoch());
-    return source != null && source.isWritable();
   }
 
   void onDataConfirmed() {

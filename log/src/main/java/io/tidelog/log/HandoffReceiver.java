@@ -53,7 +53,9 @@ final class HandoffReceiver {
           response.complete(new PeerResponse.StatesStored());
           pendingResponses.removeIf(CompletableFuture::isDone);
         };
-    if (snapshots.isEmpty() || !checkpointer.storeSnapshots(snapshots, newTails, onDurable)) {
+    long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
+    if (snapshots.isEmpty()
+        || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
       newTails.forEach(WalTail::release);
       return refuseStates(request, "the request is empty or the state ring has no room");
     }

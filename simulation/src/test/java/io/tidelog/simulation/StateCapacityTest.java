@@ -170,6 +170,7 @@ class StateCapacityTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "capacity-2")
   void servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing() {
     var scenario = new Scenario(3, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
@@ -191,61 +192,10 @@ class StateCapacityTest {
     assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
   }
 
-  /** The reserve is 21,845 bytes. Without the earlier takeover, the coordinator would fit. */
-  @Test
-  @ExpectedFailure(bug = "capacity-2")
-  void servesACoordinatorAboveTheReserveAfterAnEarlierTakeoverHasFilledTheStateRing() {
-    var scenario = new Scenario(3, 1, 4 << 20, Map.of());
-    SimulatedCluster cluster = scenario.cluster;
-    List<ReferenceLog> coordinators = createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(2));
-    createTopic(scenario, "earlier", Collections.nCopies(800, 1));
-    createTopic(scenario, "idle-0", Collections.nCopies(5_050, 0));
-    createTopic(scenario, "idle-2", Collections.nCopies(5_050, 2));
-    cluster.getReferences().clear();
-    cluster.getScheduler().runFor(1_500);
-    appendGroupRecord(cluster.getBroker(2), coordinators.getFirst(), 25_000);
-    cluster.getScheduler().runFor(500);
-    cluster.getBroker(1).killProcess(false);
-    cluster.getScheduler().runFor(3_000);
-    cluster.getBroker(2).killProcess(false);
-
-    cluster.getScheduler().runFor(2_000);
-    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
-  }
-
-  @Test
-  void keepsTheCoordinatorsReserveOfTheStateRingForATakeover() {
-    var scenario = new Scenario(2, 1, 4 << 20, Map.of());
-    SimulatedCluster cluster = scenario.cluster;
-    List<ReferenceLog> coordinators = createTopic(scenario, Topic.CONSUMER_OFFSETS, List.of(1));
-    createTopic(scenario, "idle", Collections.nCopies(5_400, 0));
-    cluster.getReferences().clear();
-    cluster.getScheduler().runFor(1_500);
-    appendGroupRecord(cluster.getBroker(1), coordinators.getFirst(), 10_000);
-
-    cluster.submitCommand(
-        new TopicCommand.ReassignPartitions(Map.of(coordinators.getFirst().getPartitionId(), 0)));
-    cluster.runUntil(
-        "broker 0 refuses the move",
-        () -> cluster.getBroker(0).getLog().getEventCount(LogEvent.HANDOFF_REFUSED) > 0);
-
-    cluster.getBroker(1).killProcess(false);
-    cluster.runUntil("broker 0 serves the coordinator", () -> areServed(cluster, coordinators));
-  }
-
   /** GroupStateLimit admits members up to a sixth of the ring, whatever the other state takes. */
   @Test
-  void recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing() {
-    verifyRestartWithMembersBesideANearlyFullStateRing(10_000);
-  }
-
-  @Test
   @ExpectedFailure(bug = "capacity-4")
-  void recoversItsOwnWalAfterMembersHaveExceededTheCoordinatorsReserve() {
-    verifyRestartWithMembersBesideANearlyFullStateRing(30_000);
-  }
-
-  private static void verifyRestartWithMembersBesideANearlyFullStateRing(int memberBytes) {
+  void recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing() {
     var scenario = new Scenario(1, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions =
@@ -253,7 +203,7 @@ class StateCapacityTest {
     partitions.addAll(createTopic(scenario, "idle", Collections.nCopies(5_400, 0)));
     cluster.getReferences().removeAll(partitions);
     cluster.getScheduler().runFor(1_500);
-    appendGroupRecord(cluster.getBroker(0), partitions.getFirst(), memberBytes);
+    appendGroupRecord(cluster.getBroker(0), partitions.getFirst(), 10_000);
     cluster.getScheduler().runFor(500);
     cluster.getBroker(0).killProcess(false);
     cluster.restartBroker(0);

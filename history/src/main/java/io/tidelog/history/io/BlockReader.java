@@ -68,7 +68,8 @@ public final class BlockReader {
   }
 
   /**
-   * Reads a layout with a few attempts. A header whose magic number or size is damaged in transit looks absent or truncated, so only repeated reads establish that.
+   * Reads a layout with a few attempts. A header whose magic number is damaged in transit looks
+   * absent, so only repeated reads establish that an object is dense.
    */
   public CompletableFuture<ObjectLayout> readLayout(ObjectId objectId) {
     return confirmLayout(objectId, 1);
@@ -190,12 +191,12 @@ public final class BlockReader {
   }
 
   private CompletableFuture<ObjectLayout> confirmLayout(ObjectId objectId, int readCount) {
-    CompletableFuture<ObjectLayout> read = retryRead(() -> rangeReader.loadLayout(objectId), 1);
-    if (readCount == MAX_ATTEMPT_COUNT) {
-      return read;
-    }
-    return read.handle((layout, failure) -> failure == null ? layout.holes().isEmpty() : ReadFailures.isMissing(failure))
-        .thenCompose(unconfirmed -> unconfirmed ? confirmLayout(objectId, readCount + 1) : read);
+    return retryRead(() -> rangeReader.loadLayout(objectId), 1)
+        .thenCompose(
+            layout ->
+                layout.holes().isEmpty() && readCount < MAX_ATTEMPT_COUNT
+                    ? confirmLayout(objectId, readCount + 1)
+                    : CompletableFuture.completedFuture(layout));
   }
 
   private <T> CompletableFuture<T> retryRead(

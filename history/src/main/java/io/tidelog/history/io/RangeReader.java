@@ -8,6 +8,7 @@ import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.format.Blocks;
 import io.tidelog.history.format.ObjectLayout;
 import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.history.ObjectId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -110,7 +111,7 @@ final class RangeReader {
               int headerBytes = ObjectLayout.readHeaderSize(prefix);
               return headerBytes == 0
                   ? CompletableFuture.completedFuture(prefix)
-                  : readBytes(objectId, 0, headerBytes);
+                  : readHeader(objectId, headerBytes);
             })
         .thenApply(
             header -> {
@@ -127,6 +128,19 @@ final class RangeReader {
   CompletableFuture<ByteBuffer> readBytes(ObjectId objectId, int storedPosition, int sizeBytes) {
     return sendRequest(objectId, storedPosition, sizeBytes)
         .thenApply(buffer -> ByteBuffer.wrap(BlockReader.consumeBytes(buffer)));
+  }
+
+  /** No checksum has covered {@code sizeBytes} yet, so it may have been damaged in transit. */
+  private CompletableFuture<ByteBuffer> readHeader(ObjectId objectId, int sizeBytes) {
+    return readBytes(objectId, 0, sizeBytes)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Completions.unwrapFailure(failure) instanceof ObjectStoreException refusal
+                            && refusal.getKind() == ObjectStoreException.Kind.INVALID_RANGE
+                        ? new CorruptDataException(
+                            "The header's sizeBytes=" + sizeBytes + " exceeds the object")
+                        : failure));
   }
 
   private CompletableFuture<ByteBuf> sendRequest(

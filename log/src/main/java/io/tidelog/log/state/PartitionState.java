@@ -325,11 +325,6 @@ public final class PartitionState {
     return keyedRecords == null ? 0 : keyedRecords.getSizeBytes();
   }
 
-  /** Returns whether this is the owner's state of an internal partition, even of an empty one. */
-  public boolean isInternal() {
-    return keyedRecords != null;
-  }
-
   /** Copies the confirmed keyed records. The result decodes them in offset order, on any thread. */
   public Supplier<List<KeyedRecord>> copyKeyedRecords() {
     return keyedRecords == null ? List::of : keyedRecords.toSnapshot()::decodeRecords;
