@@ -2,7 +2,6 @@ package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiHandler;
-import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
@@ -33,6 +32,9 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 final class OffsetFetchHandler implements ApiHandler {
   /** A reserved id, which therefore matches no stored offset. */
   private static final Uuid ABSENT_TOPIC_ID = Uuid.ONE_UUID;
+
+  /** RD_KAFKA_OFFSET_STORED: the committed offset has yet to be fetched. */
+  private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
 
   private final GroupService service;
   private final LogAccess logAccess;
@@ -65,9 +67,11 @@ final class OffsetFetchHandler implements ApiHandler {
             (group, error) -> OffsetFetchResponse.groupError(group, error, request.getVersion()))
         .thenApply(
             results -> {
-              if (ClientState.isLibrdkafkaClient(request.context().clientInformation)) {
+              if (request.client().isLibrdkafkaClient()) {
                 for (int position = 0; position < groups.size(); position++) {
                   markPartitionsForRetry(groups.get(position), results.get(position));
+                  preventAdminCrash(groups.get(position), results.get(position));
+                  preventOffsetReset(results.get(position));
                 }
               }
               return new OffsetFetchResponse.Builder(results).build(request.getVersion()).data();
@@ -80,13 +84,39 @@ final class OffsetFetchHandler implements ApiHandler {
    */
   private static void markPartitionsForRetry(
       OffsetFetchRequestGroup requested, OffsetFetchResponseGroup result) {
-    if (requested.topics() != null
-        && Errors.forCode(result.errorCode()).exception() instanceof RetriableException) {
+    if (requested.topics() != null && hasRetriableError(result)) {
       result.setTopics(
           requested.topics().stream()
               .map(topic -> buildError(topic, Errors.UNSTABLE_OFFSET_COMMIT).setName(topic.name()))
               .toList());
     }
+  }
+
+  /**
+   * Before 2.17, a librdkafka client without a group dereferences null after an error that calls
+   * for a coordinator lookup. Only the admin call requests all topics, and no error makes it repeat
+   * its lookup.
+   */
+  private static void preventAdminCrash(
+      OffsetFetchRequestGroup requested, OffsetFetchResponseGroup result) {
+    if (requested.topics() == null && hasRetriableError(result)) {
+      result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+  }
+
+  private static boolean hasRetriableError(OffsetFetchResponseGroup result) {
+    return Errors.forCode(result.errorCode()).exception() instanceof RetriableException;
+  }
+
+  /**
+   * If librdkafka's assignment has changed since the request, it starts a partition that has
+   * UNSTABLE_OFFSET_COMMIT at the response's offset, and -1 triggers {@code auto.offset.reset}.
+   */
+  private static void preventOffsetReset(OffsetFetchResponseGroup result) {
+    result.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())
+        .forEach(partition -> partition.setCommittedOffset(LIBRDKAFKA_STORED_OFFSET));
   }
 
   /** The coordinator lists offsets without their topic ids, so the listed ones are read again. */

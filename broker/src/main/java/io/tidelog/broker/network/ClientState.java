@@ -180,7 +180,7 @@ public final class ClientState {
   /**
    * Wrappers replace the software name. Most name librdkafka in their version, as it recommends.
    */
-  public static boolean isLibrdkafkaClient(ClientInformation information) {
+  private static boolean isLibrdkafkaClient(ClientInformation information) {
     return information.softwareName().contains("rdkafka")
         || information.softwareName().startsWith("confluent-kafka-")
         || information.softwareVersion().contains("rdkafka");

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -260,6 +261,59 @@ class ConsumerGroupTest {
     }
     FIXTURE.getBroker(1).waitUntilReady();
     assertEquals(2, FIXTURE.fetchCommittedOffsets("stale").get(partition).offset());
+  }
+
+  @Test
+  void makesOnlyLibrdkafkaFetchAnUnstableOffsetAgain() {
+    String name = "unstable";
+    FIXTURE.createTopic(name, 2);
+    int coordinatorId = pinCoordinator(name);
+    int otherId = (coordinatorId + 1) % 3;
+    try (var producer = FIXTURE.createProducer(Map.of("transactional.id", name));
+        var consumer = FIXTURE.createConsumer(Map.of("group.id", name))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(10)), consumer.groupMetadata());
+
+      // Partition 1 has no committed offset.
+      assertEquals(List.of(-1000L, -1L), fetchStableOffsets(coordinatorId, "librdkafka", name));
+      assertEquals(List.of(-1000L, -1000L), fetchStableOffsets(otherId, "librdkafka", name));
+      assertEquals(List.of(-1L, -1L), fetchStableOffsets(coordinatorId, "kgo", name));
+      assertEquals(List.of(), fetchStableOffsets(otherId, "kgo", name));
+      producer.commitTransaction();
+    }
+  }
+
+  @Test
+  void sendsLibrdkafkaNoErrorThatCrashesItsListingOfAllOffsets() {
+    int otherId = (pinCoordinator("listed") + 1) % 3;
+    var request = new OffsetFetchRequestData().setGroupId("listed").setTopics(null);
+    Map.of("librdkafka", Errors.COORDINATOR_LOAD_IN_PROGRESS, "kgo", Errors.NOT_COORDINATOR)
+        .forEach(
+            (softwareName, expected) -> {
+              try (WireClient client = connectAs(otherId, softwareName)) {
+                OffsetFetchResponseData response = client.callBroker(request, 7);
+                assertEquals(expected, Errors.forCode(response.errorCode()));
+              }
+            });
+  }
+
+  private static List<Long> fetchStableOffsets(int brokerId, String softwareName, String name) {
+    try (WireClient client = connectAs(brokerId, softwareName)) {
+      client.sendRequest(buildOffsetFetch(name, List.of(0, 1)).setRequireStable(true), 7);
+      return receiveOffsets(client);
+    }
+  }
+
+  private static WireClient connectAs(int brokerId, String softwareName) {
+    WireClient client = FIXTURE.connectTo(brokerId);
+    client.callBroker(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("2.0.2"),
+        3);
+    return client;
   }
 
   /** Returns the group's coordinator, once no move that an earlier test caused can change it. */
