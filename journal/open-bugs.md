@@ -37,7 +37,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | procedures-2 | Partly fixed, with a proof for its script: see [procedures-2.md](procedures-2.md) | `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether` |
 | ledger-2, isolation-2, witness-3 | The skip is fixed: see [ledger-2.md](ledger-2.md) and [witness-3.md](witness-3.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
 | ledger-5 | See the proof in [ledger-5.md](ledger-5.md) | `LibrdkafkaTimeoutTest.abortsAndContinuesAfterALateCommit`, `findings/ledger/silent_coordinator_fences_producer.py` |
-| coordinators-10, witness-4 | Partly fixed: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedBeforeTheFirstLoad`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` |
+| inheritance-1 | Fixed as reported. The rest breaks no promise: see [inheritance-1.md](inheritance-1.md) | None |
+| coordinators-10, inheritance-3, witness-4 | Partly fixed: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` |
 | J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
 | J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
 | J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
@@ -79,6 +80,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
 | adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
 | outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
+| acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
+| acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |

@@ -3,7 +3,6 @@ package io.tidelog.broker.group;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
-import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.StallDetector;
 import java.util.Map;
 import java.util.Optional;
@@ -125,8 +124,7 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 new GroupCoordinatorMetrics(new MetricsRegistry(), metrics),
                 new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
                 time,
-                budget,
-                name -> TopicLookup.findTopicId(logAccess.getView(), name))
+                budget)
             .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;

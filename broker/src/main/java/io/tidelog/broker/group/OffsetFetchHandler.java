@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
@@ -35,6 +36,10 @@ final class OffsetFetchHandler implements ApiHandler {
 
   /** RD_KAFKA_OFFSET_STORED: the committed offset has yet to be fetched. */
   private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
+
+  /** Matches 2.17 and later. A wrapper's version ends with that of the library. */
+  private static final Pattern CORRECTED_LIBRDKAFKA_VERSION =
+      Pattern.compile("(.*rdkafka-)?(2\\.(1[7-9]|[2-9]\\d)|[3-9])\\.(?!.*rdkafka).*");
 
   private final GroupService service;
   private final LogAccess logAccess;
@@ -70,7 +75,11 @@ final class OffsetFetchHandler implements ApiHandler {
               if (request.client().isLibrdkafkaClient()) {
                 for (int position = 0; position < groups.size(); position++) {
                   markPartitionsForRetry(groups.get(position), results.get(position));
-                  preventAdminCrash(groups.get(position), results.get(position));
+                  if (!CORRECTED_LIBRDKAFKA_VERSION
+                      .matcher(request.client().getInformation().softwareVersion())
+                      .matches()) {
+                    preventAdminCrash(groups.get(position), results.get(position));
+                  }
                   preventOffsetReset(results.get(position));
                 }
               }

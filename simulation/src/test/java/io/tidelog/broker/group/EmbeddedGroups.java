@@ -3,7 +3,6 @@ package io.tidelog.broker.group;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
-import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.ClusterNodes;
@@ -56,7 +55,7 @@ public final class EmbeddedGroups {
             logAccess,
             verifier,
             clock,
-            new SingleThread(scheduler, appendFails, logAccess),
+            new SingleThread(scheduler, appendFails),
             HEAP_CAPACITY_BYTES);
     log.addListener(logAccess);
     log.addListener(service);
@@ -110,7 +109,7 @@ public final class EmbeddedGroups {
                     : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
   }
 
-  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails, LogAccess logAccess)
+  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails)
       implements CoordinatorThreads {
     @Override
     public Executor getMetadataExecutor() {
@@ -128,8 +127,7 @@ public final class EmbeddedGroups {
               offsetsLog,
               scheduler,
               time,
-              budget,
-              name -> TopicLookup.findTopicId(logAccess.getView(), name));
+              budget);
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

@@ -297,6 +297,20 @@ class ConsumerGroupTest {
                 assertEquals(expected, Errors.forCode(response.errorCode()));
               }
             });
+    Map.of(
+            "2.17.0",
+            Errors.NOT_COORDINATOR,
+            "1.9.0-librdkafka-2.17.1",
+            Errors.NOT_COORDINATOR,
+            "3.1.0-librdkafka-2.14.1",
+            Errors.COORDINATOR_LOAD_IN_PROGRESS)
+        .forEach(
+            (softwareVersion, expected) -> {
+              try (WireClient client = connectAs(otherId, "librdkafka", softwareVersion)) {
+                OffsetFetchResponseData response = client.callBroker(request, 7);
+                assertEquals(expected, Errors.forCode(response.errorCode()), softwareVersion);
+              }
+            });
   }
 
   private static List<Long> fetchStableOffsets(int brokerId, String softwareName, String name) {
@@ -307,11 +321,15 @@ class ConsumerGroupTest {
   }
 
   private static WireClient connectAs(int brokerId, String softwareName) {
+    return connectAs(brokerId, softwareName, "2.0.2");
+  }
+
+  private static WireClient connectAs(int brokerId, String softwareName, String softwareVersion) {
     WireClient client = FIXTURE.connectTo(brokerId);
     client.callBroker(
         new ApiVersionsRequestData()
             .setClientSoftwareName(softwareName)
-            .setClientSoftwareVersion("2.0.2"),
+            .setClientSoftwareVersion(softwareVersion),
         3);
     return client;
   }

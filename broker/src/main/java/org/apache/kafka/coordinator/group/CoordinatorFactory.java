@@ -2,8 +2,6 @@ package org.apache.kafka.coordinator.group;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Function;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -24,8 +22,7 @@ public record CoordinatorFactory(
     GroupCoordinatorMetrics metrics,
     Timer timer,
     Time time,
-    GroupBudget budget,
-    Function<String, Uuid> topicIdLookup) {
+    GroupBudget budget) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
@@ -47,8 +44,7 @@ public record CoordinatorFactory(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
     return builder
         .withCoordinatorShardBuilderSupplier(
-            () ->
-                new CorrectedShardBuilder(config, groupConfigs, authorizer, budget, topicIdLookup))
+            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)

@@ -2,7 +2,6 @@ package org.apache.kafka.coordinator.group;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -44,13 +43,10 @@ import org.jspecify.annotations.Nullable;
  * Confined to the partition's events.
  */
 final class CorrectedShard extends GroupCoordinatorShard {
-  private static final String TOPIC_ID_TIMER_KEY = "store-topic-ids";
-
   private final GroupMetadataManager groups;
   private final RetainingOffsetManager offsets;
   private final SessionTimerRepair sessionTimers;
   private final LoadedTimers loadedTimers;
-  private final CoordinatorTimer<CoordinatorRecord> periodicTimer;
   private final GroupSizes sizes;
   private final GroupBudget budget;
   private final int partitionIndex;
@@ -72,7 +68,6 @@ final class CorrectedShard extends GroupCoordinatorShard {
     this.offsets = offsets;
     sessionTimers = new SessionTimerRepair(groups, timer);
     loadedTimers = timer.getLoadedTimers();
-    this.periodicTimer = periodicTimer;
     this.sizes = sizes;
     this.budget = budget;
     partitionIndex = shardMetrics.topicPartition().partition();
@@ -86,24 +81,9 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public void onLoaded(CoordinatorMetadataImage image) {
     loadedTimers.loadTimers(() -> super.onLoaded(image));
-    if (offsets.resolveMissingTopicIds(image)) {
-      periodicTimer.schedule(
-          TOPIC_ID_TIMER_KEY,
-          0,
-          TimeUnit.MILLISECONDS,
-          true,
-          () -> new CoordinatorResult<>(offsets.createTopicIdRecords(), false));
-    }
+    offsets.resolveMissingTopicIds(image);
     sizes.publishSizes();
     budget.setUsage(partitionIndex, sizes);
-  }
-
-  /** Adds the topic ids that the load could not store. They precede the expiry's tombstones. */
-  @Override
-  public CoordinatorResult<Void, CoordinatorRecord> cleanupGroupMetadata() {
-    List<CoordinatorRecord> records = offsets.createTopicIdRecords();
-    records.addAll(super.cleanupGroupMetadata().records());
-    return new CoordinatorResult<>(records, false);
   }
 
   @Override

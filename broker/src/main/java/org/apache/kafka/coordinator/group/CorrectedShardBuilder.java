@@ -3,9 +3,7 @@ package org.apache.kafka.coordinator.group;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
-import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -27,7 +25,6 @@ final class CorrectedShardBuilder
   private final GroupConfigManager groupConfigs;
   private final Optional<Plugin<Authorizer>> authorizer;
   private final GroupBudget budget;
-  private final Function<String, Uuid> topicIdLookup;
   private @Nullable SnapshotRegistry snapshots;
   private @Nullable LogContext logContext;
   private @Nullable Time time;
@@ -40,9 +37,7 @@ final class CorrectedShardBuilder
       GroupCoordinatorConfig config,
       GroupConfigManager groupConfigs,
       Optional<Plugin<Authorizer>> authorizer,
-      GroupBudget budget,
-      Function<String, Uuid> topicIdLookup) {
-    this.topicIdLookup = topicIdLookup;
+      GroupBudget budget) {
     this.budget = budget;
     this.config = config;
     this.groupConfigs = groupConfigs;
@@ -115,8 +110,7 @@ final class CorrectedShardBuilder
             .withGroupCoordinatorMetricsShard(shardMetrics)
             .build();
     var offsets =
-        new RetainingOffsetManager(
-            snapshots, logContext, time, groups, config, shardMetrics, topicIdLookup);
+        new RetainingOffsetManager(snapshots, logContext, time, groups, config, shardMetrics);
     return new CorrectedShard(
         logContext,
         groups,

@@ -1,16 +1,12 @@
 package org.apache.kafka.coordinator.group;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -41,9 +37,6 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   private final GroupCoordinatorConfig config;
   private final EmptyGroupTimes emptyGroupTimes;
 
-  /** Returns a topic's id in the broker's view, or zero. The shard's image can lag that view. */
-  private final Function<String, Uuid> topicIdLookup;
-
   /** Includes the topic id of every pending offset. A topic's deletion removes its id. */
   private final Map<String, Set<Uuid>> transactionalTopicIdsByName = new HashMap<>();
 
@@ -59,13 +52,11 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       Time time,
       GroupMetadataManager groups,
       GroupCoordinatorConfig config,
-      GroupCoordinatorMetricsShard metrics,
-      Function<String, Uuid> topicIdLookup) {
+      GroupCoordinatorMetricsShard metrics) {
     super(snapshots, logContext, time, groups, config, metrics);
     this.time = time;
     this.groups = groups;
     this.config = config;
-    this.topicIdLookup = topicIdLookup;
     emptyGroupTimes = new EmptyGroupTimes(snapshots);
   }
 
@@ -73,52 +64,9 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
     return emptyGroupTimes;
   }
 
-  /** Returns whether the shard has loaded an offset without a topic id. */
-  boolean resolveMissingTopicIds(CoordinatorMetadataImage image) {
+  void resolveMissingTopicIds(CoordinatorMetadataImage image) {
     presumedTopicIdsByName.replaceAll(
         (name, _) -> image.topicMetadata(name).map(TopicMetadata::id).orElse(Uuid.ZERO_UUID));
-    return !presumedTopicIdsByName.isEmpty();
-  }
-
-  /**
-   * Returns records that add the topic id to each offset without one, or delete the offset if its
-   * topic does not exist. Omits a key with a pending offset, which a later record would supersede.
-   */
-  List<CoordinatorRecord> createTopicIdRecords() {
-    List<DeletedTopic> topics =
-        presumedTopicIdsByName.entrySet().stream()
-            .filter(entry -> entry.getValue().equals(topicIdLookup.apply(entry.getKey())))
-            .map(entry -> new DeletedTopic(Uuid.ZERO_UUID, entry.getKey()))
-            .toList();
-    List<CoordinatorRecord> records = new ArrayList<>();
-    // This call changes no state. Its tombstones have the keys of the offsets without a topic id.
-    for (CoordinatorRecord tombstone : super.onTopicsDeleted(topics)) {
-      if (tombstone.key() instanceof OffsetCommitKey key
-          && !hasPendingTransactionalOffsets(key.group(), key.topic(), key.partition())) {
-        Uuid topicId = requireNonNull(presumedTopicIdsByName.get(key.topic()));
-        records.add(topicId.equals(Uuid.ZERO_UUID) ? tombstone : createOffsetRecord(key, topicId));
-      }
-    }
-    return records;
-  }
-
-  /** A record with a topic id has no expiry time, so a later one postpones the timestamp. */
-  private CoordinatorRecord createOffsetRecord(OffsetCommitKey key, Uuid topicId) {
-    OffsetAndMetadata stored = offset(key.group(), key.topic(), key.partition());
-    long retentionMs = RetentionMarginConfig.getConfiguredRetentionMs(config);
-    long expiryTimeMs =
-        Math.max(stored.commitTimestampMs + retentionMs, stored.expireTimestampMs.orElse(0));
-    return GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
-        key.group(),
-        key.topic(),
-        key.partition(),
-        new OffsetAndMetadata(
-            stored.committedOffset,
-            stored.leaderEpoch,
-            stored.metadata,
-            expiryTimeMs - retentionMs,
-            OptionalLong.empty(),
-            topicId));
   }
 
   /**

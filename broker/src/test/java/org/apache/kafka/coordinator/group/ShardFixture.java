@@ -41,7 +41,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer.TimeoutOperation;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.timeline.SnapshotRegistry;
 
@@ -54,13 +53,8 @@ public final class ShardFixture {
 
   public final List<CoordinatorRecord> records = new ArrayList<>();
   final FakeGroupBudget budget = new FakeGroupBudget();
-  private final List<TimeoutOperation<CoordinatorRecord>> immediateTimers = new ArrayList<>();
   public GroupCoordinatorShard shard = createShard();
   Uuid topicId = new Uuid(1, 2);
-
-  /** The id of {@link #TOPIC} in the broker's view. */
-  Uuid viewTopicId = topicId;
-
   long timeMs = 1_000_000;
   long retentionMarginMs;
 
@@ -192,16 +186,8 @@ public final class ShardFixture {
     }
   }
 
-  /** Runs the timers that the shard has scheduled without a delay. */
-  void runImmediateTimers() {
-    while (!immediateTimers.isEmpty()) {
-      storeRecords(immediateTimers.removeFirst().generateRecords());
-    }
-  }
-
   @SuppressWarnings("unchecked")
   private GroupCoordinatorShard createShard() {
-    immediateTimers.clear();
     var settings = new GroupSettings(new Settings(Map.of("offsets.retention.minutes", "1")));
     GroupCoordinatorConfig config =
         settings.withRetentionMargin(() -> retentionMarginMs).getCoordinatorConfig();
@@ -209,8 +195,7 @@ public final class ShardFixture {
             config,
             new GroupConfigManager(config, settings.getShareGroupConfig()),
             Optional.empty(),
-            budget,
-            _ -> viewTopicId)
+            budget)
         .withLogContext(new LogContext())
         .withSnapshotRegistry(new SnapshotRegistry(new LogContext()))
         .withTime(createFake(Time.class))
@@ -222,20 +207,14 @@ public final class ShardFixture {
         .build();
   }
 
-  /** The result only collects {@link #immediateTimers}, and its clocks return {@link #timeMs}. */
-  @SuppressWarnings("unchecked")
+  /** The result schedules nothing, and each of its clocks returns {@link #timeMs}. */
   private <T> T createFake(Class<T> type) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) -> {
-              if (method.getName().equals("schedule") && arguments[1].equals(0L)) {
-                immediateTimers.add(
-                    (TimeoutOperation<CoordinatorRecord>) arguments[arguments.length - 1]);
-              }
-              return Map.of(long.class, timeMs, boolean.class, false).get(method.getReturnType());
-            }));
+            (_, method, _) ->
+                Map.of(long.class, timeMs, boolean.class, false).get(method.getReturnType())));
   }
 
   static RequestContext createContext(ApiKeys apiKey) {

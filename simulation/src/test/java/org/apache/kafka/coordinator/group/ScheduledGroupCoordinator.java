@@ -6,8 +6,6 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.function.Function;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -58,8 +56,7 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
           L log,
           Scheduler scheduler,
           Time time,
-          GroupBudget budget,
-          Function<String, Uuid> topicIdLookup) {
+          GroupBudget budget) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
@@ -72,8 +69,7 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
                 metrics,
                 timer,
                 time,
-                budget,
-                topicIdLookup)
+                budget)
             .createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
                     .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
