@@ -221,6 +221,20 @@ class ControllerNodeTest {
   }
 
   @Test
+  void aLeaderWhoseMirrorWritesFailStepsDownAlthoughItsHeartbeatsSucceed() {
+    addresses = QuorumFixtures.createAddresses(3);
+    IntStream.range(0, 3).forEach(this::startNode);
+    long producerId = allocateProducerId();
+
+    String hostId = "controller-" + findLeaderId();
+    awaitResult(
+        CompletableFuture.runAsync(
+            () -> volumes.getFaults().setProbability(VolumeFault.DISK_FULL, hostId, 1), scheduler));
+
+    assertTrue(allocateProducerId() > producerId);
+  }
+
+  @Test
   void anOrdinaryElectionNeedsOnlyOneMirrorVolume() {
     addresses = QuorumFixtures.createAddresses(3);
     IntStream.range(0, 3).forEach(this::startNode);

@@ -245,6 +245,46 @@ class MirrorTest {
   }
 
   @Test
+  void replacesAPairWithAFullVolumeAfter30Seconds() {
+    List<String> volumeIds = getMirrorVolumeIds();
+    cluster.getVolumes().getFaults().setProbability(VolumeFault.DISK_FULL, volumeIds.getFirst(), 1);
+
+    assertEquals(0, allocateProducerId());
+    cluster.getScheduler().runFor(25_000);
+    assertEquals(volumeIds, getMirrorVolumeIds());
+    assertTrue(controller.getLastLeader().log.getStatus().reachable());
+    cluster.getScheduler().runFor(60_000);
+
+    assertTrue(Collections.disjoint(getMirrorVolumeIds(), volumeIds));
+    assertEquals(1, allocateProducerId());
+  }
+
+  @Test
+  void reportsAFullPairUntilItAcceptsWrites() {
+    MirroredLog log = controller.getLastLeader().log;
+    List<String> volumeIds = getMirrorVolumeIds();
+    volumeIds.forEach(
+        id -> cluster.getVolumes().getFaults().setProbability(VolumeFault.DISK_FULL, id, 1));
+    CompletableFuture<CommandResult> result = controller.submitCommand(ALLOCATION);
+    cluster.getScheduler().runFor(4_000);
+    assertTrue(log.getStatus().reachable());
+    cluster.getScheduler().runFor(4_000);
+
+    // The successful heartbeats must not clear the problem.
+    for (int index = 0; index < 160; index++) {
+      assertFalse(log.getStatus().reachable());
+      assertTrue(log.getStatus().problem().contains("DISK_FULL"), log.getStatus().problem());
+      cluster.getScheduler().runFor(250);
+    }
+    cluster.getVolumes().getFaults().clearFaults();
+
+    assertEquals(0, awaitResult(result).value());
+    cluster.getScheduler().runFor(2_000);
+    assertEquals("", log.getStatus().problem());
+    assertTrue(log.getStatus().reachable());
+  }
+
+  @Test
   void anOverrideReplacesAPairWhoseVolumesAreBothLost() {
     allocateProducerId();
     MirroredLog log = controller.getLastLeader().log;

@@ -6,6 +6,8 @@ import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.Address;
 import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
+import io.tidelog.controller.client.SuccessorAddresses;
 import io.tidelog.rpc.RpcClient;
 import java.util.Collections;
 import java.util.List;
@@ -54,17 +56,30 @@ public final class DescribeQuorumHandler implements ApiHandler {
               data, Errors.UNKNOWN_TOPIC_OR_PARTITION));
     }
     return Futures.mapConcurrently(controllerAddresses, this::queryLeaderTerm)
-        .thenApply(this::buildResponse);
+        .thenCompose(this::describeReportedControllers);
   }
 
-  private CompletableFuture<Long> queryLeaderTerm(Address address) {
+  /** Repeats the query if the controllers report other addresses than the configured ones. */
+  private CompletableFuture<DescribeQuorumResponseData> describeReportedControllers(
+      List<LeaderTerm> responses) {
+    var successors = new SuccessorAddresses(controllerAddresses);
+    responses.forEach(response -> successors.recordList(response.controllerAddresses()));
+    List<Address> addresses = successors.getAddresses();
+    return addresses.equals(controllerAddresses)
+        ? CompletableFuture.completedFuture(buildResponse(addresses, responses))
+        : Futures.mapConcurrently(addresses, this::queryLeaderTerm)
+            .thenApply(newResponses -> buildResponse(addresses, newResponses));
+  }
+
+  private CompletableFuture<LeaderTerm> queryLeaderTerm(Address address) {
     return rpcClient
         .callMethod(address, ControllerProtocol.AWAIT_LEADER_TERM, UNKNOWN_TERM, TIMEOUT_MS)
-        .thenApply(ControllerProtocol.LeaderTerm::term)
-        .exceptionally(_ -> ControllerProtocol.NOT_LEADER);
+        .exceptionally(_ -> LeaderTerm.NONE);
   }
 
-  private DescribeQuorumResponseData buildResponse(List<Long> leaderTerms) {
+  private DescribeQuorumResponseData buildResponse(
+      List<Address> addresses, List<LeaderTerm> responses) {
+    List<Long> leaderTerms = responses.stream().map(LeaderTerm::term).toList();
     long term = Collections.max(leaderTerms);
     if (term == ControllerProtocol.NOT_LEADER) {
       throw Errors.REQUEST_TIMED_OUT.exception("No reachable controller is the leader.");
@@ -75,7 +90,7 @@ public final class DescribeQuorumHandler implements ApiHandler {
             .setLeaderId(leaderTerms.indexOf(term))
             .setLeaderEpoch((int) Math.min(term, Integer.MAX_VALUE))
             .setHighWatermark(logAccess.getView().version());
-    for (int nodeId = 0; nodeId < controllerAddresses.size(); nodeId++) {
+    for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
       quorum
           .currentVoters()
           .add(
@@ -83,7 +98,7 @@ public final class DescribeQuorumHandler implements ApiHandler {
                   .setReplicaId(nodeId)
                   .setLogEndOffset(
                       nodeId == quorum.leaderId() ? quorum.highWatermark() : UNKNOWN_OFFSET));
-      Address address = controllerAddresses.get(nodeId);
+      Address address = addresses.get(nodeId);
       var node = new Node().setNodeId(nodeId);
       node.listeners()
           .add(new Listener().setName("RPC").setHost(address.host()).setPort(address.port()));

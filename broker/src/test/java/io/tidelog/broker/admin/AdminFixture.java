@@ -48,7 +48,7 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
   final ManualScheduler scheduler = new ManualScheduler();
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
   private final ApiRegistry registry = new ApiRegistry();
-  private final LogAccess logAccess;
+  final LogAccess logAccess;
   private final BrokerSecurity security;
   private ClusterView localView = ClusterView.EMPTY;
 

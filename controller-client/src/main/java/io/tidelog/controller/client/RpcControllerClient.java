@@ -22,6 +22,7 @@ import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcMethod;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,7 +64,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private final SuccessorAddresses successors;
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
-  private final long[] leaderTerms;
+  private long[] leaderTerms;
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
   private final Set<Address> addressesWithoutBucketProbes = new HashSet<>();
   private @Nullable Address leader;
@@ -196,6 +197,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
         response -> {
           contactDeadlineNs = scheduler.getTimeNs() + CONTACT_TIMEOUT_NS;
           successors.recordList(response.controllerAddresses());
+          pollAddedControllers();
           if (response.term() == NOT_LEADER || response.servesBucketProbes()) {
             addressesWithoutBucketProbes.remove(addresses.get(index));
           } else {
@@ -210,6 +212,14 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
           addresses.set(index, successors.getAddresses().get(index));
           scheduler.scheduleMs(RETRY_DELAY_MS, () -> pollLeaderTerm(index, NOT_LEADER));
         });
+  }
+
+  private void pollAddedControllers() {
+    for (int index = addresses.size(); index < successors.getAddresses().size(); index++) {
+      addresses.add(successors.getAddresses().get(index));
+      leaderTerms = Arrays.copyOf(leaderTerms, addresses.size());
+      pollLeaderTerm(index, NOT_LEADER);
+    }
   }
 
   /** Returns whether the controller at {@code index} may be used as the leader. */

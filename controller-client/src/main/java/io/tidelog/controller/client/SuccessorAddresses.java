@@ -3,33 +3,37 @@ package io.tidelog.controller.client;
 import io.tidelog.common.Address;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Follows a controller that was replaced at a new address, before this process gets the new list.
- * Not thread-safe.
+ * Follows a controller that was replaced at a new address, or added by a restore, before this
+ * process gets the new list. Not thread-safe.
  */
-final class SuccessorAddresses {
+public final class SuccessorAddresses {
   private List<Address> addresses;
 
-  SuccessorAddresses(List<Address> configuredAddresses) {
+  public SuccessorAddresses(List<Address> configuredAddresses) {
     addresses = configuredAddresses;
   }
 
-  List<Address> getAddresses() {
+  /** Returns the address for each node id. The list never becomes shorter. */
+  public List<Address> getAddresses() {
     return addresses;
   }
 
   /**
-   * Adopts a controller's list if most of its addresses are the known ones. A process that knows
-   * the controllers by other names, or has one address of another cluster, keeps its own list.
+   * Adopts a controller's list if it has the known address for most node ids that both lists have.
+   * A process that knows the controllers by other names, or has one address of another cluster,
+   * keeps its own list.
    */
-  void recordList(List<Address> reportedAddresses) {
-    if (reportedAddresses.size() == addresses.size()
-        && IntStream.range(0, addresses.size())
-                .filter(index -> reportedAddresses.get(index).equals(addresses.get(index)))
-                .count()
-            > addresses.size() / 2) {
-      addresses = reportedAddresses;
+  public void recordList(List<Address> reportedAddresses) {
+    int commonCount = Math.min(reportedAddresses.size(), addresses.size());
+    if (IntStream.range(0, commonCount)
+            .filter(index -> reportedAddresses.get(index).equals(addresses.get(index)))
+            .count()
+        > commonCount / 2) {
+      addresses =
+          Stream.concat(reportedAddresses.stream(), addresses.stream().skip(commonCount)).toList();
     }
   }
 }

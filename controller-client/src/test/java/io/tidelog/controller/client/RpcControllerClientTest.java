@@ -85,6 +85,17 @@ class RpcControllerClientTest {
   }
 
   @Test
+  void reachesALeaderThatALongerListAdds() throws Exception {
+    var added = new FakeController();
+    added.result.complete(RESULT);
+    added.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.leaderTerm.complete(
+        LeaderTerm.NONE.withAddresses(List.of(first.address, second.address, added.address)));
+
+    assertEquals(RESULT, client.submitCommand(COMMAND).get(20, TimeUnit.SECONDS));
+  }
+
+  @Test
   void hasContactOnlyAfterAControllerHasAnswered() throws Exception {
     assertFalse(client.hasControllerContact());
     first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));

@@ -9,9 +9,11 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -29,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 ///         3  the first frame
 ///    last 2  one [FrameClaim] each
 final class MirrorVolume implements AutoCloseable {
+  /** A read or a write that has not succeeded yet. */
+  private static final class PendingOperation {
+    int elapsedIntervalCount;
+    String lastError = "no response";
+  }
+
   static final long FIRST_FRAME_POSITION = 3L * BlockVolume.BLOCK_SIZE_BYTES;
   static final long HEARTBEAT_INTERVAL_MS = 1_000;
 
@@ -47,6 +55,7 @@ final class MirrorVolume implements AutoCloseable {
   private final MirrorPair pair;
   private final String volumeId;
   private final FenceBlock fence;
+  private final SequencedSet<PendingOperation> pendingOperations = new LinkedHashSet<>();
   private @Nullable CompletableFuture<BlockVolume> handle;
   private OptionalLong firstNotFoundTimeNs = OptionalLong.empty();
   private boolean missing;
@@ -102,7 +111,12 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   String getLastFailure() {
-    return scope.getLastFailure();
+    return findStalledOperation()
+        .map(
+            operation ->
+                "Cannot access the mirror's volumeId=%s: %s"
+                    .formatted(volumeId, operation.lastError))
+        .orElse(scope.getLastFailure());
   }
 
   /** Returns whether the cloud keeps reporting that the volume does not exist. */
@@ -124,14 +138,20 @@ final class MirrorVolume implements AutoCloseable {
     return everAnswered;
   }
 
-  /** Returns the number of intervals for which the current heartbeat has been unanswered. */
+  /**
+   * Returns the number of intervals for which the current heartbeat, or a stalled operation, has
+   * been unanswered. Heartbeats alone would miss a fault of other blocks, such as a full volume's.
+   */
   int getMissedHeartbeatCount() {
-    return missedHeartbeatCount;
+    return Math.max(
+        missedHeartbeatCount,
+        findStalledOperation().map(operation -> operation.elapsedIntervalCount).orElse(0));
   }
 
   /** Reads the fence and, if there is none, rewrites the heartbeat block in every interval. */
   void sendHeartbeats() {
     scope.scheduleMs(HEARTBEAT_INTERVAL_MS, this::sendHeartbeats);
+    pendingOperations.forEach(operation -> operation.elapsedIntervalCount++);
     if (heartbeatInFlight) {
       missedHeartbeatCount++;
       return;
@@ -259,16 +279,34 @@ final class MirrorVolume implements AutoCloseable {
 
   private <T> CompletableFuture<T> runOperation(
       Function<BlockVolume, CompletableFuture<T>> operation) {
-    return scope.retryCall(
-        "access the mirror's volumeId=" + volumeId,
-        OPERATION_TIMEOUT_MS,
-        () -> {
-          CompletableFuture<BlockVolume> usedHandle = getHandle();
-          CompletableFuture<T> attempt = usedHandle.thenCompose(operation);
-          scope.onCompletion(
-              attempt, _ -> recordSuccess(), error -> recordFailure(usedHandle, error));
-          return attempt;
-        });
+    var pending = new PendingOperation();
+    pendingOperations.add(pending);
+    CompletableFuture<T> result =
+        scope.retryCall(
+            "access the mirror's volumeId=" + volumeId,
+            OPERATION_TIMEOUT_MS,
+            () -> {
+              CompletableFuture<BlockVolume> usedHandle = getHandle();
+              CompletableFuture<T> attempt = usedHandle.thenCompose(operation);
+              scope.onCompletion(
+                  attempt,
+                  _ -> recordSuccess(),
+                  error -> {
+                    pending.lastError = String.valueOf(error.getMessage());
+                    recordFailure(usedHandle, error);
+                  });
+              return attempt;
+            });
+    return result.whenComplete((_, _) -> pendingOperations.remove(pending));
+  }
+
+  /** Returns the oldest operation if it has outlasted one attempt, so that it is not just slow. */
+  private Optional<PendingOperation> findStalledOperation() {
+    return pendingOperations.stream()
+        .findFirst()
+        .filter(
+            operation ->
+                operation.elapsedIntervalCount * HEARTBEAT_INTERVAL_MS > OPERATION_TIMEOUT_MS);
   }
 
   private void recordSuccess() {
