@@ -169,7 +169,7 @@ final class AppendPipeline implements Log.Listener {
     ProduceRequest request = operation.request;
     long commitSequence = ProduceEntry.NO_COMMIT;
     boolean confirmed = true;
-    boolean needsAppendTimes = false;
+    boolean needsStoredBatches = false;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.commitSequence != commitSequence) {
@@ -182,12 +182,14 @@ final class AppendPipeline implements Log.Listener {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
         entry.setError(Errors.REQUEST_TIMED_OUT);
       }
-      needsAppendTimes |= entry.needsStoredAppendTime;
+      needsStoredBatches |= entry.needsStoredAppendTime || entry.needsRecordComparison;
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);
-    if (needsAppendTimes && request.acks != 0) {
+    if (needsStoredBatches && request.acks != 0) {
+      ProduceProcessor processor = operation.getProcessor();
       appendTimes.resolveAppendTimes(
           request,
+          processor.service.getWorker(processor.connection),
           () -> {
             returnOperation(operation);
             finishTask();

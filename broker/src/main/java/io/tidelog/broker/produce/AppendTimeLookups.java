@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
 import java.util.ArrayDeque;
@@ -11,15 +12,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Reads the append time of each retried batch from the stored batch, since a producer's state has
  * no timestamps. An entry keeps NO_TIMESTAMP if its batch is deleted, or not read within {@link
- * #TIMEOUT_MS}, so that retries succeed while the object store fails. Confined to the log's thread.
+ * #TIMEOUT_MS}, so that retries succeed while the object store fails.
+ *
+ * <p>It also compares the records of a suspected restart with the stored ones. The producer's state
+ * has the checksum of the stored bytes, which a retry lacks if the broker rewrites it differently,
+ * as after a change of the topic's compression or timestamp type. Confined to the log's thread.
  */
 final class AppendTimeLookups {
   private static final long TIMEOUT_MS = 1000;
+
+  /** Longer, because the answer depends on the comparison. */
+  private static final long COMPARISON_TIMEOUT_MS = 5000;
 
   /** Bounds the memory of the reads, which have no budget. */
   private static final int MAX_ACTIVE_COUNT = 16;
@@ -28,9 +37,11 @@ final class AppendTimeLookups {
   private static final class RequestLookup {
     final CompletableFuture<Void> completion = new CompletableFuture<>();
     final Queue<ProduceEntry> unstartedEntries;
+    final Executor worker;
     int remainingCount;
 
-    RequestLookup(List<ProduceEntry> entries) {
+    RequestLookup(List<ProduceEntry> entries, Executor worker) {
+      this.worker = worker;
       unstartedEntries = new ArrayDeque<>(entries);
       remainingCount = entries.size();
     }
@@ -51,17 +62,24 @@ final class AppendTimeLookups {
   }
 
   /**
-   * Sets the times of the confirmed duplicates, and then runs {@code onComplete} as another task.
+   * Sets the times and the evidence of the confirmed duplicates, and then runs {@code onComplete}
+   * as another task.
+   *
+   * @param worker decompresses the stored batches
    */
-  void resolveAppendTimes(ProduceRequest request, Runnable onComplete) {
+  void resolveAppendTimes(ProduceRequest request, Executor worker, Runnable onComplete) {
     List<ProduceEntry> entries = new ArrayList<>();
+    boolean needsComparison = false;
     for (int index = 0; index < request.entryCount; index++) {
-      if (request.entries[index].needsStoredAppendTime) {
-        entries.add(request.entries[index]);
+      ProduceEntry entry = request.entries[index];
+      if (entry.needsStoredAppendTime || entry.needsRecordComparison) {
+        entries.add(entry);
       }
+      needsComparison |= entry.needsRecordComparison;
     }
-    var lookup = new RequestLookup(entries);
-    var timer = log.getScheduler().scheduleMs(TIMEOUT_MS, () -> lookup.completion.complete(null));
+    var lookup = new RequestLookup(entries, worker);
+    long timeoutMs = needsComparison ? COMPARISON_TIMEOUT_MS : TIMEOUT_MS;
+    var timer = log.getScheduler().scheduleMs(timeoutMs, () -> lookup.completion.complete(null));
     var _ =
         lookup.completion.thenRun(
             () -> {
@@ -88,9 +106,12 @@ final class AppendTimeLookups {
   private void startRead(RequestLookup lookup, ProduceEntry entry) {
     ReadablePartition partition = log.findReadablePartition(entry.partitionId);
     long endOffset = entry.baseOffset + entry.recordCount;
-    if (partition == null
-        || endOffset <= partition.getLogStartOffset()
-        || endOffset > partition.getHighWatermark()) {
+    if (partition == null || endOffset > partition.getHighWatermark()) {
+      lookup.finishEntry();
+      return;
+    }
+    if (endOffset <= partition.getLogStartOffset()) {
+      entry.needsRecordComparison = false;
       lookup.finishEntry();
       return;
     }
@@ -99,11 +120,45 @@ final class AppendTimeLookups {
         .onCompletion(
             Completions.cancelWith(
                 lookup.completion, partition.readCold(endOffset - 1, endOffset, 1)),
-            read -> {
+            read -> applyRead(lookup, entry, read),
+            _ -> finishRead(lookup));
+  }
+
+  private void applyRead(RequestLookup lookup, ProduceEntry entry, ReadResult read) {
+    ByteBuf batches = read.batches();
+    if (!lookup.completion.isDone()) {
+      if (entry.needsStoredAppendTime) {
+        entry.logAppendTimeMs = findAppendTimeMs(read, entry);
+      }
+      entry.needsRecordComparison &=
+          containsBatch(batches, entry)
+              && entry.baseTimestamp
+                  == batches.getLong(batches.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);
+      if (entry.needsRecordComparison) {
+        compareRecords(lookup, entry, batches);
+        return;
+      }
+    }
+    batches.release();
+    finishRead(lookup);
+  }
+
+  /** Releases {@code batches}. */
+  private void compareRecords(RequestLookup lookup, ProduceEntry entry, ByteBuf batches) {
+    log.getScheduler()
+        .onCompletion(
+            // Unlike supplyAsync, this turns the executor's rejection into a failed future.
+            CompletableFuture.completedFuture(batches.readerIndex())
+                .thenApplyAsync(
+                    index -> BatchValidator.computeRecordsChecksum(batches, index), lookup.worker)
+                .whenComplete((_, _) -> batches.release()),
+            storedChecksum -> {
               if (!lookup.completion.isDone()) {
-                entry.logAppendTimeMs = findAppendTimeMs(read, entry);
+                entry.needsRecordComparison = false;
+                if (storedChecksum == entry.recordsChecksum) {
+                  entry.duplicateEvidence = DuplicateEvidence.SAME_CHECKSUM;
+                }
               }
-              read.batches().release();
               finishRead(lookup);
             },
             _ -> finishRead(lookup));
@@ -115,14 +170,18 @@ final class AppendTimeLookups {
     startReads();
   }
 
-  /** Key compaction may have removed the batch. */
   private static long findAppendTimeMs(ReadResult read, ProduceEntry entry) {
     ByteBuf batches = read.batches();
+    return containsBatch(batches, entry)
+        ? RecordBatches.getMaxTimestamp(batches, batches.readerIndex())
+        : RecordBatch.NO_TIMESTAMP;
+  }
+
+  /** Key compaction may have removed the batch. */
+  private static boolean containsBatch(ByteBuf batches, ProduceEntry entry) {
     int index = batches.readerIndex();
     return batches.isReadable()
-            && RecordBatches.getBaseOffset(batches, index) == entry.baseOffset
-            && RecordBatches.getProducerId(batches, index) == entry.producerId
-        ? RecordBatches.getMaxTimestamp(batches, index)
-        : RecordBatch.NO_TIMESTAMP;
+        && RecordBatches.getBaseOffset(batches, index) == entry.baseOffset
+        && RecordBatches.getProducerId(batches, index) == entry.producerId;
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
@@ -40,6 +41,7 @@ final class BatchValidator {
   private static final int MAX_RECORD_ERRORS_PER_REQUEST = 10_000;
 
   private final CRC32C checksum = new CRC32C();
+  private final CRC32C recordsChecksum = new CRC32C();
   private final RecordCursor cursor = new RecordCursor();
   private final Decompressor decompressor = new Decompressor();
   private final List<RecordError> recordErrors = new ArrayList<>();
@@ -104,6 +106,34 @@ final class BatchValidator {
       setMaxTimestamp(buffer, index, sizeBytes, nowMs);
     } else if (maxTimestamp != RecordBatches.getMaxTimestamp(buffer, index)) {
       setMaxTimestamp(buffer, index, sizeBytes, maxTimestamp);
+    }
+  }
+
+  /**
+   * Returns the {@link #computeRecordsChecksum} of the batch that was just validated, if it has a
+   * producer id and base sequence 0.
+   */
+  int getRecordsChecksum() {
+    return (int) recordsChecksum.getValue();
+  }
+
+  /**
+   * Returns the CRC of a valid batch's uncompressed records, which no topic setting changes. May
+   * block.
+   */
+  static int computeRecordsChecksum(ByteBuf buffer, int index) {
+    ByteBuffer records =
+        buffer.nioBuffer(
+            index + HEADER_SIZE_BYTES,
+            RecordBatches.getSizeBytes(buffer, index) - HEADER_SIZE_BYTES);
+    try (var stream =
+        new CheckedInputStream(
+            new Decompressor().openStream(getCompressionType(buffer, index), records),
+            new CRC32C())) {
+      stream.transferTo(OutputStream.nullOutputStream());
+      return (int) stream.getChecksum().getValue();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -233,14 +263,23 @@ final class BatchValidator {
     long baseTimestamp = buffer.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
     ByteBuffer records =
         buffer.internalNioBuffer(index + HEADER_SIZE_BYTES, sizeBytes - HEADER_SIZE_BYTES);
+    boolean firstBatch =
+        RecordBatches.getProducerId(buffer, index) >= 0
+            && RecordBatches.getBaseSequence(buffer, index) == 0;
+    recordsChecksum.reset();
     try {
       if (compression == CompressionType.NONE) {
+        if (firstBatch) {
+          int position = records.position();
+          recordsChecksum.update(records);
+          records.position(position);
+        }
         cursor.wrapBuffer(records);
         return scanRecords(recordCount, baseTimestamp, false, config);
       }
       checkDecompressionLimit(0);
       try (InputStream stream = decompressor.openStream(compression, records.slice())) {
-        cursor.wrapStream(stream);
+        cursor.wrapStream(firstBatch ? new CheckedInputStream(stream, recordsChecksum) : stream);
         return scanRecords(recordCount, baseTimestamp, true, config);
       }
     } catch (BatchRejectedException e) {

@@ -45,6 +45,14 @@ final class ProduceEntry {
 
   DuplicateEvidence duplicateEvidence = DuplicateEvidence.NONE;
 
+  long baseTimestamp;
+
+  /** See {@link BatchValidator#getRecordsChecksum}. */
+  int recordsChecksum;
+
+  /** Whether {@link AppendTimeLookups} has yet to compare the batch with the stored one. */
+  boolean needsRecordComparison;
+
   boolean transactional;
 
   /** The leader epoch for which the transaction is being verified or has been. */
@@ -88,6 +96,7 @@ final class ProduceEntry {
     baseOffset = -1;
     logAppendTimeMs = -1;
     needsStoredAppendTime = false;
+    needsRecordComparison = false;
     logStartOffset = -1;
   }
 
@@ -98,6 +107,7 @@ final class ProduceEntry {
     baseOffset = -1;
     logAppendTimeMs = -1;
     needsStoredAppendTime = false;
+    needsRecordComparison = false;
   }
 
   void rejectBatch(BatchRejectedException rejection) {

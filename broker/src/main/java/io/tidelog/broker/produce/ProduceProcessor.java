@@ -9,6 +9,7 @@ import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.log.state.RetryTracker;
 import io.tidelog.log.state.SequenceRestartDetector;
@@ -121,6 +122,10 @@ final class ProduceProcessor implements RequestProcessor {
     long recordCount = 0;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
+      if (entry.needsRecordComparison && connection.getClient().isFranzGoClient()) {
+        // The stored batch was unreadable. A sequence error would make a retry's records new ones.
+        entry.setError(Errors.REQUEST_TIMED_OUT);
+      }
       if (connection.getClient().isSaramaClient() && saramaSequences.needsSequenceError(entry)) {
         entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       } else {
@@ -159,6 +164,16 @@ final class ProduceProcessor implements RequestProcessor {
       request.writeResponse(
           output, service.getLoop(connection).hints, connection.getClient().getListenerName());
     }
+  }
+
+  /** Returns whether a duplicate at sequence 0 gets a sequence error with this evidence. */
+  boolean suspectsRestart(DuplicateEvidence evidence) {
+    ClientState client = connection.getClient();
+    return switch (evidence) {
+      case NONE, SAME_CHECKSUM, RECENT_SEQUENCE -> false;
+      case DIFFERENT_CHECKSUM -> client.isFranzGoClient() || client.isSaramaClient();
+      case OLD_SEQUENCE -> !client.isJavaClient() && !client.isLibrdkafkaClient();
+    };
   }
 
   /** Java and librdkafka restart their sequences only with a new epoch or producer id. */

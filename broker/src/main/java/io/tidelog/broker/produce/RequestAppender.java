@@ -179,6 +179,10 @@ final class RequestAppender {
       entry.setError(result.getStatus().getError());
     }
     entry.duplicateEvidence = result.getDuplicateEvidence();
+    entry.needsRecordComparison =
+        entry.baseSequence == 0
+            && result.getStatus() == AppendResult.Status.DUPLICATE
+            && operation.getProcessor().suspectsRestart(entry.duplicateEvidence);
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();
     operation.lastCommitSequence = entry.commitSequence;

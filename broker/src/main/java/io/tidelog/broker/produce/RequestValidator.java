@@ -120,6 +120,8 @@ final class RequestValidator {
       entry.producerId = RecordBatches.getProducerId(buffer, batchIndex);
       entry.producerEpoch = RecordBatches.getProducerEpoch(buffer, batchIndex);
       entry.baseSequence = RecordBatches.getBaseSequence(buffer, batchIndex);
+      entry.baseTimestamp = buffer.getLong(batchIndex + RecordBatches.BASE_TIMESTAMP_OFFSET);
+      entry.recordsChecksum = batchValidator.getRecordsChecksum();
       entry.transactional = RecordBatches.isTransactional(buffer, batchIndex);
       if (entry.transactional) {
         checkSameProducer(request, entry);

@@ -45,7 +45,7 @@ public final class AppendResult {
   public enum DuplicateEvidence {
     /** The batch is no duplicate. */
     NONE,
-    /** The stored batch of that sequence has the same checksum. */
+    /** The stored batch of that sequence has the same checksum, or the same records. */
     SAME_CHECKSUM,
     /** One of the producer's last five batches has the same sequences. */
     RECENT_SEQUENCE,

@@ -1,19 +1,31 @@
 package io.tidelog.system.protocol;
 
+import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.protocol.Batches.createIdempotentBatch;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,17 +99,123 @@ class SequenceRestartTest {
     acknowledgesNoNewBatchAfterRestart("other", 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "kgo, 1, none, compression.type, gzip",
+    "kgo, 3, snappy, compression.type, uncompressed",
+    "kgo, 3, zstd, message.timestamp.type, LogAppendTime",
+    "sarama, 3, lz4, compression.type, zstd",
+    "sarama, 1, none, message.timestamp.type, LogAppendTime",
+    "other, 8, gzip, compression.type, lz4"
+  })
+  void acknowledgesRetryThatTheTopicRewritesDifferently(
+      String softwareName, int batchCount, String codec, String key, String value) {
+    Compression compression = Compression.of(codec).build();
+    MemoryRecords batch = createFirstBatch(compression, 1000, "old");
+    storedBatches.add(batch);
+    storeBatches(softwareName, batchCount, "CreateTime");
+    changeTopicSetting(key, value);
+
+    assertAppended(0, produceBatch(client, topic, batch));
+    assertAppended(batchCount - 1, produceBatch(client, topic, storedBatches.getLast()));
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createFirstBatch(compression, 1000, "new"));
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createFirstBatch(compression, 1001, "old"));
+  }
+
+  @Test
+  void timesOutUntilTheStoredBatchIsReadable() {
+    MemoryRecords batch = createIdempotentBatch(1, 0, 0, "old");
+    client = FIXTURE.createTopic(topic, 1, Map.of("compression.type", "gzip"));
+    assertAppended(0, produceBatch(client, topic, batch));
+    client.close();
+    var view = FIXTURE.failover.admin.fetchView();
+    long walEpoch = FIXTURE.failover.getWal(0).wal().walEpoch();
+    TestCluster.waitUntil(
+        "broker 0 has uploaded the batch",
+        () ->
+            FIXTURE.failover.admin.listWalPartitions(walEpoch).stream()
+                .anyMatch(
+                    partition ->
+                        view.findTopic(partition.partitionId()).name().equals(topic)
+                            && partition.tails().getFirst().startOffset() > 0));
+    FIXTURE.failover.setObjectStoreAvailable(false);
+    try {
+      client = FIXTURE.moveTopic(topic, 1);
+      sendSoftwareName("kgo");
+      changeTopicSetting("compression.type", "lz4");
+
+      assertAnswer(Errors.REQUEST_TIMED_OUT, batch);
+    } finally {
+      FIXTURE.failover.setObjectStoreAvailable(true);
+    }
+    TestCluster.waitUntil(
+        "the retry gets another answer than REQUEST_TIMED_OUT",
+        () -> produceBatch(client, topic, batch).errorCode() != Errors.REQUEST_TIMED_OUT.code());
+    assertAppended(0, produceBatch(client, topic, batch));
+  }
+
+  @Test
+  void refusesRestartAfterTheFirstBatchIsDeleted() {
+    storeBatches("kgo", 2, "CreateTime");
+    deleteFirstBatch();
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 0, "new"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "interop-7")
+  void acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted() {
+    storeBatches("kgo", 2, "CreateTime");
+    deleteFirstBatch();
+    changeTopicSetting("compression.type", "gzip");
+
+    assertAppended(0, produceBatch(client, topic, storedBatches.getFirst()));
+  }
+
+  private void deleteFirstBatch() {
+    getResult(
+        FIXTURE
+            .admin
+            .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+            .all());
+  }
+
+  private static MemoryRecords createFirstBatch(
+      Compression compression, long timestamp, String value) {
+    return MemoryRecords.withIdempotentRecords(
+        compression, 1, (short) 0, 0, new SimpleRecord(timestamp, value.getBytes(UTF_8)));
+  }
+
+  /** Returns once the partition's owner has the setting. */
+  private void changeTopicSetting(String key, String value) {
+    var request = new IncrementalAlterConfigsRequestData();
+    var resource =
+        new AlterConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topic);
+    resource.configs().add(new AlterableConfig().setName(key).setValue(value));
+    request.resources().add(resource);
+    IncrementalAlterConfigsResponseData response = client.callBroker(request, 1);
+    assertError(Errors.NONE, response.responses().getFirst().errorCode());
+  }
+
   /** The partition moves after the first batch, so that its new owner knows that batch's offset. */
   private void storeBatches(String softwareName, int batchCount, String timestampType) {
     client = FIXTURE.createTopic(topic, 1, Map.of("message.timestamp.type", timestampType));
     for (int sequence = 0; sequence < batchCount; sequence++) {
-      storedBatches.add(createIdempotentBatch(1, 0, sequence, "old"));
+      if (sequence == storedBatches.size()) {
+        storedBatches.add(createIdempotentBatch(1, 0, sequence, "old"));
+      }
       assertAppended(sequence, produceBatch(client, topic, storedBatches.getLast()));
       if (sequence == 0) {
         client.close();
         client = FIXTURE.moveTopic(topic, 1);
       }
     }
+    sendSoftwareName(softwareName);
+  }
+
+  private void sendSoftwareName(String softwareName) {
     client.callBroker(
         new ApiVersionsRequestData()
             .setClientSoftwareName(softwareName)
