@@ -34,7 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers that send sequence 0 again within an epoch, with new records or as a retry. */
 class SequenceRestartTest {
-  @AutoClose private static final ProtocolFixture FIXTURE = new ProtocolFixture(2, Map.of());
+  @AutoClose
+  private static final ProtocolFixture FIXTURE =
+      new ProtocolFixture(2, Map.of("flush.interval.ms", "100"));
 
   private final String topic = UUID.randomUUID().toString();
   private final List<MemoryRecords> storedBatches = new ArrayList<>();
