@@ -26,7 +26,7 @@ class Migration:
         def find_blocks(language):
             return re.findall(f"^```{language}\n(.*?)^```", guide.replace(":8083", f":{port + 980}"), re.S | re.M)
 
-        scripts = dict(zip(("check-copy", "add-missing-offsets"), find_blocks("bash")))
+        scripts = dict(zip(("check-copy", "add-missing-offsets", "exclude-from-mirror"), find_blocks("bash")))
         scripts |= {f"kafka-{name}.sh": f'#!/bin/sh\nexec "{KAFKA_PEER}" tool {class_name} "$@"\n' for name, class_name in TOOL_CLASSES.items()}
         (directory / "bin").mkdir(exist_ok=True)
         for name, text in scripts.items():
@@ -34,7 +34,11 @@ class Migration:
             (directory / "bin" / name).chmod(0o755)
         os.environ["PATH"] = f"{directory}/bin:{os.environ['PATH']}"
         (directory / "mm2.properties").write_text(find_blocks("properties")[0])
-        assert self.run_command("sh", "-c", find_blocks("sh")[0]).returncode == 0, "Step 1 of the guide failed"
+        self.preparation_commands = find_blocks("sh")[0]
+        self.prepare_cluster()
+
+    def prepare_cluster(self):
+        assert self.run_command("sh", "-c", self.preparation_commands).returncode == 0, "Step 1 of the guide failed"
 
     def run_command(self, *arguments):
         return subprocess.run(arguments, cwd=self.directory, capture_output=True, text=True, timeout=300)

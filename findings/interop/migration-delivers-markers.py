@@ -14,8 +14,7 @@ def run_scenario(launcher, port, directory, is_control):
         for partition in range(PARTITION_COUNT):
             produce_values(source, range(10), partition)
         commit_offsets(source, [10] * PARTITION_COUNT)
-        start_mirroring(migration)
-        switch_topic(migration, [10] * PARTITION_COUNT)
+        switch_topic(migration, start_mirroring(migration), [10] * PARTITION_COUNT)
         bootstrap = source if is_control else migration.cluster.bootstrap
         produce_values(bootstrap, ["new"])
         lines = subprocess.check_output([os.environ["KAFKA_GO_PRINTER"], bootstrap, TOPIC, GROUP_ID], text=True).splitlines()

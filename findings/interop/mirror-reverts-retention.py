@@ -12,8 +12,7 @@ def run_scenario(launcher, port, directory, is_control):
         create_topic(source)
         produce_values(source, range(10))
         commit_offsets(source, [10])
-        mirror = start_mirroring(migration)
-        switch_topic(migration, [10])
+        mirror = switch_topic(migration, start_mirroring(migration), [10])
         admin = AdminClient(create_config(target))
 
         def get_retention_ms():

@@ -11,8 +11,7 @@ def run_scenario(launcher, port, directory, is_control):
         create_topic(source)
         produce_values(source, range(1000))
         commit_offsets(source, [1000])
-        mirror = start_mirroring(migration)
-        switch_topic(migration, [1000])
+        mirror = switch_topic(migration, start_mirroring(migration), [1000])
         if is_control:
             mirror.terminate()
             mirror.wait()

@@ -26,11 +26,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,7 @@ class MigrationGuideTest {
     writeScript("prepare-cluster", "#!/bin/sh -e\n" + findBlocks(guide, "sh").getFirst());
     writeScript("check-copy", findBlocks(guide, "bash").get(0));
     writeScript("add-missing-offsets", findBlocks(guide, "bash").get(1));
+    writeScript("exclude-from-mirror", findBlocks(guide, "bash").get(2));
     Files.writeString(directory.resolve("mm2.properties"), findBlocks(guide, "properties").get(0));
     for (var tool : CLASS_BY_TOOL.entrySet()) {
       writeScript(
@@ -194,6 +198,79 @@ class MigrationGuideTest {
             .toList());
   }
 
+  @Test
+  void acceptsAnEmptyPartitionWhosePositionWasDeleted() throws IOException {
+    createTopic("emptied", RECORD_COUNT);
+    startMirrorMaker();
+    waitForCopy("emptied");
+    stopMirrorMaker();
+    getResult(kafkaAdmin.deleteTopics(List.of("emptied")).all());
+    createTopic("emptied", 0);
+    deleteMirrorMakerPositions("emptied");
+    waitForCopy("emptied");
+
+    try (var producer = createProducer(kafka.getBootstrap(), Map.of())) {
+      getResult(producer.send(new ProducerRecord<>("emptied", "not copied")));
+    }
+    assertExitCode(1, runScript("check-copy", "emptied"));
+  }
+
+  @Test
+  void keepsTheTimestampsAndLaterChangesOfASwitchedTopic() throws IOException {
+    String switchedGroup = "readers (a+b)\\c";
+    // An unescaped pattern for EVENTS would match this name.
+    String remainingTopic = "app-1-events";
+    createTopic(EVENTS.topic(), RECORD_COUNT);
+    commitOnKafka(switchedGroup, RECORD_COUNT);
+    var defaults = new ConfigResource(ConfigResource.Type.BROKER, "");
+    setConfig(defaults, "log.message.timestamp.type", "LogAppendTime");
+    setConfig(defaults, "log.message.timestamp.before.max.ms", "1");
+    assertExitCode(0, runScript("prepare-cluster"));
+    startMirrorMaker();
+    Polling.waitUntil(
+        "the position is mirrored",
+        TIMEOUT,
+        () -> getMirroredOffset(switchedGroup) >= RECORD_COUNT);
+    assertEquals(readTimestamps(kafka.getBootstrap()), readTimestamps(cluster.getBootstrap()));
+
+    stopMirrorMaker();
+    assertExitCode(0, runScript("exclude-from-mirror", EVENTS.topic(), switchedGroup));
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, EVENTS.topic());
+    setConfig(topic, "retention.ms", "-1");
+    getResult(
+        tidelogAdmin
+            .alterConsumerGroupOffsets(switchedGroup, Map.of(EVENTS, new OffsetAndMetadata(0)))
+            .all());
+
+    // MirrorMaker synchronizes the topic settings at its start, and all groups together.
+    createTopic(remainingTopic, RECORD_COUNT);
+    var remaining = new TopicPartition(remainingTopic, 0);
+    commitOnKafka("remaining-group", remaining, RECORD_COUNT);
+    startMirrorMaker();
+    Polling.waitUntil(
+        "the remaining group is mirrored",
+        TIMEOUT,
+        () -> getMirroredOffset("remaining-group", remaining) >= RECORD_COUNT);
+    assertEquals(0, getMirroredOffset(switchedGroup));
+    assertEquals(
+        "-1",
+        getResult(tidelogAdmin.describeConfigs(List.of(topic)).all())
+            .get(topic)
+            .get("retention.ms")
+            .value());
+  }
+
+  private void setConfig(ConfigResource resource, String name, String value) {
+    var operation = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    getResult(tidelogAdmin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all());
+  }
+
+  private static List<Long> readTimestamps(String bootstrap) {
+    return readRecords(bootstrap, EVENTS.topic(), RECORD_COUNT).stream()
+        .map(ConsumerRecord::timestamp)
+        .toList();
+  }
+
   private void deleteMirrorMakerPositions(String topic) {
     String offsetsTopic = "mm2-offsets.kafka.internal";
     try (var consumer = createConsumer(cluster.getBootstrap(), Map.of());
@@ -227,15 +304,23 @@ class MigrationGuideTest {
   }
 
   private void commitOnKafka(String group, long offset) {
+    commitOnKafka(group, EVENTS, offset);
+  }
+
+  private void commitOnKafka(String group, TopicPartition partition, long offset) {
     try (var consumer = createConsumer(kafka.getBootstrap(), Map.of("group.id", group))) {
-      consumer.commitSync(Map.of(EVENTS, new OffsetAndMetadata(offset)));
+      consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offset)));
     }
   }
 
   private long getMirroredOffset(String group) {
+    return getMirroredOffset(group, EVENTS);
+  }
+
+  private long getMirroredOffset(String group, TopicPartition partition) {
     var offset =
         getResult(tidelogAdmin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-            .get(EVENTS);
+            .get(partition);
     return offset == null ? -1 : offset.offset();
   }
 
