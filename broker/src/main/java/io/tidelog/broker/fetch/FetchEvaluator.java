@@ -82,7 +82,7 @@ final class FetchEvaluator {
     long position =
         entry.reachedLostRange && request.isFromKafkaJs(connection.getClient(), entry)
             ? entry.firstLostOffset
-            : Math.max(entry.fetchOffset, entry.withheldEndOffset);
+            : entry.getReadOffset();
     LostRange lostRange = findNextLostRange(entry, position, partition.getLostRanges());
     entry.firstLostOffset = lostRange == null ? Long.MAX_VALUE : lostRange.startOffset();
     entry.reachedLostRange &= lostRange != null && lostRange.containsOffset(position);
@@ -115,8 +115,7 @@ final class FetchEvaluator {
       setError(entry, Errors.KAFKA_STORAGE_ERROR);
       return false;
     }
-    entry.needsEvaluation =
-        Math.max(entry.fetchOffset, entry.withheldEndOffset) < entry.getEndOffset(request);
+    entry.needsEvaluation = entry.getReadOffset() < entry.getEndOffset(request);
     return entry.needsEvaluation;
   }
 

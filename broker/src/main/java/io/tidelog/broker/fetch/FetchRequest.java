@@ -77,6 +77,11 @@ final class FetchRequest {
         && client.getApiVersionsVersion() == 0;
   }
 
+  /** Returns whether the response needs a {@link CommittedBatchFilter}. */
+  boolean needsCommittedFilter(ClientState client, FetchEntry entry) {
+    return readCommitted && isFromKafkaGo(client, entry);
+  }
+
   /** Returns whether the request, and so its response, lists every partition. */
   boolean isFull() {
     return sessionEpoch == INITIAL_EPOCH || sessionEpoch == FINAL_EPOCH;

@@ -142,8 +142,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         aborted = sorter.listTransactions();
       }
       beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
-      if (needsReplacement(entry, client, aborted)) {
-        var replacer = new AbortedBatchReplacer(aborted);
+      BatchReplacer replacer = createReplacer(entry, client, aborted);
+      if (replacer != null) {
         int lengthIndex = buffer.writerIndex() - Integer.BYTES;
         for (int index = 0;
             index < entry.recordBytes;
@@ -166,7 +166,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     int startIndex = writer.getBuffer().writerIndex();
     List<AbortedTransaction> aborted =
         request.readCommitted
-            ? partition.getAbortedTransactions(entry.fetchOffset, entry.hotRange.getNextOffset())
+            ? partition.getAbortedTransactions(
+                entry.getReadOffset(), entry.hotRange.getNextOffset())
             : List.of();
     if (aborted.size() > 1) {
       var sorter = new AbortedTransactionSorter(aborted);
@@ -174,7 +175,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       var _ =
           hotReader.readBatches(
               partition,
-              entry.fetchOffset,
+              entry.getReadOffset(),
               entry.hotRange,
               (segment, index, sizeBytes) ->
                   sorter.addBatches(segment.getBuffer(), index, sizeBytes));
@@ -182,14 +183,14 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
     HotReader.BatchConsumer consumer = this;
-    if (needsReplacement(entry, client, aborted)) {
-      var replacer = new AbortedBatchReplacer(aborted);
+    BatchReplacer replacer = createReplacer(entry, client, aborted);
+    if (replacer != null) {
       int lengthIndex = writer.getBuffer().writerIndex() - Integer.BYTES;
       consumer =
           (segment, index, _) ->
               writeOrReplaceBatch(replacer, lengthIndex, segment.getBuffer(), index, segment);
     }
-    if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, consumer)) {
+    if (!hotReader.readBatches(partition, entry.getReadOffset(), entry.hotRange, consumer)) {
       // The batches were evicted after the plan. The next request starts a cold read.
       entry.recordBytes = 0;
       writer.getBuffer().writerIndex(startIndex);
@@ -197,16 +198,22 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
   }
 
-  private boolean needsReplacement(
+  private @Nullable BatchReplacer createReplacer(
       FetchEntry entry, ClientState client, List<AbortedTransaction> aborted) {
-    return !aborted.isEmpty() && request.readCommitted && request.isFromKafkaJs(client, entry);
+    if (request.needsCommittedFilter(client, entry)) {
+      return new CommittedBatchFilter(aborted);
+    }
+    return !aborted.isEmpty() && request.readCommitted && request.isFromKafkaJs(client, entry)
+        ? new AbortedBatchReplacer(aborted)
+        : null;
   }
 
   /**
-   * Corrects the records' length at {@code lengthIndex}, which has 4 bytes in KafkaJS's version.
+   * Corrects the records' length at {@code lengthIndex}, which has 4 bytes in the versions of
+   * KafkaJS and kafka-go.
    */
   private void writeOrReplaceBatch(
-      AbortedBatchReplacer replacer,
+      BatchReplacer replacer,
       int lengthIndex,
       ByteBuf source,
       int index,
