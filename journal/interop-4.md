@@ -6,7 +6,8 @@ received one record on each partition that no application had produced.
 **Cause.** The exactly-once mirror writes transactions. kafka-go 0.4.51's Reader ignores the control flag and the list of aborted transactions, on Kafka too.
 
 **Fix.** `CommittedBatchFilter` omits markers, aborted batches and empty batches from a `read_committed` Fetch of kafka-go. If nothing remains, the Fetch
-continues behind them and waits for a record, because an early empty response makes that client reconnect. A `read_uncommitted` Fetch is unchanged.
+continues behind them and waits for a record, because an early empty response makes that client reconnect.
+The wait is 2 ms longer than requested, because the client rounds its deadline down. A `read_uncommitted` Fetch is unchanged.
 Moving the groups past the last marker in the guide would not protect a group that reads the copied records.
 
 **Cost.** Such a Fetch takes further passes over the batch headers, and one copy of a cold result that had a batch to omit. The Reader never receives the offset of a

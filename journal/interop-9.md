@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `MigrationGuideTest.acceptsAnEmptyPartitionWhosePositionWasDeleted` and `findings/interop/check-copy-after-tombstone.py`.
+**Tests.** `MigrationGuideTest.refusesTheCopyOfATopicThatWasRecreatedOnKafka` and `findings/interop/check-copy-after-tombstone.py`.

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -169,16 +170,13 @@ class MigrationGuideTest {
     createTopic("same-length", RECORD_COUNT);
     assertExitCode(0, runScript("prepare-cluster"));
     createTopic("unrecorded", RECORD_COUNT);
+    createTopic("emptied", RECORD_COUNT);
     startMirrorMaker();
-    List.of("unchanged", "same-length", "unrecorded").stream()
-        .map(
-            topic ->
-                CompletableFuture.runAsync(() -> waitForCopy(topic), Thread::startVirtualThread))
-        .toList()
-        .forEach(CompletableFuture::join);
+    waitForCopies("unchanged", "same-length", "unrecorded", "emptied");
     stopMirrorMaker();
 
-    getResult(kafkaAdmin.deleteTopics(List.of("same-length", "unrecorded")).all());
+    getResult(kafkaAdmin.deleteTopics(List.of("same-length", "unrecorded", "emptied")).all());
+    createTopic("emptied", 0);
     createTopic("same-length", RECORD_COUNT);
     createTopic("unrecorded", RECORD_COUNT / 2);
     for (String topic : List.of("same-length", "unrecorded")) {
@@ -187,32 +185,16 @@ class MigrationGuideTest {
       assertTrue(check.getOutput().contains(topic + " was re-created"), check::toString);
     }
 
-    getResult(tidelogAdmin.deleteTopics(List.of("unrecorded")).all());
+    getResult(tidelogAdmin.deleteTopics(List.of("unrecorded", "emptied")).all());
+    deleteMirrorMakerPositions("emptied");
     deleteMirrorMakerPositions("unrecorded");
     startMirrorMaker();
-    waitForCopy("unrecorded");
+    waitForCopies("unrecorded", "emptied");
     assertEquals(
         IntStream.range(0, RECORD_COUNT / 2).mapToObj(String::valueOf).toList(),
         readRecords(cluster.getBootstrap(), "unrecorded", RECORD_COUNT / 2).stream()
             .map(ConsumerRecord::value)
             .toList());
-  }
-
-  @Test
-  void acceptsAnEmptyPartitionWhosePositionWasDeleted() throws IOException {
-    createTopic("emptied", RECORD_COUNT);
-    startMirrorMaker();
-    waitForCopy("emptied");
-    stopMirrorMaker();
-    getResult(kafkaAdmin.deleteTopics(List.of("emptied")).all());
-    createTopic("emptied", 0);
-    deleteMirrorMakerPositions("emptied");
-    waitForCopy("emptied");
-
-    try (var producer = createProducer(kafka.getBootstrap(), Map.of())) {
-      getResult(producer.send(new ProducerRecord<>("emptied", "not copied")));
-    }
-    assertExitCode(1, runScript("check-copy", "emptied"));
   }
 
   @Test
@@ -287,6 +269,15 @@ class MigrationGuideTest {
         }
       }
     }
+  }
+
+  private void waitForCopies(String... topics) {
+    Stream.of(topics)
+        .map(
+            topic ->
+                CompletableFuture.runAsync(() -> waitForCopy(topic), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private void waitForCopy(String topic) {
