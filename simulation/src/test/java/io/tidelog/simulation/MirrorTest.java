@@ -312,7 +312,7 @@ class MirrorTest {
   void refusesACommandAboveTheSizeLimit() {
     var command =
         new TopicCommand.UpdateEntries(
-            Map.of("key", new byte[ConsensusLog.MAX_ENTRY_SIZE_BYTES]), List.of());
+            Map.of(), List.of("k".repeat(ConsensusLog.MAX_ENTRY_SIZE_BYTES)));
 
     CommandResult result = awaitResult(controller.submitCommand(command));
 
