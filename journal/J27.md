@@ -17,7 +17,7 @@ The table has one run each, with the time from the second start until a group ha
 | `8f42828f` | 2 whose coordinator was moved after 25 s | 70 to 71 s |
 | Fixed | All 12, and none moved | 16 to 20 s, the rest of the timeout |
 
-**Cost.** A new record type in `__consumer_offsets`, which the previous release skips with a warning. After a load, a partition with members writes it once a second until each has sent a
+**Cost.** A new record type in `__consumer_offsets`, which needs feature level 1 ([lifecycle-3.md](lifecycle-3.md)). After a load, a partition with members writes it once a second until each has sent a
 request or expired. It holds 4,096 timers, and further ones restart as before. If a broker fails within about 50 ms after a member's first request, that member keeps its shorter timeout.
 
 **Test.** `GroupCoordinatorTest.expiresOnlyASilentMemberWhileItsCoordinatorKeepsMoving`.

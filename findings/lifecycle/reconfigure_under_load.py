@@ -51,6 +51,9 @@ class ResizableCluster(Cluster):
     def start_node(self, node):
         with self.start_lock:
             launcher, self.launcher = self.launcher, select_launcher(self.launcher)
+            # Only a cluster that the previous release has created admits its nodes.
+            if node in self.all_controllers[:3] and node not in self.processes:
+                self.launcher = os.environ.get("OLD_LAUNCHER", launcher)
             if self.launcher != launcher:
                 print(time.strftime("%T"), node, "starts with the previous release")
             super().start_node(node)

@@ -17,8 +17,11 @@ from support import AdminClient, BrokerConnection, NewTopic, Producer, print_eve
 
 
 def reproduce(launcher, port, directory, control):
-    cluster = Cluster(launcher, port, directory, broker_count=1).start_nodes()
+    cluster = Cluster(launcher, port, directory, broker_count=1)
     new_launcher, violations, topics = cluster.launcher, [], []
+    cluster.launcher = os.environ.get("OLD_LAUNCHER", new_launcher)
+    cluster.start_nodes()
+    cluster.launcher = new_launcher
     config = {"bootstrap.servers": cluster.bootstrap, "log_level": 0}
 
     def create_topic():

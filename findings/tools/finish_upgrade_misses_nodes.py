@@ -14,7 +14,11 @@ from recovery_support import *
 
 def reproduce_activation(cluster, is_control):
     new_launcher, role = cluster.launcher, os.environ.get("NODE", "broker")
+    cluster.launcher = os.environ["OLD_LAUNCHER"]
     cluster.start_cluster(broker_count=2, controller_count=3 if role == "controller" else 1, settings={"broker/memory.bytes": "1536MiB"})
+    cluster.launcher = new_launcher
+    for upgraded_role in ("volume-service", "controller", "broker"):
+        cluster.run_command("restart", upgraded_role, "--all", logs=False).check_returncode()
     leader_id, leader_address = re.search(r"Controller (\d) at (\S+): leader", cluster.run_command("quorum", "status").stdout).groups()
     node_id = 1 if role == "broker" else (int(leader_id) + 1) % 3
     node_name = f"{role}-{node_id}"

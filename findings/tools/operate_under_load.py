@@ -27,7 +27,9 @@ class MixedCluster(Cluster):
     def start_node(self, node):
         with self.start_lock:
             launcher = self.launcher
-            if "MIXED" in os.environ and random.random() < 0.4:
+            # Only a cluster that the previous release has created admits its nodes.
+            is_first_controller_start = node in self.controllers and node not in self.processes
+            if "MIXED" in os.environ and (random.random() < 0.4 or is_first_controller_start):
                 self.launcher = os.environ["OLD_LAUNCHER"]
                 print(time.strftime("%T"), node, "starts with the previous release")
             super().start_node(node)

@@ -13,6 +13,7 @@ import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;
@@ -22,6 +23,7 @@ import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.raft.RaftDirectory;
 import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -131,7 +133,27 @@ class ControllerNodeTest {
       awaitResult(
           client.submitCommand(
               new TopicCommand.UpdateEntries(Map.of("key", new byte[1]), List.of())));
-      assertEquals(Set.of("key"), awaitResult(update).entries().keySet());
+      assertEquals(
+          Set.of("key", ActiveFeatureLevel.ENTRY_KEY), awaitResult(update).entries().keySet());
+    }
+  }
+
+  @Test
+  void aNewClusterHasTheSupportedFeatureLevelAndRefusesAHigherOne() {
+    addresses = QuorumFixtures.createAddresses(1);
+    startNode(0);
+    int level = FeatureLevel.getSupportedLevel();
+    try (var client = new RpcControllerClient(createSettings(0, Map.of()), group.next())) {
+      CommandResult refusal =
+          awaitResult(
+              client.submitCommand(
+                  new TopicCommand.UpdateEntries(
+                      ActiveFeatureLevel.createEntry(level + 1), List.of())));
+
+      assertEquals(CommandResult.Status.INVALID, refusal.status());
+      assertTrue(refusal.message().startsWith("Cannot activate"), refusal::toString);
+      ClusterUpdate update = awaitResult(client.pollUpdate(new UpdatePoll(0, 0, 0)));
+      assertEquals(level, ActiveFeatureLevel.getLevel(update.entries()));
     }
   }
 

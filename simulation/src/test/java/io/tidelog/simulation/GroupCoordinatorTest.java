@@ -11,10 +11,13 @@ import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.EmbeddedGroups;
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +128,23 @@ class GroupCoordinatorTest {
     }
 
     assertEquals(Errors.UNKNOWN_MEMBER_ID, awaitHeartbeat(sendHeartbeat(groups, "silent", -1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.INITIAL, FeatureLevel.LOADED_TIMERS})
+  void storesOnlyKafkasRecordTypesAtTheInitialFeatureLevel(int level) {
+    cluster.submitCommand(
+        new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(level), List.of()));
+    long partitionId = CoordinatorTopic.GROUPS.findPartitionId(broker.getView(), "group");
+    assertEquals(Errors.NONE, awaitHeartbeat(sendHeartbeat(groups, "silent", 0)));
+
+    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
+    cluster.getScheduler().runFor(10_000);
+
+    assertEquals(
+        level >= FeatureLevel.LOADED_TIMERS,
+        cluster.getBroker(1).findActivePartition(partitionId).getKeyedRecords().stream()
+            .anyMatch(record -> ByteBuffer.wrap(record.key()).getShort() == 10_000));
   }
 
   @Test

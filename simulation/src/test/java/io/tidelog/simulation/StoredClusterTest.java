@@ -97,9 +97,10 @@ class StoredClusterTest {
     ClusterState state = stored.loadCluster().getState();
     var replayed = new ClusterState();
     if (!fixture.endsWith("0.1.0")) {
-      // Since format 2, a log entry that is no command assigns the cluster's id.
+      // Since format 2, a log entry that is no command assigns the cluster's id and level.
       replayed.assignClusterId(
           TopicLookup.fromKafkaId(Uuid.fromString(state.getFleet().getClusterId())));
+      replayed.assignFeatureLevel(state.getFeatureLevel());
     }
     Map<Long, byte[]> snapshotsByVersion = new TreeMap<>();
     stored

@@ -5,6 +5,7 @@ import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.StallDetector;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -126,7 +127,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
                 time,
                 budget,
-                name -> TopicLookup.findTopicId(logAccess.getView(), name))
+                name -> TopicLookup.findTopicId(logAccess.getView(), name),
+                () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()))
             .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;

@@ -7,11 +7,14 @@ import java.lang.reflect.AnnotatedElement;
  * operator has activated their level, which every node must support.
  */
 public final class FeatureLevel {
-  /** The level that is active until the first activation. */
+  /** The level of a cluster whose state names none. */
   public static final int INITIAL = 0;
 
   /** A new partition may start above offset 0. A lossy restore activates this level. */
   public static final int NONZERO_FIRST_OFFSET = 1;
+
+  /** {@code __consumer_offsets} may have a record of the members' timers. */
+  public static final int LOADED_TIMERS = 1;
 
   private FeatureLevel() {}
 

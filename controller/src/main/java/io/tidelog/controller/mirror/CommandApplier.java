@@ -51,8 +51,9 @@ final class CommandApplier {
     return rollbackCount;
   }
 
-  void assignClusterId(UUID clusterId) {
+  void createCluster(UUID clusterId, int featureLevel) {
     state.assignClusterId(clusterId);
+    state.assignFeatureLevel(featureLevel);
     takeSnapshot();
   }
 

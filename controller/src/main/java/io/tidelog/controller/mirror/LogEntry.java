@@ -2,15 +2,20 @@ package io.tidelog.controller.mirror;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data of a Raft log entry: one byte with the format version, then this record.
@@ -27,6 +32,7 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
   @Tag(1)
   record ApplyCommand(Command command) implements Action {}
 
+  /** Written by the releases of feature level 0. */
   @Tag(2)
   record AssignClusterId(UUID clusterId) implements Action {}
 
@@ -46,7 +52,55 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
   @Tag(6)
   record PublishConfirmedIndex() implements Action {}
 
+  /**
+   * Applies a command that activates {@code featureLevel}. A controller without that level stops at
+   * this action, whereas it would roll back an {@link ApplyCommand} and continue.
+   */
+  @Tag(7)
+  @Since(1)
+  record ActivateFeatureLevel(int featureLevel, Command command) implements Action {}
+
+  /** Sets the id and the feature level of a new cluster. */
+  @Tag(8)
+  @Since(1)
+  record CreateCluster(UUID clusterId, int featureLevel) implements Action {}
+
   private static final RecordCodec<LogEntry> CODEC = RecordCodec.of(LogEntry.class);
+
+  static Action createAction(Command command) {
+    int level = getActivatedLevel(command);
+    return level > FeatureLevel.INITIAL
+        ? new ActivateFeatureLevel(level, command)
+        : new ApplyCommand(command);
+  }
+
+  private static int getActivatedLevel(Command command) {
+    if (command instanceof TopicCommand.UpdateEntries update) {
+      byte[] value = update.updates().get(ActiveFeatureLevel.ENTRY_KEY);
+      // A shorter value fails the command in every release.
+      if (value != null && value.length >= Integer.BYTES) {
+        return ActiveFeatureLevel.getLevel(update.updates());
+      }
+    }
+    return FeatureLevel.INITIAL;
+  }
+
+  @Nullable Command findCommand() {
+    return switch (action) {
+      case ApplyCommand(Command command) -> command;
+      case ActivateFeatureLevel(_, Command command) -> command;
+      default -> null;
+    };
+  }
+
+  /** Returns the feature level that a controller must support to add this entry. */
+  int getRequiredLevel() {
+    return switch (action) {
+      case ActivateFeatureLevel(int featureLevel, _) -> featureLevel;
+      case CreateCluster(_, int featureLevel) -> featureLevel;
+      default -> FeatureLevel.INITIAL;
+    };
+  }
 
   byte[] encodeEntry() {
     byte[] content = CODEC.encodeValue(this);

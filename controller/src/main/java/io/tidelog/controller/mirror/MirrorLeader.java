@@ -2,6 +2,7 @@ package io.tidelog.controller.mirror;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -112,8 +113,8 @@ public final class MirrorLeader implements AutoCloseable {
       listener.onServingStopped();
       notifyServingStarted(rotation);
     }
-    if (rotation != null
-        && applied.entry().action() instanceof LogEntry.ApplyCommand(Command command)) {
+    Command command = applied.entry().findCommand();
+    if (rotation != null && command != null) {
       listener.onCommandApplied(command, requireNonNull(applied.result()));
     }
     proposer.completeProposal(applied);
@@ -213,8 +214,9 @@ public final class MirrorLeader implements AutoCloseable {
   private CompletableFuture<Void> assignClusterId() {
     return state.getClusterId().isEmpty()
         ? proposer.submitAction(
-            new LogEntry.AssignClusterId(
-                new UUID(context.random().nextLong(), context.random().nextLong())))
+            new LogEntry.CreateCluster(
+                new UUID(context.random().nextLong(), context.random().nextLong()),
+                FeatureLevel.getSupportedLevel()))
         : CompletableFuture.completedFuture(null);
   }
 

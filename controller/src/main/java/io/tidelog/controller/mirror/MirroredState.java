@@ -3,9 +3,11 @@ package io.tidelog.controller.mirror;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.common.codec.Version1Migration;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
@@ -164,6 +166,7 @@ final class MirroredState {
   /** Adds the next committed entry, and returns its frame if that belongs on the current pair. */
   @CanIgnoreReturnValue
   Optional<MirrorFrame> addEntry(long index, LogEntry entry, byte[] data) {
+    ActiveFeatureLevel.requireSupported(entry.getRequiredLevel());
     if (generation == null || entry.action() instanceof LogEntry.StartGeneration) {
       confirmEntries(index);
       applyEntry(index, entry, data.length);
@@ -243,7 +246,12 @@ final class MirroredState {
     switch (entry.action()) {
       case LogEntry.ApplyCommand(Command command) ->
           result = applier.applyCommand(index, command, sizeBytes);
-      case LogEntry.AssignClusterId(UUID clusterId) -> applier.assignClusterId(clusterId);
+      case LogEntry.ActivateFeatureLevel(_, Command command) ->
+          result = applier.applyCommand(index, command, sizeBytes);
+      case LogEntry.AssignClusterId(UUID clusterId) ->
+          applier.createCluster(clusterId, FeatureLevel.INITIAL);
+      case LogEntry.CreateCluster(UUID clusterId, int featureLevel) ->
+          applier.createCluster(clusterId, featureLevel);
       case LogEntry.StartGeneration(long number, MirrorPair pair) -> {
         generation = new Generation(number, entry.proposalId(), index);
         replacePair(pair);

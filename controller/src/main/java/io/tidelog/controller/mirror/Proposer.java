@@ -3,6 +3,7 @@ package io.tidelog.controller.mirror;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -41,7 +42,12 @@ final class Proposer implements AutoCloseable {
   }
 
   CompletableFuture<CommandResult> submitCommand(Command command) {
-    LogEntry entry = createEntry(new LogEntry.ApplyCommand(command));
+    LogEntry entry = createEntry(LogEntry.createAction(command));
+    if (entry.getRequiredLevel() > FeatureLevel.getSupportedLevel()) {
+      return refuseCommand(
+          "Cannot activate feature level %d. The controller leader supports only %d"
+              .formatted(entry.getRequiredLevel(), FeatureLevel.getSupportedLevel()));
+    }
     byte[] data = entry.encodeEntry();
     if (data.length > ConsensusLog.MAX_ENTRY_SIZE_BYTES) {
       String message =
@@ -50,8 +56,7 @@ final class Proposer implements AutoCloseable {
                   command.getClass().getSimpleName(),
                   data.length,
                   ControllerProtocol.MAX_COMMAND_SIZE_BYTES);
-      return CompletableFuture.completedFuture(
-          new CommandResult(CommandResult.Status.INVALID, message, 0, 0, List.of()));
+      return refuseCommand(message);
     }
     return appendEntry(entry, data).thenApply(applied -> requireNonNull(applied.result()));
   }
@@ -76,6 +81,11 @@ final class Proposer implements AutoCloseable {
     List.copyOf(proposalsById.keySet())
         .forEach(
             id -> failProposal(id, new IOException("This controller is no longer the leader")));
+  }
+
+  private static CompletableFuture<CommandResult> refuseCommand(String message) {
+    return CompletableFuture.completedFuture(
+        new CommandResult(CommandResult.Status.INVALID, message, 0, 0, List.of()));
   }
 
   private void attemptAction(LogEntry.Action action, CompletableFuture<Void> result) {

@@ -4,6 +4,7 @@ import static io.tidelog.common.Invariants.checkState;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -26,7 +27,7 @@ class CommandApplierTest {
               checkState(!command.equals(FAILING_COMMAND), "Injected failure");
               return result;
             });
-    applier.assignClusterId(new UUID(1, 2));
+    applier.createCluster(new UUID(1, 2), FeatureLevel.getSupportedLevel());
     for (long version = 1; version <= 3; version++) {
       applier.applyCommand(version, COMMAND, sizeBytes);
     }

@@ -22,10 +22,14 @@ public final class ActiveFeatureLevel {
 
   /** Throws if this release could misread the state that has {@code entries}. */
   public static void requireSupported(Map<String, byte[]> entries) {
-    if (getLevel(entries) > FeatureLevel.getSupportedLevel()) {
+    requireSupported(getLevel(entries));
+  }
+
+  public static void requireSupported(int level) {
+    if (level > FeatureLevel.getSupportedLevel()) {
       throw new ConfigurationException(
           "The cluster has feature level %d, but this release supports only %d. Install a later release."
-              .formatted(getLevel(entries), FeatureLevel.getSupportedLevel()));
+              .formatted(level, FeatureLevel.getSupportedLevel()));
     }
   }
 }

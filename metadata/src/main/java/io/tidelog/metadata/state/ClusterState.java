@@ -88,6 +88,11 @@ public final class ClusterState {
     tables.fleet.setClusterId(BrokerTransitions.createClusterId(id));
   }
 
+  /** Sets the level of a new cluster, before a broker receives an update. */
+  public void assignFeatureLevel(int level) {
+    tables.topics.raiseFeatureLevel(level);
+  }
+
   /** Applies the command of {@code version}, which must exceed the current version. */
   public CommandResult applyCommand(long version, Command command) {
     checkState(

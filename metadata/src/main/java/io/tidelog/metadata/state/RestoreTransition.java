@@ -1,13 +1,10 @@
 package io.tidelog.metadata.state;
 
 import io.tidelog.common.codec.FeatureLevel;
-import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Turns a backup into a state that the cluster can continue from. The cluster ran on after the
@@ -41,18 +38,8 @@ final class RestoreTransition {
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
     // The lost decisions may have reopened these WALs' partitions after their lost ranges.
     previouslyLostWals.forEach(wal -> tables.partitions.appendLostTails(wal.walEpoch()));
-    raiseFeatureLevel(tables.topics);
-  }
-
-  /**
-   * A node of level 0 ignores {@link Topic#firstOffset}, and would lose an added partition's
-   * records. It refuses a snapshot or a view with a higher level.
-   */
-  private static void raiseFeatureLevel(TopicTable topics) {
-    if (ActiveFeatureLevel.getLevel(topics.getEntries()) < FeatureLevel.NONZERO_FIRST_OFFSET) {
-      Map<String, byte[]> entries = new HashMap<>(topics.getEntries());
-      entries.putAll(ActiveFeatureLevel.createEntry(FeatureLevel.NONZERO_FIRST_OFFSET));
-      topics.replaceEntries(entries);
-    }
+    // A node of level 0 ignores Topic.firstOffset, and would lose an added partition's records.
+    // It refuses a snapshot or a view with a higher level.
+    tables.topics.raiseFeatureLevel(FeatureLevel.NONZERO_FIRST_OFFSET);
   }
 }

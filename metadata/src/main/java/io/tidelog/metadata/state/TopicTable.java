@@ -113,6 +113,14 @@ final class TopicTable {
     changes.recordEntriesChange();
   }
 
+  void raiseFeatureLevel(int level) {
+    if (ActiveFeatureLevel.getLevel(entries) < level) {
+      Map<String, byte[]> newEntries = new TreeMap<>(entries);
+      newEntries.putAll(ActiveFeatureLevel.createEntry(level));
+      replaceEntries(newEntries);
+    }
+  }
+
   Snapshot createSnapshot() {
     return new Snapshot(
         lastTopicNumber,

@@ -11,6 +11,7 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +130,8 @@ public final class EmbeddedGroups {
               scheduler,
               time,
               budget,
-              name -> TopicLookup.findTopicId(logAccess.getView(), name));
+              name -> TopicLookup.findTopicId(logAccess.getView(), name),
+              () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()));
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.Programs;
@@ -473,6 +476,10 @@ class AbandonWalTest {
             KafkaClients.createProducer(
                 fixture.cluster.getBootstrap(),
                 Map.of("transactional.id", "open", "transaction.timeout.ms", "600000"))) {
+      // This is the level during an upgrade. The controller stores it in a snapshot when it stops.
+      admin.submitCommand(
+          new TopicCommand.UpdateEntries(
+              ActiveFeatureLevel.createEntry(FeatureLevel.INITIAL), List.of()));
       var _ =
           CommandRun.startCommand(
                   new ProcessBuilder(

@@ -3,6 +3,7 @@ package org.apache.kafka.coordinator.group;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
@@ -25,7 +26,8 @@ public record CoordinatorFactory(
     Timer timer,
     Time time,
     GroupBudget budget,
-    Function<String, Uuid> topicIdLookup) {
+    Function<String, Uuid> topicIdLookup,
+    IntSupplier featureLevel) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
@@ -48,7 +50,8 @@ public record CoordinatorFactory(
     return builder
         .withCoordinatorShardBuilderSupplier(
             () ->
-                new CorrectedShardBuilder(config, groupConfigs, authorizer, budget, topicIdLookup))
+                new CorrectedShardBuilder(
+                    config, groupConfigs, authorizer, budget, topicIdLookup, featureLevel))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
@@ -28,6 +29,7 @@ final class CorrectedShardBuilder
   private final Optional<Plugin<Authorizer>> authorizer;
   private final GroupBudget budget;
   private final Function<String, Uuid> topicIdLookup;
+  private final IntSupplier featureLevel;
   private @Nullable SnapshotRegistry snapshots;
   private @Nullable LogContext logContext;
   private @Nullable Time time;
@@ -41,7 +43,9 @@ final class CorrectedShardBuilder
       GroupConfigManager groupConfigs,
       Optional<Plugin<Authorizer>> authorizer,
       GroupBudget budget,
-      Function<String, Uuid> topicIdLookup) {
+      Function<String, Uuid> topicIdLookup,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.topicIdLookup = topicIdLookup;
     this.budget = budget;
     this.config = config;
@@ -96,7 +100,9 @@ final class CorrectedShardBuilder
     var shardMetrics =
         ((GroupCoordinatorMetrics) requireNonNull(metrics)).newMetricsShard(snapshots, partition);
     var shardTimer =
-        new ShardTimer(requireNonNull(timer), new LoadedTimers(requireNonNull(snapshots), timer));
+        new ShardTimer(
+            requireNonNull(timer),
+            new LoadedTimers(requireNonNull(snapshots), timer, featureLevel));
     GroupMetadataManager groups =
         new GroupMetadataManager.Builder()
             .withConfig(config)

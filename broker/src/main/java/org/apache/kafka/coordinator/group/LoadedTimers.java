@@ -1,11 +1,13 @@
 package org.apache.kafka.coordinator.group;
 
+import io.tidelog.common.codec.FeatureLevel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
@@ -46,9 +48,14 @@ final class LoadedTimers {
   private final CoordinatorTimer<CoordinatorRecord> timer;
   private final TimelineObject<Map<Long, Integer>> stored;
   private final Map<String, LoadedTimer> timersByKey = new TreeMap<>();
+  private final IntSupplier featureLevel;
   private boolean loading;
 
-  LoadedTimers(SnapshotRegistry snapshots, CoordinatorTimer<CoordinatorRecord> timer) {
+  LoadedTimers(
+      SnapshotRegistry snapshots,
+      CoordinatorTimer<CoordinatorRecord> timer,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.timer = timer;
     stored = new TimelineObject<>(snapshots, Map.of());
   }
@@ -118,9 +125,12 @@ final class LoadedTimers {
 
   private CoordinatorResult<Void, CoordinatorRecord> storeTimers() {
     Map<Long, Integer> current = new TreeMap<>();
-    timersByKey.values().stream()
-        .limit(MAX_STORED_COUNT)
-        .forEach(loaded -> current.put(loaded.keyHash, loaded.elapsedMs));
+    // A broker of level 0 reports no consumer lag while it owns this record.
+    if (featureLevel.getAsInt() >= FeatureLevel.LOADED_TIMERS) {
+      timersByKey.values().stream()
+          .limit(MAX_STORED_COUNT)
+          .forEach(loaded -> current.put(loaded.keyHash, loaded.elapsedMs));
+    }
     if (current.equals(stored.get())) {
       return new CoordinatorResult<>(List.of());
     }

@@ -17,8 +17,8 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value of the record of {@link LoadedTimers} or, without entries, its key. Kafka's tools and
- * the previous release skip this type.
+ * The value of the record of {@link LoadedTimers} or, without entries, its key. Kafka's tools skip
+ * this type.
  */
 public record LoadedTimersMessage(Map<Long, Integer> elapsedMsByKeyHash) implements ApiMessage {
   /** Kafka numbers its own types from 0. */

@@ -2,6 +2,7 @@ package org.apache.kafka.coordinator.group;
 
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -210,7 +211,8 @@ public final class ShardFixture {
             new GroupConfigManager(config, settings.getShareGroupConfig()),
             Optional.empty(),
             budget,
-            _ -> viewTopicId)
+            _ -> viewTopicId,
+            FeatureLevel::getSupportedLevel)
         .withLogContext(new LogContext())
         .withSnapshotRegistry(new SnapshotRegistry(new LogContext()))
         .withTime(createFake(Time.class))

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
@@ -59,7 +60,8 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
           Scheduler scheduler,
           Time time,
           GroupBudget budget,
-          Function<String, Uuid> topicIdLookup) {
+          Function<String, Uuid> topicIdLookup,
+          IntSupplier featureLevel) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
@@ -73,7 +75,8 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
                 timer,
                 time,
                 budget,
-                topicIdLookup)
+                topicIdLookup,
+                featureLevel)
             .createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
                     .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
