@@ -30,6 +30,11 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | `FirstChecksumTest.storesACoordinatorEpochThatThePreviousReleaseCanReport` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
+| interop-5 | Tried without success: see [interop-5.md](interop-5.md) | `findings/interop/kafkajs-reorders-at-refresh.py` |
+| interop-6 | No response can help: see [interop-6.md](interop-6.md) | That of adapters-1; its own script needs Go |
+| interop-7 | Partly fixed: see [interop-7.md](interop-7.md) | `SequenceRestartTest.acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted` |
+| interop-8 | Tried without success: see [interop-8.md](interop-8.md) | `findings/interop/kafkajs-unacknowledged-sends.py` |
+| interop-10 | Tried without success: see [interop-10.md](interop-10.md) | `findings/interop/kafkajs-duplicates-at-new-topics.py` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
 | J38 | Fixed for batches and for two damaged markers; see the proof in [J38.md](J38.md) | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
@@ -37,7 +42,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | procedures-2 | Partly fixed, with a proof for its script: see [procedures-2.md](procedures-2.md) | `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether` |
 | ledger-2, isolation-2, witness-3 | The skip is fixed: see [ledger-2.md](ledger-2.md) and [witness-3.md](witness-3.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
 | ledger-5 | See the proof in [ledger-5.md](ledger-5.md) | `LibrdkafkaTimeoutTest.abortsAndContinuesAfterALateCommit`, `findings/ledger/silent_coordinator_fences_producer.py` |
-| coordinators-10, witness-4 | Partly fixed: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedBeforeTheFirstLoad`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` |
+| inheritance-1 | Fixed as reported. The rest breaks no promise: see [inheritance-1.md](inheritance-1.md) | None |
+| coordinators-10, inheritance-3, witness-4 | Partly fixed: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` |
 | J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
 | J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
 | J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
@@ -47,8 +53,9 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | tools-4 | Partly fixed: see the proof in [tools-4.md](tools-4.md) | `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused` |
 | guards-7 | Fixed as reported. For the rest, see the proof in [guards-7.md](guards-7.md) | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
 | fleet-12 | Fixed as reported. The rest was tried without success: see [fleet-12.md](fleet-12.md) | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
-| capacity-2 | Partly fixed: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesACoordinatorAboveTheReserveAfterAnEarlierTakeoverHasFilledTheStateRing` |
-| capacity-4 | Partly fixed: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveExceededTheCoordinatorsReserve` |
+| capacity-2, survivors-2 | Fixed as reported. The rest was tried without success: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
+| survivors-1 | Not tried: see [survivors-1.md](survivors-1.md) | `findings/survivors/backlog-blocks-takeover` |
+| capacity-4 | Fixed as reported. The rest was tried without success: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` |
 | capacity-5 | Partly fixed: see [capacity-5.md](capacity-5.md) | `StateCapacityTest.reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` |
 | listener-2 | See [listener-2.md](listener-2.md) | `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined` |
 | evidence-1 | Partly fixed: see [evidence-1.md](evidence-1.md) | `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup` |
@@ -78,6 +85,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
 | adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
 | outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
+| acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
+| acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
 | J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |

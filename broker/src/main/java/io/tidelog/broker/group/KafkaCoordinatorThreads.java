@@ -3,7 +3,6 @@ package io.tidelog.broker.group;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
-import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import java.util.Map;
@@ -127,7 +126,6 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
                 time,
                 budget,
-                name -> TopicLookup.findTopicId(logAccess.getView(), name),
                 () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()))
             .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);

@@ -3,7 +3,6 @@ package io.tidelog.broker.group;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
-import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.ClusterNodes;
@@ -130,7 +129,6 @@ public final class EmbeddedGroups {
               scheduler,
               time,
               budget,
-              name -> TopicLookup.findTopicId(logAccess.getView(), name),
               () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()));
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;

@@ -2,9 +2,7 @@ package org.apache.kafka.coordinator.group;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -26,7 +24,6 @@ public record CoordinatorFactory(
     Timer timer,
     Time time,
     GroupBudget budget,
-    Function<String, Uuid> topicIdLookup,
     IntSupplier featureLevel) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
@@ -49,9 +46,7 @@ public record CoordinatorFactory(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
     return builder
         .withCoordinatorShardBuilderSupplier(
-            () ->
-                new CorrectedShardBuilder(
-                    config, groupConfigs, authorizer, budget, topicIdLookup, featureLevel))
+            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget, featureLevel))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)

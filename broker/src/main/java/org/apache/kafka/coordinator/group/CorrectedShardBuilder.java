@@ -3,10 +3,8 @@ package org.apache.kafka.coordinator.group;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -28,7 +26,6 @@ final class CorrectedShardBuilder
   private final GroupConfigManager groupConfigs;
   private final Optional<Plugin<Authorizer>> authorizer;
   private final GroupBudget budget;
-  private final Function<String, Uuid> topicIdLookup;
   private final IntSupplier featureLevel;
   private @Nullable SnapshotRegistry snapshots;
   private @Nullable LogContext logContext;
@@ -43,10 +40,8 @@ final class CorrectedShardBuilder
       GroupConfigManager groupConfigs,
       Optional<Plugin<Authorizer>> authorizer,
       GroupBudget budget,
-      Function<String, Uuid> topicIdLookup,
       IntSupplier featureLevel) {
     this.featureLevel = featureLevel;
-    this.topicIdLookup = topicIdLookup;
     this.budget = budget;
     this.config = config;
     this.groupConfigs = groupConfigs;
@@ -121,8 +116,7 @@ final class CorrectedShardBuilder
             .withGroupCoordinatorMetricsShard(shardMetrics)
             .build();
     var offsets =
-        new RetainingOffsetManager(
-            snapshots, logContext, time, groups, config, shardMetrics, topicIdLookup);
+        new RetainingOffsetManager(snapshots, logContext, time, groups, config, shardMetrics);
     return new CorrectedShard(
         logContext,
         groups,

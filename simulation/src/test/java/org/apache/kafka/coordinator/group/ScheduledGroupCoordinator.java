@@ -6,9 +6,7 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -60,7 +58,6 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
           Scheduler scheduler,
           Time time,
           GroupBudget budget,
-          Function<String, Uuid> topicIdLookup,
           IntSupplier featureLevel) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
@@ -75,7 +72,6 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
                 timer,
                 time,
                 budget,
-                topicIdLookup,
                 featureLevel)
             .createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
