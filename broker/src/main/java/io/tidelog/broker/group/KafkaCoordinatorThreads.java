@@ -4,6 +4,7 @@ import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.limits.StallDetector;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -124,7 +125,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 new GroupCoordinatorMetrics(new MetricsRegistry(), metrics),
                 new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
                 time,
-                budget)
+                budget,
+                () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()))
             .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;

@@ -10,6 +10,7 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ public final class EmbeddedGroups {
             logAccess,
             verifier,
             clock,
-            new SingleThread(scheduler, appendFails),
+            new SingleThread(scheduler, appendFails, logAccess),
             HEAP_CAPACITY_BYTES);
     log.addListener(logAccess);
     log.addListener(service);
@@ -109,7 +110,7 @@ public final class EmbeddedGroups {
                     : body.getErrorResponse(Errors.maybeUnwrapException(failure)).data());
   }
 
-  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails)
+  private record SingleThread(Scheduler scheduler, AtomicBoolean appendFails, LogAccess logAccess)
       implements CoordinatorThreads {
     @Override
     public Executor getMetadataExecutor() {
@@ -127,7 +128,8 @@ public final class EmbeddedGroups {
               offsetsLog,
               scheduler,
               time,
-              budget);
+              budget,
+              () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()));
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

@@ -2,6 +2,7 @@ package org.apache.kafka.coordinator.group;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -22,7 +23,8 @@ public record CoordinatorFactory(
     GroupCoordinatorMetrics metrics,
     Timer timer,
     Time time,
-    GroupBudget budget) {
+    GroupBudget budget,
+    IntSupplier featureLevel) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
@@ -44,7 +46,7 @@ public record CoordinatorFactory(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
     return builder
         .withCoordinatorShardBuilderSupplier(
-            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget))
+            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget, featureLevel))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)

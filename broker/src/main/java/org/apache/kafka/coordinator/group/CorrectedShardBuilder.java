@@ -3,6 +3,7 @@ package org.apache.kafka.coordinator.group;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
@@ -25,6 +26,7 @@ final class CorrectedShardBuilder
   private final GroupConfigManager groupConfigs;
   private final Optional<Plugin<Authorizer>> authorizer;
   private final GroupBudget budget;
+  private final IntSupplier featureLevel;
   private @Nullable SnapshotRegistry snapshots;
   private @Nullable LogContext logContext;
   private @Nullable Time time;
@@ -37,7 +39,9 @@ final class CorrectedShardBuilder
       GroupCoordinatorConfig config,
       GroupConfigManager groupConfigs,
       Optional<Plugin<Authorizer>> authorizer,
-      GroupBudget budget) {
+      GroupBudget budget,
+      IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.budget = budget;
     this.config = config;
     this.groupConfigs = groupConfigs;
@@ -91,7 +95,9 @@ final class CorrectedShardBuilder
     var shardMetrics =
         ((GroupCoordinatorMetrics) requireNonNull(metrics)).newMetricsShard(snapshots, partition);
     var shardTimer =
-        new ShardTimer(requireNonNull(timer), new LoadedTimers(requireNonNull(snapshots), timer));
+        new ShardTimer(
+            requireNonNull(timer),
+            new LoadedTimers(requireNonNull(snapshots), timer, featureLevel));
     GroupMetadataManager groups =
         new GroupMetadataManager.Builder()
             .withConfig(config)
