@@ -21,7 +21,7 @@ its versions before 1.48 reuse more sequences.
 wait up to 5 s. While a franz-go producer's first batch is unreadable, as in an outage of the object store, a restart within its first five batches
 waits on that partition, and each attempt delays its connection.
 
-**What remains.** The result is as before if the stored batch is also deleted or compacted before the retry, or, for Sarama, is unreadable.
+**What remains.** A transactional batch is not compared: see [retries-1](retries-1.md). The result is as before if the stored batch is also deleted or compacted before the retry, or, for Sarama, is unreadable.
 An unknown client's rewritten retry after five later batches gets a sequence error, as on Kafka, unless the partition still knows its offset.
 
 **Tests.** `SequenceRestartTest.acknowledgesRetryThatTheTopicRewritesDifferently` and `timesOutUntilTheStoredBatchIsReadable`, which fail without the fix,

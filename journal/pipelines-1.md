@@ -20,3 +20,6 @@ since others resend a batch after a sequence error, and would store it twice. Th
 after a disconnect. A reused sequence above 0 that is a connection's first sign of the defect still passes for a retry.
 
 **Tests.** `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceSaramaHasReusedOne`, and an expected failure beside it.
+
+With Sarama 1.45.2 and the default `ClientID`, one of six runs of `sarama-moves.py` lost 1 of 38,478 acknowledged records. It probably reused a sequence above 0 before
+the guard was active. Two traced runs with 991,375 records did not repeat it, and no test shows it. [The report](../findings/retries.md) has the evidence.

@@ -81,3 +81,5 @@ Both new expected failures have `deterministic = false`, so none of their assert
 
 After the second review, `DuplicateTimestampTest` retries only a response that took 1 s, and `MigrationGuideTest` requires exit code 1 of every failed run.
 The former cases of `DelayedKeyCompactionTest` have two brokers again. `AbandonWalTest` runs with and without the deletion, and with a transaction timeout of 600 s.
+
+Independent checks of later fixes read these changes, and found them as strict as before: `StateCapacityTest`, `CorrectedShardTest`, `SequenceRestartTest`, the oversized key of `MirrorTest`, and the migration's scripts.

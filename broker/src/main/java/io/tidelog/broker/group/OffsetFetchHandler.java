@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
@@ -37,9 +38,12 @@ final class OffsetFetchHandler implements ApiHandler {
   /** RD_KAFKA_OFFSET_STORED: the committed offset has yet to be fetched. */
   private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
 
-  /** Matches 2.17 and later. A wrapper's version ends with that of the library. */
+  /**
+   * Matches "NAME VERSION" from 2.17 on. Another name's version must end with that of the library.
+   */
   private static final Pattern CORRECTED_LIBRDKAFKA_VERSION =
-      Pattern.compile("(.*rdkafka-)?(2\\.(1[7-9]|[2-9]\\d)|[3-9])\\.(?!.*rdkafka).*");
+      Pattern.compile(
+          "(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )(2\\.(1[7-9]|[2-9]\\d)|[3-9])\\.(?!.*rdkafka).*");
 
   private final GroupService service;
   private final LogAccess logAccess;
@@ -75,9 +79,7 @@ final class OffsetFetchHandler implements ApiHandler {
               if (request.client().isLibrdkafkaClient()) {
                 for (int position = 0; position < groups.size(); position++) {
                   markPartitionsForRetry(groups.get(position), results.get(position));
-                  if (!CORRECTED_LIBRDKAFKA_VERSION
-                      .matcher(request.client().getInformation().softwareVersion())
-                      .matches()) {
+                  if (!isCorrectedLibrdkafka(request.client().getInformation())) {
                     preventAdminCrash(groups.get(position), results.get(position));
                   }
                   preventOffsetReset(results.get(position));
@@ -111,6 +113,12 @@ final class OffsetFetchHandler implements ApiHandler {
     if (requested.topics() == null && hasRetriableError(result)) {
       result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
+  }
+
+  private static boolean isCorrectedLibrdkafka(ClientInformation client) {
+    return CORRECTED_LIBRDKAFKA_VERSION
+        .matcher(client.softwareName() + " " + client.softwareVersion())
+        .matches();
   }
 
   private static boolean hasRetriableError(OffsetFetchResponseGroup result) {

@@ -179,8 +179,10 @@ final class RequestAppender {
       entry.setError(result.getStatus().getError());
     }
     entry.duplicateEvidence = result.getDuplicateEvidence();
+    // The stored copy of a transactional batch may be aborted.
     entry.needsRecordComparison =
         entry.baseSequence == 0
+            && !entry.transactional
             && result.getStatus() == AppendResult.Status.DUPLICATE
             && operation.getProcessor().suspectsRestart(entry.duplicateEvidence);
     entry.commitSequence = result.getCommitSequence();

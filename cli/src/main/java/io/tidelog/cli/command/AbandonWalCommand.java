@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
@@ -156,7 +157,7 @@ public final class AbandonWalCommand implements Runnable {
       Topic topic = view.findTopic(partition.partitionId());
       for (Tail tail : partition.tails()) {
         if (topic != null && tail.walEpoch() == walEpoch) {
-          for (String loss : describeLosses(topic, tail)) {
+          for (String loss : describeLosses(topic, tail, partition.lostRanges())) {
             System.out.printf(
                 "%s-%d loses %s.%n",
                 topic.name(), PartitionIds.getPartitionIndex(partition.partitionId()), loss);
@@ -166,8 +167,8 @@ public final class AbandonWalCommand implements Runnable {
     }
   }
 
-  static List<String> describeLosses(Topic topic, Tail tail) {
-    List<String> losses = new ArrayList<>(List.of(describeLoss(topic, tail)));
+  static List<String> describeLosses(Topic topic, Tail tail, List<LostRange> lostRanges) {
+    List<String> losses = new ArrayList<>(List.of(describeLoss(topic, tail, lostRanges)));
     for (OpenTransaction open : tail.listTransactionsToAbort()) {
       losses.add(
           "the transaction of producer %d from offset %d, which is aborted even if it committed"
@@ -176,15 +177,21 @@ public final class AbandonWalCommand implements Runnable {
     return losses;
   }
 
-  private static String describeLoss(Topic topic, Tail tail) {
+  private static String describeLoss(Topic topic, Tail tail, List<LostRange> lostRanges) {
     if (tail.endOffset() != Tail.OPEN_END) {
       return "offsets %d to %d".formatted(tail.startOffset(), tail.endOffset() - 1);
     }
+    // After an earlier command, the recoverer's upload may have raised the tail's start.
+    LostRange range =
+        lostRanges.stream()
+            .filter(recorded -> recorded.leaderEpoch() == tail.leaderEpoch())
+            .findFirst()
+            .orElse(LostRange.of(tail));
     return "every record from offset %d and its %s; it continues at offset %d"
         .formatted(
-            tail.startOffset(),
+            range.startOffset(),
             topic.isInternal() ? "groups' offsets or its transactions" : "producer state",
-            tail.startOffset() + Wal.LOST_OFFSET_COUNT);
+            range.endOffset());
   }
 
   private static void requireMissingVolume(

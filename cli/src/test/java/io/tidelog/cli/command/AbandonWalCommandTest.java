@@ -2,6 +2,7 @@ package io.tidelog.cli.command;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
@@ -21,6 +22,18 @@ class AbandonWalCommandTest {
             "the transaction of producer 7 from offset 3, which is aborted even if it committed"),
         AbandonWalCommand.describeLosses(
             new Topic(1, new UUID(1, 1), "events", 1, Map.of()),
-            new Tail(0, 1, 10, 20, List.of(ended, spanning), List.of(spanning))));
+            new Tail(0, 1, 10, 20, List.of(ended, spanning), List.of(spanning)),
+            List.of()));
+  }
+
+  @Test
+  void namesTheRecordedRangeAfterTheRecovererHasUploadedIt() {
+    assertEquals(
+        List.of(
+            "every record from offset 1 and its producer state; it continues at offset 1073741825"),
+        AbandonWalCommand.describeLosses(
+            new Topic(1, new UUID(1, 1), "events", 1, Map.of()),
+            new Tail(3, 1, 1073741825, Tail.OPEN_END, List.of(), List.of()),
+            List.of(new LostRange(2, 0, 1), new LostRange(3, 1, 1073741825))));
   }
 }

@@ -5,6 +5,7 @@ import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.SimulatedClientStates;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -97,7 +98,7 @@ public final class EmbeddedGroups {
             SecurityProtocol.PLAINTEXT,
             ClientInformation.EMPTY,
             false);
-    var request = new KafkaRequest(context, body, scheduler, null);
+    var request = new KafkaRequest(context, body, scheduler, SimulatedClientStates.createClient());
     return registry
         .getRegistrations()
         .get(body.apiKey())

@@ -311,6 +311,10 @@ class ConsumerGroupTest {
                 assertEquals(expected, Errors.forCode(response.errorCode()), softwareVersion);
               }
             });
+    try (WireClient client = connectAs(otherId, "node-rdkafka", "3.1.0")) {
+      OffsetFetchResponseData response = client.callBroker(request, 7);
+      assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.forCode(response.errorCode()));
+    }
   }
 
   private static List<Long> fetchStableOffsets(int brokerId, String softwareName, String name) {

@@ -162,7 +162,7 @@ class DelayedRequestTest {
   }
 
   @CanIgnoreReturnValue
-  private static <T extends ApiMessage> T callWithRetries(
+  static <T extends ApiMessage> T callWithRetries(
       WireClient client, ApiMessage request, Function<T, Short> getErrorCode) {
     var response = new AtomicReference<T>();
     TestCluster.waitUntil(

@@ -2,30 +2,43 @@ package io.tidelog.system.protocol;
 
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.protocol.Batches.createIdempotentBatch;
+import static io.tidelog.system.protocol.DelayedRequestTest.callWithRetries;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +135,69 @@ class SequenceRestartTest {
     assertAppended(batchCount - 1, produceBatch(client, topic, storedBatches.getLast()));
     assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createFirstBatch(compression, 1000, "new"));
     assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createFirstBatch(compression, 1001, "old"));
+  }
+
+  @Test
+  void takesNoAbortedBatchForTheStoredCopyOfANewOne() {
+    client = FIXTURE.createTopic(topic, 1);
+    var lookup =
+        new FindCoordinatorRequestData().setKeyType(CoordinatorType.TRANSACTION.id()).setKey(topic);
+    callWithRetries(client, lookup, FindCoordinatorResponseData::errorCode);
+    try (WireClient coordinator = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0)) {
+      InitProducerIdResponseData producer =
+          callWithRetries(
+              coordinator,
+              new InitProducerIdRequestData()
+                  .setTransactionalId(topic)
+                  .setTransactionTimeoutMs(600_000),
+              InitProducerIdResponseData::errorCode);
+      for (int sequence = 0; sequence < 8; sequence++) {
+        assertAppended(sequence, sendTransactionalBatch(producer, sequence));
+        if (sequence == 0) {
+          client.close();
+          client = FIXTURE.moveTopic(topic, 1);
+        }
+      }
+      var abort =
+          new EndTxnRequestData()
+              .setTransactionalId(topic)
+              .setProducerId(producer.producerId())
+              .setProducerEpoch(producer.producerEpoch());
+      assertError(
+          Errors.NONE,
+          callWithRetries(coordinator, abort, EndTxnResponseData::errorCode).errorCode());
+      TestCluster.waitUntil(
+          "the marker is written",
+          () -> ProtocolFixture.listOffset(client, topic, -1).offset() == 9);
+      sendSoftwareName("kgo");
+
+      assertError(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, sendTransactionalBatch(producer, 0).errorCode());
+    }
+  }
+
+  private PartitionProduceResponse sendTransactionalBatch(
+      InitProducerIdResponseData producer, int sequence) {
+    MemoryRecords batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            producer.producerId(),
+            producer.producerEpoch(),
+            sequence,
+            new SimpleRecord(1000, new byte[1]));
+    var request = Batches.createProduceRequest(topic, batch).setTransactionalId(topic);
+    var result = new AtomicReference<PartitionProduceResponse>();
+    TestCluster.waitUntil(
+        "no retriable error for sequence=" + sequence,
+        () -> {
+          result.set(
+              Batches.getOnlyResult(
+                  client.<ProduceResponseData>callBroker(
+                      request, ProtocolFixture.PRODUCE_VERSION)));
+          return !(Errors.forCode(result.get().errorCode()).exception()
+              instanceof RetriableException);
+        });
+    return result.get();
   }
 
   @Test

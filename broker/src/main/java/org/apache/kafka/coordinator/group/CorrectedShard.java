@@ -97,10 +97,10 @@ final class CorrectedShard extends GroupCoordinatorShard {
       consumerGroupHeartbeat(
           AuthorizableRequestContext context, ConsumerGroupHeartbeatRequestData request) {
     ClassicGroup group = findClassicGroup(request.groupId(), ClassicGroupState.PREPARING_REBALANCE);
-    if (request.memberEpoch() == 0 && group != null && group.protocolName().isEmpty()) {
-      // Kafka's conversion of the group throws without a protocol, which is fatal for the client.
+    if (request.memberEpoch() == 0 && group != null && !hasCommonProtocol(group)) {
+      // Kafka's conversion of the group would throw, which is fatal for the client.
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-          "The classic group has not completed its first rebalance.");
+          "The classic group is selecting its protocol.");
     }
     return runOperation(request.groupId(), () -> super.consumerGroupHeartbeat(context, request));
   }
@@ -266,6 +266,14 @@ final class CorrectedShard extends GroupCoordinatorShard {
                   .length;
       budget.requireCapacity(request.groupId(), new StateSize(addedBytes, addedBytes));
     }
+  }
+
+  /** Returns whether the group has selected a protocol, and every member supports that one. */
+  static boolean hasCommonProtocol(ClassicGroup group) {
+    String protocol = group.protocolName().orElse(null);
+    return protocol != null
+        && group.allMembers().stream()
+            .allMatch(member -> member.supportedProtocols().find(protocol) != null);
   }
 
   private @Nullable ClassicGroup findClassicGroup(String groupId, ClassicGroupState state) {

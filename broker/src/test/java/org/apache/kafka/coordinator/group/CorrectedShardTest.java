@@ -2,10 +2,13 @@ package org.apache.kafka.coordinator.group;
 
 import static org.apache.kafka.coordinator.group.ShardFixture.RETENTION_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
@@ -14,11 +17,16 @@ import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.KRaftCoordinatorMetadataImage;
 import org.apache.kafka.coordinator.group.Group.GroupType;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.image.MetadataDelta;
@@ -87,6 +95,21 @@ class CorrectedShardTest {
     assertThrows(
         CoordinatorLoadInProgressException.class,
         () -> fixture.sendHeartbeat(GroupType.CONSUMER, 0));
+  }
+
+  @Test
+  void findsNoCommonProtocolWhileAMemberLacksTheSelectedOne() {
+    var group = new ClassicGroup(new LogContext(), "group", ClassicGroupState.EMPTY, Time.SYSTEM);
+    var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
+    protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("sticky"));
+    group.add(
+        new ClassicGroupMember(
+            "member", Optional.empty(), "", "", 1000, 1000, "consumer", protocols));
+
+    group.setProtocolName(Optional.of("range"));
+    assertFalse(CorrectedShard.hasCommonProtocol(group));
+    group.setProtocolName(Optional.of("sticky"));
+    assertTrue(CorrectedShard.hasCommonProtocol(group));
   }
 
   @Test

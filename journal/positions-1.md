@@ -1,0 +1,9 @@
+# positions-1: a KIP-848 consumer failed permanently if it joined while a classic group changed its assignor
+
+**Found by** the independent check of the fixes of [acceptance-1](acceptance-1.md), [acceptance-4](acceptance-4.md) and [acceptance-5](acceptance-5.md). Kafka 4.4 does the same.
+
+**Cause.** Kafka's conversion of the group also throws while a member lacks the protocol of the last generation.
+
+**Fix.** `CorrectedShard` defers the consumer in that case too.
+
+**Tests.** `CorrectedShardTest.findsNoCommonProtocolWhileAMemberLacksTheSelectedOne` and `findings/positions/join_during_assignor_change.py`.
