@@ -21,7 +21,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * for an abort marker, and delivers the rest of its transaction. The batch cannot be omitted or
  * emptied, because that client advances only by records.
  */
-final class AbortedBatchReplacer implements BatchReplacer {
+final class AbortedBatchReplacer {
   private static final int MAX_REPLACEMENT_BYTES = RecordBatches.HEADER_SIZE_BYTES + 16;
   private static final SimpleRecord EMPTY_RECORD =
       new SimpleRecord(RecordBatch.NO_TIMESTAMP, (byte[]) null, null);
@@ -37,8 +37,8 @@ final class AbortedBatchReplacer implements BatchReplacer {
     }
   }
 
-  @Override
-  public boolean tryWriteReplacement(ByteBuf buffer, int index, ByteBuf output) {
+  /** Appends the replacement to {@code output}, or returns false if the batch needs none. */
+  boolean tryWriteReplacement(ByteBuf buffer, int index, ByteBuf output) {
     if (!hasAbortedRecords(buffer, index)) {
       return false;
     }
@@ -61,7 +61,7 @@ final class AbortedBatchReplacer implements BatchReplacer {
     return true;
   }
 
-  boolean hasAbortedRecords(ByteBuf buffer, int index) {
+  private boolean hasAbortedRecords(ByteBuf buffer, int index) {
     NavigableMap<Long, Long> ranges =
         rangesByProducerId.get(RecordBatches.getProducerId(buffer, index));
     long baseOffset = RecordBatches.getBaseOffset(buffer, index);

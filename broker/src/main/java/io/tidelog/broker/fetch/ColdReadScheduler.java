@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,9 +197,6 @@ final class ColdReadScheduler {
             startOffset,
             endOffset,
             request.isFromKafkaGo(connection.getClient(), entry),
-            request.needsCommittedFilter(connection.getClient(), entry)
-                ? CommittedBatchFilter::filterResult
-                : UnaryOperator.identity(),
             worker,
             offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
         reservation,

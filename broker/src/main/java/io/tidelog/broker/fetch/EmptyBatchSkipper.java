@@ -7,7 +7,6 @@ import io.tidelog.history.api.RecordBatches;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -18,7 +17,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class EmptyBatchSkipper {
   private final long endOffset;
   private final boolean omitsEarlierRecords;
-  private final UnaryOperator<ReadResult> filter;
   private final Executor worker;
   private final LongFunction<CompletableFuture<ReadResult>> reader;
   private final CompletableFuture<ReadResult> result = new CompletableFuture<>();
@@ -26,10 +24,8 @@ final class EmptyBatchSkipper {
   private EmptyBatchSkipper(
       long endOffset,
       boolean omitsEarlierRecords,
-      UnaryOperator<ReadResult> filter,
       Executor worker,
       LongFunction<CompletableFuture<ReadResult>> reader) {
-    this.filter = filter;
     this.endOffset = endOffset;
     this.omitsEarlierRecords = omitsEarlierRecords;
     this.worker = worker;
@@ -41,17 +37,15 @@ final class EmptyBatchSkipper {
    *
    * @param omitsEarlierRecords whether an empty batch replaces a result that reaches {@code
    *     endOffset} and has only records below the read's offset
-   * @param filter consumes each result of {@code reader}, and returns the batches for the client
    * @param worker decompresses a batch whose header does not bound its last record's offset
    */
   static CompletableFuture<ReadResult> readRecords(
       long startOffset,
       long endOffset,
       boolean omitsEarlierRecords,
-      UnaryOperator<ReadResult> filter,
       Executor worker,
       LongFunction<CompletableFuture<ReadResult>> reader) {
-    var skipper = new EmptyBatchSkipper(endOffset, omitsEarlierRecords, filter, worker, reader);
+    var skipper = new EmptyBatchSkipper(endOffset, omitsEarlierRecords, worker, reader);
     skipper.startRead(startOffset);
     return skipper.result;
   }
@@ -59,7 +53,7 @@ final class EmptyBatchSkipper {
   private void startRead(long offset) {
     var _ =
         Completions.cancelWith(result, reader.apply(offset))
-            .thenCompose(read -> inspectResult(filter.apply(read), offset))
+            .thenCompose(read -> inspectResult(read, offset))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {

@@ -71,7 +71,7 @@ final class FetchEntry {
   /** Whether the last response had only empty batches from fetchOffset to firstLostOffset. */
   boolean reachedLostRange;
 
-  /** The end of the batches at fetchOffset that have no record for the client, or -1. */
+  /** The end of the empty batches at fetchOffset that were withheld from the client, or -1. */
   long withheldEndOffset = -1;
 
   /** Where the recordBytes are: in coldResult if there is one, and otherwise in hotRange. */
@@ -154,11 +154,6 @@ final class FetchEntry {
       coldRead = null;
       coldResult = null;
     }
-  }
-
-  /** Returns the first offset that may have a record for the client. */
-  long getReadOffset() {
-    return Math.max(fetchOffset, withheldEndOffset);
   }
 
   long getEndOffset(FetchRequest request) {

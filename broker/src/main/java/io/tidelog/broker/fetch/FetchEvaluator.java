@@ -82,7 +82,7 @@ final class FetchEvaluator {
     long position =
         entry.reachedLostRange && request.isFromKafkaJs(connection.getClient(), entry)
             ? entry.firstLostOffset
-            : entry.getReadOffset();
+            : Math.max(entry.fetchOffset, entry.withheldEndOffset);
     LostRange lostRange = findNextLostRange(entry, position, partition.getLostRanges());
     entry.firstLostOffset = lostRange == null ? Long.MAX_VALUE : lostRange.startOffset();
     entry.reachedLostRange &= lostRange != null && lostRange.containsOffset(position);
@@ -115,7 +115,8 @@ final class FetchEvaluator {
       setError(entry, Errors.KAFKA_STORAGE_ERROR);
       return false;
     }
-    entry.needsEvaluation = entry.getReadOffset() < entry.getEndOffset(request);
+    entry.needsEvaluation =
+        Math.max(entry.fetchOffset, entry.withheldEndOffset) < entry.getEndOffset(request);
     return entry.needsEvaluation;
   }
 

@@ -6,9 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
-import io.tidelog.log.api.BatchRange;
 import io.tidelog.log.api.HotReader;
-import io.tidelog.log.api.ReadablePartition;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -143,7 +141,13 @@ final class FetchPlan {
       coldBytes += entry.recordBytes;
       truncated |= entry.recordBytes < coldResult.batches().readableBytes();
     } else if (!entry.missedHotCache
-        && locateHotBatches(entry, hotReader, endOffset, limitBytes, allowOversize)) {
+        && hotReader.locateBatches(
+            requireNonNull(entry.partition),
+            entry.fetchOffset,
+            endOffset,
+            limitBytes,
+            allowOversize,
+            entry.hotRange)) {
       entry.recordBytes = entry.hotRange.getSizeBytes();
       truncated |= entry.hotRange.getNextOffset() < endOffset;
     } else {
@@ -152,49 +156,6 @@ final class FetchPlan {
         coldReads.startColdRead(entry);
       }
     }
-  }
-
-  /**
-   * As {@link HotReader#locateBatches}, but withholds each range of which the client would get no
-   * batch. kafka-go reconnects after an empty response that precedes its deadline.
-   */
-  private boolean locateHotBatches(
-      FetchEntry entry,
-      HotReader hotReader,
-      long endOffset,
-      int limitBytes,
-      boolean allowOversize) {
-    ReadablePartition partition = requireNonNull(entry.partition);
-    BatchRange range = entry.hotRange;
-    while (hotReader.locateBatches(
-        partition, entry.getReadOffset(), endOffset, limitBytes, allowOversize, range)) {
-      if (!request.needsCommittedFilter(connection.getClient(), entry)
-          || range.getSizeBytes() == 0
-          || !lacksCommittedRecords(partition, entry.getReadOffset(), range, hotReader)) {
-        return true;
-      }
-      entry.withheldEndOffset = range.getNextOffset();
-      if (entry.withheldEndOffset >= endOffset) {
-        range.setBounds(range.getLastEntryId(), 0, range.getNextOffset());
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns false if a batch of {@code range} was evicted. */
-  private static boolean lacksCommittedRecords(
-      ReadablePartition partition, long offset, BatchRange range, HotReader hotReader) {
-    var filter =
-        new CommittedBatchFilter(partition.getAbortedTransactions(offset, range.getNextOffset()));
-    boolean[] hasRecords = {false};
-    return hotReader.readBatches(
-            partition,
-            offset,
-            range,
-            (segment, index, _) ->
-                hasRecords[0] |= filter.hasCommittedRecords(segment.getBuffer(), index))
-        && !hasRecords[0];
   }
 
   /** Sends a cold result whole, or keeps it for a later response unless this one would be empty. */

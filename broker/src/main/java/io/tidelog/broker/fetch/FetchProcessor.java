@@ -99,7 +99,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     long waitNs =
         sessionError != Errors.NONE || request.minBytes <= 0
             ? 0
-            : TimeUnit.MILLISECONDS.toNanos(request.getWaitMs(connection.getClient()));
+            : TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs);
     startNs = connection.getTimeNs();
     deadlineNs = startNs + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
     phase = Phase.WAITING;

@@ -22,7 +22,6 @@ final class FetchRequest {
 
   private static final short LAST_REPLICA_ID_VERSION = 14;
   private static final short KAFKA_GO_VERSION = 10;
-  private static final long KAFKA_GO_WAIT_MARGIN_MS = 2;
   private static final short KAFKAJS_VERSION = 11;
   private static final byte READ_COMMITTED = 1;
 
@@ -72,28 +71,10 @@ final class FetchRequest {
 
   /** kafka-go's Reader sends ApiVersions 0, and fetches without a session or a leader epoch. */
   boolean isFromKafkaGo(ClientState client, FetchEntry entry) {
-    return mayBeFromKafkaGo(client) && entry.expectedLeaderEpoch < 0;
-  }
-
-  /**
-   * Returns maxWaitMs, with a margin for kafka-go. That client rounds its deadline down to
-   * maxWaitMs, and reconnects if an empty response below the high watermark precedes the deadline.
-   */
-  long getWaitMs(ClientState client) {
-    return readCommitted && maxWaitMs > 0 && mayBeFromKafkaGo(client)
-        ? maxWaitMs + KAFKA_GO_WAIT_MARGIN_MS
-        : maxWaitMs;
-  }
-
-  private boolean mayBeFromKafkaGo(ClientState client) {
     return version == KAFKA_GO_VERSION
         && sessionEpoch == FINAL_EPOCH
+        && entry.expectedLeaderEpoch < 0
         && client.getApiVersionsVersion() == 0;
-  }
-
-  /** Returns whether the response needs a {@link CommittedBatchFilter}. */
-  boolean needsCommittedFilter(ClientState client, FetchEntry entry) {
-    return readCommitted && isFromKafkaGo(client, entry);
   }
 
   /** Returns whether the request, and so its response, lists every partition. */

@@ -142,8 +142,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         aborted = sorter.listTransactions();
       }
       beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
-      BatchReplacer replacer = createReplacer(entry, client, aborted);
-      if (replacer != null) {
+      if (needsReplacement(entry, client, aborted)) {
+        var replacer = new AbortedBatchReplacer(aborted);
         int lengthIndex = buffer.writerIndex() - Integer.BYTES;
         for (int index = 0;
             index < entry.recordBytes;
@@ -166,8 +166,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     int startIndex = writer.getBuffer().writerIndex();
     List<AbortedTransaction> aborted =
         request.readCommitted
-            ? partition.getAbortedTransactions(
-                entry.getReadOffset(), entry.hotRange.getNextOffset())
+            ? partition.getAbortedTransactions(entry.fetchOffset, entry.hotRange.getNextOffset())
             : List.of();
     if (aborted.size() > 1) {
       var sorter = new AbortedTransactionSorter(aborted);
@@ -175,7 +174,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       var _ =
           hotReader.readBatches(
               partition,
-              entry.getReadOffset(),
+              entry.fetchOffset,
               entry.hotRange,
               (segment, index, sizeBytes) ->
                   sorter.addBatches(segment.getBuffer(), index, sizeBytes));
@@ -183,14 +182,14 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
     HotReader.BatchConsumer consumer = this;
-    BatchReplacer replacer = createReplacer(entry, client, aborted);
-    if (replacer != null) {
+    if (needsReplacement(entry, client, aborted)) {
+      var replacer = new AbortedBatchReplacer(aborted);
       int lengthIndex = writer.getBuffer().writerIndex() - Integer.BYTES;
       consumer =
           (segment, index, _) ->
               writeOrReplaceBatch(replacer, lengthIndex, segment.getBuffer(), index, segment);
     }
-    if (!hotReader.readBatches(partition, entry.getReadOffset(), entry.hotRange, consumer)) {
+    if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, consumer)) {
       // The batches were evicted after the plan. The next request starts a cold read.
       entry.recordBytes = 0;
       writer.getBuffer().writerIndex(startIndex);
@@ -198,22 +197,16 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
   }
 
-  private @Nullable BatchReplacer createReplacer(
+  private boolean needsReplacement(
       FetchEntry entry, ClientState client, List<AbortedTransaction> aborted) {
-    if (request.needsCommittedFilter(client, entry)) {
-      return new CommittedBatchFilter(aborted);
-    }
-    return !aborted.isEmpty() && request.readCommitted && request.isFromKafkaJs(client, entry)
-        ? new AbortedBatchReplacer(aborted)
-        : null;
+    return !aborted.isEmpty() && request.readCommitted && request.isFromKafkaJs(client, entry);
   }
 
   /**
-   * Corrects the records' length at {@code lengthIndex}, which has 4 bytes in the versions of
-   * KafkaJS and kafka-go.
+   * Corrects the records' length at {@code lengthIndex}, which has 4 bytes in KafkaJS's version.
    */
   private void writeOrReplaceBatch(
-      BatchReplacer replacer,
+      AbortedBatchReplacer replacer,
       int lengthIndex,
       ByteBuf source,
       int index,

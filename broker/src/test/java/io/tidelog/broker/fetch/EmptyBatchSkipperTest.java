@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -147,7 +146,6 @@ class EmptyBatchSkipperTest {
         startOffset,
         END_OFFSET,
         omitsEarlierRecords,
-        UnaryOperator.identity(),
         workerTasks::add,
         offset -> readsByOffset.computeIfAbsent(offset, _ -> new CompletableFuture<>()));
   }
