@@ -195,6 +195,13 @@ class MigrationGuideTest {
         readRecords(cluster.getBootstrap(), "unrecorded", RECORD_COUNT / 2).stream()
             .map(ConsumerRecord::value)
             .toList());
+
+    stopMirrorMaker();
+    waitForCopy("emptied");
+    try (var producer = createProducer(kafka.getBootstrap(), Map.of())) {
+      getResult(producer.send(new ProducerRecord<>("emptied", "not copied")));
+    }
+    assertExitCode(1, runScript("check-copy", "emptied"));
   }
 
   @Test
