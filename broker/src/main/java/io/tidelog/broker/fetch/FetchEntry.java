@@ -160,6 +160,14 @@ final class FetchEntry {
     return Math.min(firstLostOffset, request.readCommitted ? lastStableOffset : highWatermark);
   }
 
+  /** Returns whether the outcome has no records and no error, although the client is behind. */
+  boolean isMissingRecords(FetchRequest request) {
+    return recordBytes == 0
+        && error == Errors.NONE
+        && Math.max(fetchOffset, withheldEndOffset)
+            < (request.readCommitted ? lastStableOffset : highWatermark);
+  }
+
   boolean isAwaitingOwnership() {
     return ownershipCheck != null && !ownershipCheck.isDone();
   }

@@ -53,6 +53,10 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private Errors sessionError = Errors.NONE;
   private long startNs;
   private long deadlineNs;
+
+  /** The end of maxWaitMs. Unlike deadlineNs, it also applies to a minBytes of 0. */
+  private long readDeadlineNs;
+
   private boolean awaitingFenceCheck;
   private long fenceDeadlineNs;
   private long lastResponseNs;
@@ -97,11 +101,10 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         Math.min(service.maxResponseBytes, guard.getMaxResponseBytes()));
     sessionError = session.applyRequest(request, reader);
     long waitNs =
-        sessionError != Errors.NONE || request.minBytes <= 0
-            ? 0
-            : TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs);
+        sessionError != Errors.NONE ? 0 : TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs);
     startNs = connection.getTimeNs();
-    deadlineNs = startNs + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
+    readDeadlineNs = startNs + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
+    deadlineNs = request.minBytes <= 0 ? startNs : readDeadlineNs;
     phase = Phase.WAITING;
     return this;
   }
@@ -117,6 +120,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   @Override
   public void endWait() {
     deadlineNs = startNs;
+    readDeadlineNs = startNs;
   }
 
   @Override
@@ -156,6 +160,11 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       connection.wakeUpAt(complete ? startNs + OWNERSHIP_WAIT_NS : deadlineNs);
       return false;
     }
+    if (throttleMs == 0 && nowNs - readDeadlineNs < 0 && isAwaitingFirstBatch(entries)) {
+      phase = Phase.WAITING;
+      connection.wakeUpAt(readDeadlineNs);
+      return false;
+    }
     int sizeBytes = FetchResponseWriter.estimateSizeBytes(entries.size(), plan.getRecordBytes());
     var header =
         new FetchResponseWriter.Header(
@@ -188,7 +197,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   public void onPeriodicCheck(long nowNs) {
     session.removeForgottenEntries();
     if (nowNs - lastUnthrottledResponseNs > COLD_RESULT_LIFETIME_NS
-        && (phase == Phase.IDLE || nowNs - deadlineNs > 0)) {
+        && (phase == Phase.IDLE || nowNs - readDeadlineNs > 0)) {
       coldReads.clearDeferredReads();
       session.discardColdReads();
     }
@@ -222,6 +231,14 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     if (phase == Phase.RUNNING) {
       phase = Phase.WAITING;
     }
+  }
+
+  /** As in Kafka, a request with a minBytes of 0 gets the first batch if one exists. */
+  private boolean isAwaitingFirstBatch(List<FetchEntry> entries) {
+    return request.minBytes <= 0
+        && plan.getRecordBytes() == 0
+        && !plan.hasErrors()
+        && entries.stream().anyMatch(entry -> entry.isMissingRecords(request));
   }
 
   private void onSessionChanged() {

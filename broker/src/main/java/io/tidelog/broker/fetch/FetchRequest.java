@@ -22,6 +22,7 @@ final class FetchRequest {
 
   private static final short LAST_REPLICA_ID_VERSION = 14;
   private static final short KAFKA_GO_VERSION = 10;
+  private static final short BROD_VERSION = 10;
   private static final short KAFKAJS_VERSION = 11;
   private static final byte READ_COMMITTED = 1;
 
@@ -75,6 +76,14 @@ final class FetchRequest {
         && sessionEpoch == FINAL_EPOCH
         && entry.expectedLeaderEpoch < 0
         && client.getApiVersionsVersion() == 0;
+  }
+
+  /** brod fetches without a session or a leader epoch, and by default with a minBytes of 0. */
+  boolean isFromBrod(FetchEntry entry) {
+    return version == BROD_VERSION
+        && minBytes <= 0
+        && sessionEpoch == FINAL_EPOCH
+        && entry.expectedLeaderEpoch < 0;
   }
 
   /** Returns whether the request, and so its response, lists every partition. */

@@ -119,6 +119,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     // replica that it does not know makes it refresh its metadata and regroup its partitions.
     boolean redirected = request.fromPlatformatic && entry.error == Errors.NOT_LEADER_OR_FOLLOWER;
     ByteBuf buffer = writer.getBuffer();
+    int errorIndex = buffer.writerIndex() + Integer.BYTES;
     buffer
         .writeInt(entry.partitionIndex)
         .writeShort((redirected ? Errors.NONE : entry.error).code())
@@ -153,6 +154,12 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       } else {
         insertBytes(batches, null);
       }
+    }
+    // After an empty response below the last stable offset, brod skips the fetch offset. This error
+    // makes it repeat the request. The check follows writeHotRecords, which detects an eviction.
+    if (request.isFromBrod(entry) && entry.isMissingRecords(request)) {
+      entry.error = Errors.REQUEST_TIMED_OUT;
+      buffer.setShort(errorIndex, entry.error.code());
     }
     hints.writePartitionTags(
         writer,
