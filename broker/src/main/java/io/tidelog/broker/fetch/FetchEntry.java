@@ -71,7 +71,7 @@ final class FetchEntry {
   /** Whether the last response had only empty batches from fetchOffset to firstLostOffset. */
   boolean reachedLostRange;
 
-  /** The end of the batches at fetchOffset that have no record for the client, or -1. */
+  /** The end of the empty batches at fetchOffset that were withheld from the client, or -1. */
   long withheldEndOffset = -1;
 
   /** Where the recordBytes are: in coldResult if there is one, and otherwise in hotRange. */
@@ -156,13 +156,16 @@ final class FetchEntry {
     }
   }
 
-  /** Returns the first offset that may have a record for the client. */
-  long getReadOffset() {
-    return Math.max(fetchOffset, withheldEndOffset);
-  }
-
   long getEndOffset(FetchRequest request) {
     return Math.min(firstLostOffset, request.readCommitted ? lastStableOffset : highWatermark);
+  }
+
+  /** Returns whether the outcome has no records and no error, although the client is behind. */
+  boolean isMissingRecords(FetchRequest request) {
+    return recordBytes == 0
+        && error == Errors.NONE
+        && Math.max(fetchOffset, withheldEndOffset)
+            < (request.readCommitted ? lastStableOffset : highWatermark);
   }
 
   boolean isAwaitingOwnership() {
