@@ -30,6 +30,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | `FirstChecksumTest.storesACoordinatorEpochThatThePreviousReleaseCanReport` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
+| markers-2 | The default is fixed, and the rest was not tried: see [markers-2.md](markers-2.md) | `BrodFetchTest.sendsARetriableErrorWithMinBytes` |
+| interop-4 | The fix was undone: see [interop-4.md](interop-4.md) | `KafkaGoTransactionsTest` |
 | interop-5 | Tried without success: see [interop-5.md](interop-5.md) | `findings/interop/kafkajs-reorders-at-refresh.py` |
 | interop-6 | No response can help: see [interop-6.md](interop-6.md) | That of adapters-1; its own script needs Go |
 | interop-7 | Partly fixed: see [interop-7.md](interop-7.md) | `SequenceRestartTest.acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted` |
