@@ -57,6 +57,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | fleet-12 | Fixed as reported. The rest was tried without success: see [fleet-12.md](fleet-12.md) | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
 | capacity-2, survivors-2 | Fixed as reported. The rest was tried without success: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
 | survivors-1 | Not tried: see [survivors-1.md](survivors-1.md) | `findings/survivors/backlog-blocks-takeover` |
+| survivors-3 | Reduced: see [survivors-3.md](survivors-3.md) | `findings/survivors/reserve-exhausts-state-ring` |
 | capacity-4 | Fixed as reported. The rest was tried without success: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` |
 | capacity-5 | Partly fixed: see [capacity-5.md](capacity-5.md) | `StateCapacityTest.reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` |
 | listener-2 | See [listener-2.md](listener-2.md) | `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined` |
@@ -89,6 +90,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
 | acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
 | positions-2 | See the proof in [positions-2.md](positions-2.md) | `findings/positions/assignment_stalls_after_kill.py` |
+| levels-1 | The upgrade's steps are corrected: see [levels-1.md](levels-1.md) | `findings/levels/first_upgrade_stays_at_level_0.py` |
 | losses-1 | Not tried: see [losses-1.md](losses-1.md) | `findings/losses/commit_at_unfenced_coordinator.py` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |

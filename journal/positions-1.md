@@ -4,6 +4,9 @@
 
 **Cause.** Kafka's conversion of the group also throws while a member lacks the protocol of the last generation.
 
-**Fix.** `CorrectedShard` defers the consumer in that case too.
+**Failed attempt.** Deferring the consumer only until the joins had completed made it convert the group just before the members' SyncGroup.
+Kafka then refused that of a member whose first protocol was not the selected one, which ended it in 3 of 3 groups.
 
-**Tests.** `CorrectedShardTest.findsNoCommonProtocolWhileAMemberLacksTheSelectedOne` and `findings/positions/join_during_assignor_change.py`.
+**Fix.** `CorrectedShard` defers the consumer during the joins, and until every such member has synchronized.
+
+**Tests.** `CorrectedShardTest.defersAConversionThatWouldFailAClient` and `findings/positions/join_during_assignor_change.py`.

@@ -83,3 +83,4 @@ After the second review, `DuplicateTimestampTest` retries only a response that t
 The former cases of `DelayedKeyCompactionTest` have two brokers again. `AbandonWalTest` runs with and without the deletion, and with a transaction timeout of 600 s.
 
 Independent checks of later fixes read these changes, and found them as strict as before: `StateCapacityTest`, `CorrectedShardTest`, `SequenceRestartTest`, the oversized key of `MirrorTest`, and the migration's scripts.
+The same holds for the tests that now set feature level 0. With `OLD_LAUNCHER`, `tombstones/mirror_with_slow_volumes.py` leaves its broker on the previous release.

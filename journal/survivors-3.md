@@ -7,4 +7,7 @@
 **Fix.** The reserve is undone. Each retirement takes over all the survivor's partitions, and in an outage keeps a volume attached.
 The bug that it fixed needs two failures in a fleet that `status` already reports as too small.
 
-**Test.** `findings/survivors/reserve-exhausts-state-ring`.
+**What remains.** A survivor whose ring is at its limit can still retire its WAL under this load. The script's one run after the undo had one retirement, on a busy machine,
+and a request waited for 13.8 s. Nothing was lost. No further fix was tried.
+
+**Test.** `findings/survivors/reserve-exhausts-state-ring` is expected to fail.

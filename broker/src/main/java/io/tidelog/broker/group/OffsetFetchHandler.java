@@ -43,7 +43,7 @@ final class OffsetFetchHandler implements ApiHandler {
    */
   private static final Pattern CORRECTED_LIBRDKAFKA_VERSION =
       Pattern.compile(
-          "(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )(2\\.(1[7-9]|[2-9]\\d)|[3-9])\\.(?!.*rdkafka).*");
+          "(.*rdkafka-[3-9]|(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )2\\.(1[7-9]|[2-9]\\d))\\.(?!.*rdkafka).*");
 
   private final GroupService service;
   private final LogAccess logAccess;

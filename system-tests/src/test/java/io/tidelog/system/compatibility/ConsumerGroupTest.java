@@ -311,9 +311,11 @@ class ConsumerGroupTest {
                 assertEquals(expected, Errors.forCode(response.errorCode()), softwareVersion);
               }
             });
-    try (WireClient client = connectAs(otherId, "node-rdkafka", "3.1.0")) {
-      OffsetFetchResponseData response = client.callBroker(request, 7);
-      assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.forCode(response.errorCode()));
+    for (String softwareName : List.of("node-rdkafka", "confluent-kafka-python")) {
+      try (WireClient client = connectAs(otherId, softwareName, "3.1.0")) {
+        OffsetFetchResponseData response = client.callBroker(request, 7);
+        assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.forCode(response.errorCode()));
+      }
     }
   }
 

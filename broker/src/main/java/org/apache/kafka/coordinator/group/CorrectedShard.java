@@ -96,9 +96,10 @@ final class CorrectedShard extends GroupCoordinatorShard {
   public CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord>
       consumerGroupHeartbeat(
           AuthorizableRequestContext context, ConsumerGroupHeartbeatRequestData request) {
-    ClassicGroup group = findClassicGroup(request.groupId(), ClassicGroupState.PREPARING_REBALANCE);
-    if (request.memberEpoch() == 0 && group != null && !hasCommonProtocol(group)) {
-      // Kafka's conversion of the group would throw, which is fatal for the client.
+    if (request.memberEpoch() == 0
+        && groups.groupIds().contains(request.groupId())
+        && groups.group(request.groupId()) instanceof ClassicGroup group
+        && !isConvertible(group)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
           "The classic group is selecting its protocol.");
     }
@@ -268,12 +269,21 @@ final class CorrectedShard extends GroupCoordinatorShard {
     }
   }
 
-  /** Returns whether the group has selected a protocol, and every member supports that one. */
-  static boolean hasCommonProtocol(ClassicGroup group) {
+  /**
+   * Kafka's conversion to a consumer group throws unless every member supports the selected
+   * protocol. After it, a SyncGroup must name the member's first protocol. Either error is fatal
+   * for the client.
+   */
+  static boolean isConvertible(ClassicGroup group) {
     String protocol = group.protocolName().orElse(null);
-    return protocol != null
-        && group.allMembers().stream()
-            .allMatch(member -> member.supportedProtocols().find(protocol) != null);
+    if (group.isInState(ClassicGroupState.PREPARING_REBALANCE)) {
+      return protocol != null
+          && group.allMembers().stream()
+              .allMatch(member -> member.supportedProtocols().find(protocol) != null);
+    }
+    return group.allMembers().stream()
+        .filter(member -> group.allPendingSyncMembers().contains(member.memberId()))
+        .allMatch(member -> member.supportedProtocols().iterator().next().name().equals(protocol));
   }
 
   private @Nullable ClassicGroup findClassicGroup(String groupId, ClassicGroupState state) {

@@ -98,18 +98,27 @@ class CorrectedShardTest {
   }
 
   @Test
-  void findsNoCommonProtocolWhileAMemberLacksTheSelectedOne() {
-    var group = new ClassicGroup(new LogContext(), "group", ClassicGroupState.EMPTY, Time.SYSTEM);
+  void defersAConversionThatWouldFailAClient() {
+    var group =
+        new ClassicGroup(
+            new LogContext(), "group", ClassicGroupState.PREPARING_REBALANCE, Time.SYSTEM);
     var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
+    protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("first"));
     protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("sticky"));
     group.add(
         new ClassicGroupMember(
             "member", Optional.empty(), "", "", 1000, 1000, "consumer", protocols));
 
     group.setProtocolName(Optional.of("range"));
-    assertFalse(CorrectedShard.hasCommonProtocol(group));
+    assertFalse(CorrectedShard.isConvertible(group));
     group.setProtocolName(Optional.of("sticky"));
-    assertTrue(CorrectedShard.hasCommonProtocol(group));
+    assertTrue(CorrectedShard.isConvertible(group));
+
+    group.transitionTo(ClassicGroupState.COMPLETING_REBALANCE);
+    group.addPendingSyncMember("member");
+    assertFalse(CorrectedShard.isConvertible(group));
+    group.removePendingSyncMember("member");
+    assertTrue(CorrectedShard.isConvertible(group));
   }
 
   @Test
