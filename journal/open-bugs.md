@@ -74,7 +74,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
-| J5 | Fixed as reported: see [J5.md](J5.md) | `BrokerDepartureTest.releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators`, which has always passed |
+| J5, closing-1 | Fixed as reported: see [J5.md](J5.md) and [closing-1.md](closing-1.md) | `BrokerDepartureTest.releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators`, which has always passed |
 | clients-6 | The fix was undone: see [departures-1.md](departures-1.md) | `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader` |
 | frameworks-5 | Partly fixed: see [frameworks-5.md](frameworks-5.md) | `findings/frameworks/abort-during-move.py` |
 | J4 | See the proof in [J4.md](J4.md) | `BrokerDepartureTest.releasesJavaAdminClientFromAnUnansweredHandshake` |
