@@ -31,3 +31,6 @@ With the fixes of transactions, compaction and elections:
 | `62b126cb` | 23.6, 19.9, 19.6 | 13.8, 10.8, 10.7 | 32.5, 19.7, 20.2 | 337, 2, 8 |
 
 The withheld time explains the differences, and no cost shows in the runs without it.
+
+With all fixes, at `b7d0ff80`, the comparison gave 23.7, 21.0 and 19.9 CPU s/GB, against 23.1, 20.9 and 20.8 for `8f42828f`.
+The acknowledgement p99 was 40.2, 22.1 and 20.7 ms, against 56.6, 25.0 and 23.2. The host withheld 129, 74 and 2 s, against 183, 95 and 21. No cost shows.
