@@ -25,4 +25,5 @@ and no disconnect wakes it. A refresh on a connection to a broker that has left 
 Holding each Metadata response until a leader changes would be unsafe. The request's deadline is the client's `MetadataTTL`, which it does not send, so a
 client with a short one would never get a response.
 
-CI cannot install either client. Debian has only kafka-go 0.2.1, which cannot produce.
+**Tests.** In `findings/limits/default_go_producers.py`, kafka-go's send took 5.4 to 6.4 s after 10 of 50 moves. CI cannot install either client, since Debian has only
+kafka-go 0.2.1, which cannot produce. There, `DefaultGoProducerTest` sends the client's request, and is expected to fail.

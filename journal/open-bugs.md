@@ -94,8 +94,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | losses-1 | Not tried: see [losses-1.md](losses-1.md) | `findings/losses/commit_at_unfenced_coordinator.py` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
-| J11 | Partly fixed: see [J11.md](J11.md) | None: CI cannot install these Go clients |
-| J33 | See the proof in [J33.md](J33.md) | None: CI cannot install franz-go, and the part about librdkafka did not reproduce |
+| J11 | Partly fixed: see [J11.md](J11.md) | `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, with a model of the client |
+| J33 | See the proof in [J33.md](J33.md) | `DefaultGoProducerTest.acknowledgesFranzGoInARecreatedTopic`, with a model of the client |
 | J7, J8, J21, J22, J26, J47, J48, J49 | Tried; each has a file in this directory | None: speed figures, or not reproduced. The README names their commands |
 | J39, J50 | Not reproduced: see [J39.md](J39.md) and [J50.md](J50.md) | The same |
 | J45, J46 | Speed figures, for which no work was done | The same |
