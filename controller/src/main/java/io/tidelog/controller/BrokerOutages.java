@@ -87,8 +87,30 @@ final class BrokerOutages {
     }
     endTimesByStartTimeMs.put(startTimeMs, endTimeMs);
     if (endTimesByStartTimeMs.size() > MAX_PERIOD_COUNT) {
-      endTimesByStartTimeMs.pollFirstEntry();
+      mergeAdjacentPeriods(endTimesByStartTimeMs);
     }
+  }
+
+  /**
+   * Merges the two adjacent periods whose span is the shortest relative to its age. Their gap then
+   * counts as an outage, but only in windows that are longer than that age.
+   */
+  private static void mergeAdjacentPeriods(NavigableMap<Long, Long> endTimesByStartTimeMs) {
+    List<Long> startTimesMs = List.copyOf(endTimesByStartTimeMs.keySet());
+    List<Long> endTimesMs = List.copyOf(endTimesByStartTimeMs.values());
+    int mergeIndex = 1;
+    double minRatio = Double.MAX_VALUE;
+    // Ages count from the end of the latest period, which is never merged.
+    for (int index = 1; index < endTimesMs.size() - 1; index++) {
+      double spanMs = endTimesMs.get(index) - startTimesMs.get(index - 1);
+      double ratio = spanMs / (endTimesMs.getLast() - endTimesMs.get(index));
+      if (ratio < minRatio) {
+        minRatio = ratio;
+        mergeIndex = index;
+      }
+    }
+    endTimesByStartTimeMs.remove(startTimesMs.get(mergeIndex));
+    endTimesByStartTimeMs.put(startTimesMs.get(mergeIndex - 1), endTimesMs.get(mergeIndex));
   }
 
   /**

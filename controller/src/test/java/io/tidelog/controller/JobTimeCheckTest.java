@@ -107,6 +107,38 @@ final class JobTimeCheckTest {
     assertTrue(outageMs >= 72_000 && outageMs < 100_000, "outageMs=" + outageMs);
   }
 
+  @Test
+  void countsAnOutageThatManyShorterOnesFollowed() {
+    var cluster = new ClockFixture(3, 3);
+    cluster.scheduler.runFor(7_200_000);
+    for (int index = 0; index <= 100; index++) {
+      cluster.endTerm();
+      cluster.scheduler.runFor(index == 0 ? 7_200_000 : 7000);
+      cluster.electLeader(index % 3);
+      cluster.scheduler.runFor(20_000);
+    }
+
+    long leaderOutageMs = cluster.getLeader().computeOutageDurationMs(3_600_000, 0);
+    long brokerOutageMs = cluster.getBrokerClock(0).getOutageDurationMs(3_600_000);
+    assertTrue(
+        Math.min(leaderOutageMs, brokerOutageMs) >= 7_900_000,
+        "leaderOutageMs=" + leaderOutageMs + ", brokerOutageMs=" + brokerOutageMs);
+  }
+
+  /** A merged period that kept growing would stop the removal of tombstones. */
+  @Test
+  void countsLessThanTwoWindowsAfterYearsOfDailyOutages() {
+    long dayMs = 86_400_000;
+    var outages = new BrokerOutages();
+    for (long timeMs = dayMs; timeMs <= 3650 * dayMs; timeMs += dayMs) {
+      outages.addOutages(timeMs, List.of(new ClockQuery.Outage(10_000, 0)));
+      outages.addObservation(timeMs, true);
+
+      assertEquals(10_000, outages.computeDurationMs(timeMs, dayMs - 1, 0));
+      assertTrue(outages.computeDurationMs(timeMs, 100 * dayMs, 0) < 200 * dayMs);
+    }
+  }
+
   /** Only the silent broker and the former leader knew of the outage. */
   @Test
   void learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm() {

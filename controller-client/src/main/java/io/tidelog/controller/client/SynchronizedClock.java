@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ public final class SynchronizedClock implements ClusterClock {
   private final ControllerClient controller;
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
   private final List<Sample<Long>> outageDurationsMs = new CopyOnWriteArrayList<>();
+
+  /** The total of the outages beyond MAX_OUTAGE_COUNT, with the end of the latest of them. */
+  private volatile Sample<Long> evictedOutageDurationMs = new Sample<>(0L, 0);
+
   private volatile @Nullable Sample<Long> upperBound;
   private volatile @Nullable Sample<Long> lowerBound;
   private volatile long uncertaintyMs;
@@ -101,7 +106,7 @@ public final class SynchronizedClock implements ClusterClock {
 
   @Override
   public long getOutageDurationMs(long windowMs) {
-    return outageDurationsMs.stream()
+    return Stream.concat(outageDurationsMs.stream(), Stream.of(evictedOutageDurationMs))
         .filter(outage -> getAgeMs(outage) <= windowMs)
         .mapToLong(Sample::value)
         .sum();
@@ -223,6 +228,9 @@ public final class SynchronizedClock implements ClusterClock {
     if (previous != null && getAgeMs(previous) > MAX_EXTRAPOLATION_MS) {
       outageDurationsMs.add(new Sample<>(getAgeMs(previous), endTimeNs));
       if (outageDurationsMs.size() > MAX_OUTAGE_COUNT) {
+        Sample<Long> oldest = outageDurationsMs.getFirst();
+        evictedOutageDurationMs =
+            new Sample<>(evictedOutageDurationMs.value() + oldest.value(), oldest.receiveTimeNs());
         outageDurationsMs.removeFirst();
       }
     }
