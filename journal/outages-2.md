@@ -9,7 +9,6 @@ A new leader requires the version at which its term began, which brokers reach w
 
 **Cost.** `abandon-wal` waits until a cut-off broker returns or is fenced.
 
-**Limits,** by reading. A leader of the previous release does not wait. The leader does not wait for the fence of a revoked WAL either, because a second lost volume
-would then block both commands. Until that fence, its writer can commit as it could before the command, which is the case of [J34](J34.md).
+**Limits,** by reading. A leader of the previous release does not wait. [losses-1](losses-1.md) adds the wait for the fence of a revoked WAL.
 
 **Tests.** `TakeoverTest.refusesToAbandonAWalUntilEveryRunningBrokerHasItsLoss` and `findings/outages/commit_at_cut_coordinator.py`.

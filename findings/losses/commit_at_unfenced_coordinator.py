@@ -1,7 +1,8 @@
 #!/bin/sh
 "exec" "${PYTHON:-python3}" "-B" "$0" "$@"
-# A network partition separates a coordinator's broker and its volume service from all other nodes. `abandon-wal` of another WAL succeeds.
-# A commit that starts afterwards must fail. With --control, the volume service stays reachable, so that the broker is fenced.
+# A network partition separates a coordinator's broker and its volume service from all other nodes. `abandon-wal` of another WAL must
+# succeed during the partition or after it, and a commit that starts after that success must fail.
+# With --control, the volume service stays reachable, so that the broker is fenced.
 import re
 import sys
 import time
@@ -44,7 +45,16 @@ def reproduce(launcher, port, directory, control):
     other_nodes = [node for node in cluster.nodes if node not in (f"broker-{isolated_id}", services[isolated_id])]
     end_cut = cluster.filter_packets(isolated_nodes, other_nodes, True)
     start_time = time.monotonic()
-    print(cluster.run_tidelog("abandon-wal", wal_epoch, "--confirm").splitlines()[-1], f"It took {time.monotonic() - start_time:.1f} s.")
+    try:
+        output = cluster.run_tidelog("abandon-wal", wal_epoch, "--confirm", "--timeout", 30)
+    except RuntimeError as error:
+        if control or f"refused the command: WALs [{wals[isolated_id][0]}]" not in str(error):
+            raise
+        print(error)
+        end_cut()
+        end_cut = lambda: None
+        output = cluster.run_tidelog("abandon-wal", wal_epoch, "--confirm")
+    print(output.splitlines()[-1], f"It took {time.monotonic() - start_time:.1f} s.")
     time.sleep(5)
     result = loss_support.commit_transaction(producer)
     print(f"{result=} after {time.monotonic() - start_time:.1f} s")

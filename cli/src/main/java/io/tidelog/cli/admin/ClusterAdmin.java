@@ -74,12 +74,17 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns the result of {@code command}, or throws if the controller refuses it. */
   @CanIgnoreReturnValue
   public CommandResult submitCommand(Command command) {
-    return submitCommand(command, Duration.ZERO);
+    return submitCommand(command, Duration.ZERO, _ -> {});
   }
 
-  /** Submits {@code command} again while it is UNAVAILABLE, for up to {@code retryTimeout}. */
+  /**
+   * Submits {@code command} again while it is UNAVAILABLE, for up to {@code retryTimeout}, and
+   * passes the reason to {@code progress}.
+   */
   @CanIgnoreReturnValue
-  public CommandResult submitCommand(Command command, Duration retryTimeout) {
+  public CommandResult submitCommand(
+      Command command, Duration retryTimeout, Consumer<String> progress) {
+    var reporter = new ProgressReporter(progress);
     var lastResult = new AtomicReference<CommandResult>();
     Polling.pollUntil(
         retryTimeout,
@@ -91,7 +96,11 @@ public final class ClusterAdmin implements AutoCloseable {
                       ? ConditionalSubmission.submitCommand(client, conditional)
                       : client.submitCommand(command));
           lastResult.set(attempt);
-          return attempt.status() != CommandResult.Status.UNAVAILABLE;
+          if (attempt.status() != CommandResult.Status.UNAVAILABLE) {
+            return true;
+          }
+          reporter.reportLine("Waiting: " + attempt.message() + ".");
+          return false;
         });
     CommandResult result = requireNonNull(lastResult.get());
     if (result.status() != CommandResult.Status.OK) {

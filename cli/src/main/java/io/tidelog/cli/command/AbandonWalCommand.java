@@ -97,7 +97,8 @@ public final class AbandonWalCommand implements Runnable {
       publishLoss(admin, wal.walEpoch());
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)),
-          timeoutOption.getTimeout());
+          timeoutOption.getTimeout(),
+          System.out::println);
       Polling.waitUntil(
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
           timeoutOption.getTimeout(),

@@ -1,25 +1,45 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionLosses;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays AbandonWal until every running broker has the entries of {@link PartitionLosses}, without
- * which its coordinators would commit the affected transactions. Confined to the supervisor's
- * scheduler.
+ * Delays AbandonWal while a coordinator that lacks the entries of {@link PartitionLosses} could
+ * commit the affected transactions. Its broker is either running, or the writer of a revoked WAL
+ * that is not fenced yet. Confined to the supervisor's scheduler.
  */
 final class LossPropagation {
+  private static final long VOLUME_QUERY_INTERVAL_MS = 1000;
+
   private final LeaderContext context;
+  private final VolumeManager volumeManager;
   private final IntToLongFunction getAppliedVersion;
+
+  /**
+   * WALs that may never be fenced, and are therefore not awaited: their volume does not exist, or
+   * an operator has requested their abandonment too.
+   */
+  private final Set<Long> exemptWalEpochs = new HashSet<>();
+
+  private final Set<Long> recentlyQueriedWalEpochs = new HashSet<>();
   private long requiredVersion;
 
   /** {@code getAppliedVersion} takes a broker id. */
-  LossPropagation(LeaderContext context, IntToLongFunction getAppliedVersion) {
+  LossPropagation(
+      LeaderContext context, VolumeManager volumeManager, IntToLongFunction getAppliedVersion) {
     this.context = context;
+    this.volumeManager = volumeManager;
     this.getAppliedVersion = getAppliedVersion;
   }
 
@@ -28,20 +48,69 @@ final class LossPropagation {
     requiredVersion = version;
   }
 
-  @Nullable CommandResult findRefusal(long currentVersion) {
+  /** Records the request to abandon {@code walEpoch}, and returns its refusal or null. */
+  @Nullable CommandResult findRefusal(long walEpoch, long currentVersion) {
+    exemptWalEpochs.add(walEpoch);
+    exemptWalEpochs.removeIf(
+        exemptEpoch -> {
+          Wal wal = context.getFleet().findWal(exemptEpoch);
+          return wal == null || wal.isWritable();
+        });
     List<Integer> brokerIds =
         context.getFleet().getBrokers().stream()
             .filter(Broker::isRunning)
             .map(Broker::brokerId)
             .filter(brokerId -> getAppliedVersion.applyAsLong(brokerId) < requiredVersion)
             .toList();
-    return brokerIds.isEmpty()
+    if (!brokerIds.isEmpty()) {
+      return createRefusal(
+          "Brokers " + brokerIds + " have neither learned of the loss nor been fenced",
+          currentVersion);
+    }
+    List<Wal> unfencedWals =
+        context.getFleet().getWals().stream()
+            .filter(wal -> wal.awaitsRecovery() && !exemptWalEpochs.contains(wal.walEpoch()))
+            .filter(this::hasTransactionCoordinator)
+            .toList();
+    unfencedWals.forEach(this::queryVolume);
+    return unfencedWals.isEmpty()
         ? null
-        : new CommandResult(
-            CommandResult.Status.UNAVAILABLE,
-            "Brokers " + brokerIds + " have neither learned of the loss nor been fenced",
-            currentVersion,
-            0,
-            List.of());
+        : createRefusal(
+            "WALs %s are not recovered, so their brokers may still commit transactions that include the lost records. Make their volumes reachable, or abandon them too"
+                .formatted(unfencedWals.stream().map(Wal::walEpoch).toList()),
+            currentVersion);
+  }
+
+  private boolean hasTransactionCoordinator(Wal wal) {
+    Set<Long> ownedIds = context.getPartitions().getOwnedIds(wal.walEpoch());
+    return context.listInternalTopics().stream()
+        .filter(topic -> topic.name().equals(Topic.TRANSACTION_STATE))
+        .anyMatch(
+            topic ->
+                IntStream.range(0, topic.partitionCount())
+                    .anyMatch(
+                        index -> ownedIds.contains(PartitionIds.of(topic.topicNumber(), index))));
+  }
+
+  /** Exempts {@code wal} from later attempts if its volume does not exist. */
+  private void queryVolume(Wal wal) {
+    if (!recentlyQueriedWalEpochs.add(wal.walEpoch())) {
+      return;
+    }
+    Runnable allowQuery = () -> recentlyQueriedWalEpochs.remove(wal.walEpoch());
+    context.onCompletion(
+        volumeManager.hasVolume(wal.volumeId()),
+        exists -> {
+          if (!exists) {
+            exemptWalEpochs.add(wal.walEpoch());
+          }
+          context.scheduleMs(VOLUME_QUERY_INTERVAL_MS, allowQuery);
+        },
+        _ -> context.scheduleMs(VOLUME_QUERY_INTERVAL_MS, allowQuery));
+  }
+
+  private static CommandResult createRefusal(String message, long currentVersion) {
+    return new CommandResult(
+        CommandResult.Status.UNAVAILABLE, message, currentVersion, 0, List.of());
   }
 }

@@ -104,7 +104,7 @@ public final class Supervisor implements AutoCloseable {
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
     deletions = new TopicDeletionMonitor(context);
-    losses = new LossPropagation(context, deletions::getAppliedVersion);
+    losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, provisioner);
   }
@@ -143,8 +143,8 @@ public final class Supervisor implements AutoCloseable {
 
   /** Returns the answer to a command that should not be submitted, or null. */
   public @Nullable CommandResult findRefusal(Command command) {
-    if (command instanceof OperatorCommand.AbandonWal) {
-      return losses.findRefusal(state.getVersion());
+    if (command instanceof OperatorCommand.AbandonWal(long walEpoch, _)) {
+      return losses.findRefusal(walEpoch, state.getVersion());
     }
     if (!(command instanceof BrokerCommand.RetireSlowWal(long walEpoch))) {
       return stateRings.findRefusal(command, state);

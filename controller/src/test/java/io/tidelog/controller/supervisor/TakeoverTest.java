@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,8 +11,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLosses;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.List;
@@ -222,6 +225,52 @@ class TakeoverTest {
   }
 
   @Test
+  void refusesToAbandonAWalUntilTheWalOfAnIsolatedCoordinatorIsFenced() {
+    Wal isolatedWal = loseWalAndIsolateOwner(Topic.TRANSACTION_STATE);
+
+    CommandResult refusal = findAbandonmentRefusal(wal);
+    assertNotNull(refusal);
+    assertTrue(refusal.message().startsWith("WALs [" + isolatedWal.walEpoch() + "]"));
+    fleet.replaceLeader();
+    assertNotNull(findAbandonmentRefusal(wal));
+
+    fleet.volumesStalled = false;
+    fleet.runUntil(() -> !fleet.state.getFleet().findWal(isolatedWal.walEpoch()).awaitsRecovery());
+    assertNull(findAbandonmentRefusal(wal));
+  }
+
+  @Test
+  void abandonsAWalWhileAnotherWithoutCoordinatorsIsNotFenced() {
+    loseWalAndIsolateOwner("orders");
+
+    assertNull(findAbandonmentRefusal(wal));
+  }
+
+  @Test
+  void abandonsAWalOnceTheVolumeOfAnIsolatedCoordinatorIsMissingToo() {
+    Wal isolatedWal = loseWalAndIsolateOwner(Topic.TRANSACTION_STATE);
+    assertNotNull(findAbandonmentRefusal(wal));
+
+    fleet.volumes.destroyVolume(isolatedWal.volumeId());
+
+    assertNull(findAbandonmentRefusal(wal));
+  }
+
+  @Test
+  void abandonsUnreachableWalsOfCoordinatorsOnceEachWasRequested() {
+    Wal otherWal = fleet.getWal(3);
+    var _ = fleet.createTopic(Topic.TRANSACTION_STATE, 2, 3, VICTIM_ID);
+    fleet.volumesStalled = true;
+    fleet.getBroker(3).killProcess();
+    victim.killProcess();
+    fleet.scheduler.runFor(2000);
+
+    assertNotNull(findAbandonmentRefusal(wal));
+    assertNull(findAbandonmentRefusal(otherWal));
+    assertNull(findAbandonmentRefusal(wal));
+  }
+
+  @Test
   void drainsBrokerWhileAnotherWalCannotBeRecovered() {
     fleet.volumes.destroyVolume(wal.volumeId());
     killVictimAndGetRecovererId();
@@ -230,6 +279,38 @@ class TakeoverTest {
     // Planned moves yield to each new recoverer for 3 s.
     assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(6) == 0) <= 7000);
     assertFalse(fleet.isAvailable());
+  }
+
+  /** Returns the WAL of the owner of {@code topicName}, which no recoverer can reach. */
+  @CanIgnoreReturnValue
+  private Wal loseWalAndIsolateOwner(String topicName) {
+    Wal isolatedWal = fleet.getWal(3);
+    var _ = fleet.createTopic(topicName, 1, 3);
+    fleet.volumes.destroyVolume(wal.volumeId());
+    killVictimAndGetRecovererId();
+    fleet.volumesStalled = true;
+    fleet.getBroker(3).paused = true;
+    fleet.runUntil(() -> fleet.state.getFleet().findWal(isolatedWal.walEpoch()).awaitsRecovery());
+    return isolatedWal;
+  }
+
+  /**
+   * Returns the result of the last of 12 attempts, before which all running brokers have polled.
+   * They outlast two queries of a volume, which take up to 4 s each.
+   */
+  private CommandResult findAbandonmentRefusal(Wal lostWal) {
+    CommandResult refusal = null;
+    for (int attempt = 0; attempt < 12; attempt++) {
+      fleet.scheduler.runFor(1000);
+      for (int brokerId = 0; brokerId < VICTIM_ID; brokerId++) {
+        if (fleet.state.getFleet().findBroker(brokerId).isRunning()) {
+          fleet.getSupervisor().onUpdatePoll(brokerId, fleet.state.getVersion());
+        }
+      }
+      refusal =
+          fleet.getSupervisor().findRefusal(new OperatorCommand.AbandonWal(lostWal.walEpoch()));
+    }
+    return refusal;
   }
 
   @CanIgnoreReturnValue
