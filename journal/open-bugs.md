@@ -91,7 +91,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
 | positions-2 | See the proof in [positions-2.md](positions-2.md) | `findings/positions/assignment_stalls_after_kill.py` |
 | levels-1 | The upgrade's steps are corrected: see [levels-1.md](levels-1.md) | `findings/levels/first_upgrade_stays_at_level_0.py` |
-| losses-1 | Not tried: see [losses-1.md](losses-1.md) | `findings/losses/commit_at_unfenced_coordinator.py` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, with a model of the client |
