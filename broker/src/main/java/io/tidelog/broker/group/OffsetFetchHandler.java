@@ -77,9 +77,10 @@ final class OffsetFetchHandler implements ApiHandler {
         .thenApply(
             results -> {
               if (request.client().isLibrdkafkaClient()) {
+                boolean corrected = isCorrectedLibrdkafka(request.client().getInformation());
                 for (int position = 0; position < groups.size(); position++) {
                   markPartitionsForRetry(groups.get(position), results.get(position));
-                  if (!isCorrectedLibrdkafka(request.client().getInformation())) {
+                  if (!corrected) {
                     preventAdminCrash(groups.get(position), results.get(position));
                   }
                   preventOffsetReset(results.get(position));

@@ -25,6 +25,9 @@ public final class ClientState {
   /** After this time the client's own request timeout has had the same effect as a notice. */
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
+  /** Bounds the time in which later requests match the software name and version. */
+  private static final int MAX_SOFTWARE_TEXT_LENGTH = 256;
+
   private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
   private static final String SARAMA_NAME = "sarama";
   private static final Set<ApiKeys> SETUP_APIS =
@@ -132,10 +135,16 @@ public final class ClientState {
   }
 
   public void setInformation(ClientInformation information) {
-    this.information = information;
+    this.information =
+        new ClientInformation(
+            truncateText(information.softwareName()), truncateText(information.softwareVersion()));
     if (SARAMA_NAME.equals(information.softwareName())) {
       sarama = true;
     }
+  }
+
+  private static String truncateText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_SOFTWARE_TEXT_LENGTH));
   }
 
   public void setApiVersionsVersion(short version) {

@@ -30,6 +30,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
@@ -147,6 +148,10 @@ final class CorrectedShard extends GroupCoordinatorShard {
       AuthorizableRequestContext context,
       SyncGroupRequestData request,
       CompletableFuture<SyncGroupResponseData> response) {
+    if (groups.groupIds().contains(request.groupId())
+        && ClassicProtocols.hasOutdatedProtocol(groups.group(request.groupId()), request)) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception();
+    }
     ClassicGroup group =
         findClassicGroup(request.groupId(), ClassicGroupState.COMPLETING_REBALANCE);
     if (group != null && group.isLeader(request.memberId())) {
@@ -184,6 +189,10 @@ final class CorrectedShard extends GroupCoordinatorShard {
     // Kafka restarts the timer of a joining member only when the rebalance completes.
     loadedTimers.removeTimer(
         GroupMetadataManager.classicGroupHeartbeatKey(request.groupId(), request.memberId()));
+    ClassicGroup group = findClassicGroup(request.groupId());
+    if (group != null && requestLoadedMembersProtocols(group, request)) {
+      return refuseJoin(request, response, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
     if (request.memberId().isEmpty() || !needsConversion(request.groupId())) {
       requireStaticMemberCapacity(request);
       var result =
@@ -195,10 +204,37 @@ final class CorrectedShard extends GroupCoordinatorShard {
       }
       return result;
     }
+    return refuseJoin(request, response, Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  /**
+   * Makes the loaded members rejoin if {@code request} depends on their protocols, and returns
+   * whether it does.
+   */
+  private boolean requestLoadedMembersProtocols(ClassicGroup group, JoinGroupRequestData request) {
+    if (!ClassicProtocols.conflictsOnlyWithLoadedMembers(group, request)) {
+      return false;
+    }
+    ClassicProtocols.extendPredecessorProtocols(group, request);
+    if (group.supportsProtocols(request.protocolType(), request.protocols())) {
+      return false;
+    }
+    if (group.canRebalance()) {
+      // The result has no records, because the group has members and none of them has rejoined.
+      var _ =
+          runOperation(
+              group.groupId(),
+              () -> groups.prepareRebalance(group, "The protocols of loaded members are unknown"));
+    }
+    return true;
+  }
+
+  private static CoordinatorResult<Boolean, CoordinatorRecord> refuseJoin(
+      JoinGroupRequestData request,
+      CompletableFuture<JoinGroupResponseData> response,
+      Errors error) {
     response.complete(
-        new JoinGroupResponseData()
-            .setMemberId(request.memberId())
-            .setErrorCode(Errors.UNKNOWN_MEMBER_ID.code()));
+        new JoinGroupResponseData().setMemberId(request.memberId()).setErrorCode(error.code()));
     return new CoordinatorResult<>(List.of(), false, null, true);
   }
 
@@ -223,6 +259,11 @@ final class CorrectedShard extends GroupCoordinatorShard {
           member.subscribedTopicNames().stream().map(String::intern).toList());
     }
     super.replay(offset, producerId, producerEpoch, record);
+    if (record.key() instanceof GroupMetadataKey key
+        && groups.groupIds().contains(key.group())
+        && groups.group(key.group()) instanceof ClassicGroup group) {
+      ClassicProtocols.markMembersAsLoaded(group);
+    }
     sizes.countRecord(record);
     offsets.getEmptyGroupTimes().replayRecord(record);
     sessionTimers.replayRecord(record);
@@ -287,9 +328,13 @@ final class CorrectedShard extends GroupCoordinatorShard {
   }
 
   private @Nullable ClassicGroup findClassicGroup(String groupId, ClassicGroupState state) {
+    ClassicGroup group = findClassicGroup(groupId);
+    return group != null && group.isInState(state) ? group : null;
+  }
+
+  private @Nullable ClassicGroup findClassicGroup(String groupId) {
     return groups.groupIds().contains(groupId)
             && groups.group(groupId) instanceof ClassicGroup group
-            && group.isInState(state)
         ? group
         : null;
   }
