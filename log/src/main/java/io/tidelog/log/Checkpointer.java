@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.StateWriter;
 import io.tidelog.wal.WalVolume;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the state ring sufficient for recovery: a descriptor for every batch, and a snapshot of
  * every tail in rotation. Once a rotation is confirmed, everything before it is free.
+ *
+ * <p>Half of the ring is reserved for the snapshots of the next rotation. Those consist of the
+ * partition state, which handoffs may raise to a third of the ring, and the backlog's state, which
+ * has an eighth.
  */
 final class Checkpointer {
   private static final int MAX_DESCRIPTOR_RECORD_BYTES = 128 << 10;
@@ -30,8 +35,9 @@ final class Checkpointer {
   private static final int ROTATION_STEP_TAIL_COUNT = 32;
   private static final int ROTATION_STEP_BYTES = 256 << 10;
 
-  /** Each step is padded to a block, which would multiply the size of small snapshots. */
+  // Each step is padded to a block, which would multiply the size of small snapshots.
   private static final int MIN_ROTATION_STEP_BYTES = 6 << 10;
+  private static final int MAX_PADDING_DIVISOR = 32;
 
   private final LogContext context;
   private final TailTable tails;
@@ -50,6 +56,8 @@ final class Checkpointer {
   private boolean rotating;
   private boolean movingStart;
   private long rotationStartPosition;
+
+  /** The size of the snapshot frames of the current or last rotation. */
   private long rotationBytes;
 
   /** The size of the snapshots from handoffs since the last rotation began. */
@@ -112,11 +120,8 @@ final class Checkpointer {
   boolean storeSnapshots(
       List<StateRecord.TailSnapshot> snapshots, long addedStateBytes, Runnable onConfirmed) {
     long sizeBytes = snapshots.stream().mapToLong(snapshot -> snapshot.state().length).sum();
-    if (stateSizeBytes + addedStateBytes > ringSizeBytes / 4) {
-      measureState();
-    }
-    if (stateSizeBytes + addedStateBytes > ringSizeBytes / 3
-        || writer.getUsedBytes() + writer.getQueuedBytes() + sizeBytes > ringSizeBytes * 5 / 8
+    if (exceedsStateLimit(addedStateBytes)
+        || getNonRotationBytes() + sizeBytes > ringSizeBytes / 2
         || writer.getQueuedBytes() > MAX_QUEUED_BYTES) {
       startRotation();
       return false;
@@ -142,7 +147,7 @@ final class Checkpointer {
   /** Returns whether appends must wait, so that the ring keeps room for a rotation to finish. */
   boolean isStateRingNearlyFull() {
     return queuedDescriptorBytes > Math.min(MAX_QUEUED_DESCRIPTOR_BYTES, ringSizeBytes / 16)
-        || writer.getUsedBytes() > ringSizeBytes * 5 / 8;
+        || getNonRotationBytes() > ringSizeBytes / 2;
   }
 
   /** Returns whether the ring filled up before a rotation finished, which is permanent. */
@@ -153,6 +158,11 @@ final class Checkpointer {
   /** Returns the bytes of producer state for which the ring has room. */
   long getProducerBudgetBytes() {
     return ringSizeBytes / 4;
+  }
+
+  /** Returns the ring's share for the sum of {@link WalTail#getBacklogStateBytes}. */
+  long getBacklogBudgetBytes() {
+    return ringSizeBytes / 8;
   }
 
   /** Returns the data position from which recovery would scan. */
@@ -169,9 +179,12 @@ final class Checkpointer {
     stateSizeBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes);
   }
 
-  /** Starts a rotation once it halves what recovery would replay, relative to the state's size. */
+  /**
+   * Starts a rotation once it halves what recovery would replay, relative to the state's size, and
+   * early enough to leave half of the room for descriptors to the appends during the rotation.
+   */
   void startRotationIfDue() {
-    if (rotating || writer.getUsedBytes() <= rotationBytes) {
+    if (rotating) {
       return;
     }
     // The tails know only their size in memory, which is several times their encoded size.
@@ -179,10 +192,28 @@ final class Checkpointer {
         Math.max(rotationBytes, Math.min(rotationBytes + receivedBytes, stateSizeBytes));
     long intervalBytes =
         Math.min(Math.max(MIN_ROTATION_INTERVAL_BYTES, stateBytes / 2), ringSizeBytes / 8);
-    if (writer.getUsedBytes() > stateBytes + intervalBytes
-        || writer.getUsedBytes() > ringSizeBytes * 5 / 8) {
+    long roomBytes = Math.max(ringSizeBytes / 2 - stateBytes, ringSizeBytes / 16);
+    if (writer.getUsedBytes() > stateBytes + Math.min(intervalBytes, roomBytes / 2)
+        || getNonRotationBytes() > ringSizeBytes / 2) {
       startRotation();
     }
+  }
+
+  private boolean exceedsStateLimit(long addedStateBytes) {
+    if (stateSizeBytes + addedStateBytes > ringSizeBytes / 4) {
+      measureState();
+    }
+    long excessBytes = stateSizeBytes + addedStateBytes - ringSizeBytes / 3;
+    // Run lists can overshoot their own limit by one tick. Sealed tails have no other limit.
+    return excessBytes > 0
+        && excessBytes > tails.sumOverTails(WalTail::getRunListSizeBytes)
+        && excessBytes
+            > Math.min(tails.sumOverTails(WalTail::getBacklogStateBytes), getBacklogBudgetBytes());
+  }
+
+  /** Returns the written and queued bytes, except the snapshots of a rotation in progress. */
+  private long getNonRotationBytes() {
+    return writer.getUsedBytes() + writer.getQueuedBytes() - (rotating ? rotationBytes : 0);
   }
 
   private void startRotation() {
@@ -197,14 +228,16 @@ final class Checkpointer {
 
   private void continueRotation() {
     List<byte[]> records = new ArrayList<>();
-    long stepBytes = 0;
+    int stepBytes = 0;
     while (!rotationQueue.isEmpty()
-        && (records.size() < ROTATION_STEP_TAIL_COUNT || stepBytes < MIN_ROTATION_STEP_BYTES)
+        && (records.size() < ROTATION_STEP_TAIL_COUNT
+            || stepBytes < MIN_ROTATION_STEP_BYTES
+            || Frames.getFrameSizeBytes(stepBytes) - stepBytes > stepBytes / MAX_PADDING_DIVISOR)
         && stepBytes < ROTATION_STEP_BYTES) {
       WalTail tail = rotationQueue.removeFirst();
       if (tail.getPhase() != WalTail.Phase.RELEASED) {
         records.add(StateRecord.CODEC.encodeValue(tail.toSnapshot()));
-        stepBytes += records.getLast().length;
+        stepBytes += Integer.BYTES + records.getLast().length;
       }
     }
     if (records.isEmpty()) {
@@ -214,7 +247,7 @@ final class Checkpointer {
       return;
     }
     recordTime(1);
-    rotationBytes += stepBytes;
+    rotationBytes += Frames.getFrameSizeBytes(stepBytes);
     for (int index = 0; index < records.size(); index++) {
       writer.queueRecord(
           records.get(index),
@@ -234,6 +267,9 @@ final class Checkpointer {
     rotating = false;
     movingStart = false;
     context.countEvent(LogEvent.SNAPSHOT_ROTATION);
+    if (getNonRotationBytes() > ringSizeBytes / 2) {
+      startRotation();
+    }
     onSpaceFreed.run();
   }
 

@@ -21,6 +21,11 @@ final class TailManager {
   interface Holder extends HandoffSender.Source {
     /** No tail needs the segments below {@code number}. */
     void trimSegments(long number);
+
+    /** Returns whether appends wait for an upload to shorten the run lists. */
+    default boolean hasFullRunLists() {
+      return false;
+    }
   }
 
   private final LogContext context;
@@ -123,7 +128,11 @@ final class TailManager {
     segments.releaseSegments(backlog.firstSegmentNumber());
     Broker broker = context.getView().brokers().get(wal.holderBrokerId());
     flusher.flushIfDue(
-        backlog, holder.isWritable() && broker != null && broker.phase() == Broker.Phase.ACTIVE);
+        backlog,
+        holder.isWritable()
+            && !holder.hasFullRunLists()
+            && broker != null
+            && broker.phase() == Broker.Phase.ACTIVE);
   }
 
   /** Returns null while the open transactions of a lost tail are unknown. */

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,9 +161,11 @@ final class TailReplay {
         index < entries.writerIndex();
         index += Integer.BYTES + entries.getInt(index)) {
       int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
-      if (!hasValidSizes(entries, index, batchIndex)) {
+      if (!hasValidSizes(entries, index, batchIndex)
+          || entries.getByte(batchIndex + RecordBatches.MAGIC_OFFSET)
+              != RecordBatch.MAGIC_VALUE_V2) {
         throw new CorruptWalException(
-            "The batch descriptor at index=%d of the record at position=%d has an invalid size",
+            "The batch descriptor at index=%d of the record at position=%d has an invalid size or magic byte",
             index, record.position());
       }
       replayBatch(

@@ -167,6 +167,10 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         0, committer.getFramePosition() - ring.getSegmentPosition(firstNeededSegmentNumber));
   }
 
+  boolean hasFullRunLists() {
+    return runListsFull;
+  }
+
   /** Frees the segments below {@code number}, which no tail needs. */
   void trimSegments(long number) {
     if (volume.isStopped()) {
@@ -174,7 +178,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     } else {
       firstNeededSegmentNumber = Math.min(number, segmentNumber);
       hotCache.reclaimBuffers();
-      long runListBudgetBytes = volume.getLayout().stateRing().getSizeBytes() / 8;
+      long runListBudgetBytes = checkpointer.getBacklogBudgetBytes();
       runListsFull =
           getUsedBytes() > runListBudgetBytes
               && tails.sumOverTails(WalTail::getRunListSizeBytes) > runListBudgetBytes;

@@ -31,6 +31,9 @@ final class WalTail {
     RELEASED
   }
 
+  /** An estimate for the two runs that a snapshot stores whole: the base and the last one. */
+  private static final int UNPACKED_RUNS_BYTES = 32;
+
   final TailKey key;
   final PartitionState state;
   final BatchIndex.Chain hotBatches = new BatchIndex.Chain();
@@ -147,13 +150,20 @@ final class WalTail {
     return state.getSizeBytes() + getRunListSizeBytes();
   }
 
+  /**
+   * Returns the part of {@link #getSnapshotSizeBytes} that uploads free and no handoff transfers.
+   */
+  long getBacklogStateBytes() {
+    return phase == Phase.SEALED ? getSnapshotSizeBytes() : getRunListSizeBytes();
+  }
+
   /** Loads the first and the last field of the run list. */
   int prefetchRuns() {
     return (runs.isEmpty() ? 0 : 1) + runs.getPackedSizeBytes();
   }
 
   long getRunListSizeBytes() {
-    return runs.getPackedSizeBytes();
+    return runs.isEmpty() ? 0 : UNPACKED_RUNS_BYTES + runs.getPackedSizeBytes();
   }
 
   /** {@code listener} runs whenever {@link #hasRuns} is about to become true. */

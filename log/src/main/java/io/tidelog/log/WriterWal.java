@@ -230,6 +230,11 @@ final class WriterWal extends HeldWal {
     getAppender().trimSegments(number);
   }
 
+  @Override
+  public boolean hasFullRunLists() {
+    return getAppender().hasFullRunLists();
+  }
+
   /**
    * The controller decides whether a new volume would help, but it does not retire the only OPEN
    * WAL for being slow.

@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -249,6 +251,140 @@ class StateCapacityTest {
       scenario.produceBytes(producer, 50_000, 50_000);
       assertEquals(0, log.getEventCount(LogEvent.WAL_FAILED));
     }
+  }
+
+  /** With 30 rounds, the backlog grows until the WAL refuses further records. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void takesOverOnASurvivorWhoseBacklogHasLongRunLists(int backlogRoundCount) {
+    var scenario = new Scenario(2, 1, 16 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(5_400, 0));
+    List<ReferenceLog> coordinators = createCoordinators(scenario, 520_000);
+    cluster.getObjects().setUnavailable(true);
+    appendBacklog(cluster, partitions, backlogRoundCount);
+
+    cluster.getBroker(1).killProcess(false);
+
+    cluster.getScheduler().runFor(3_000);
+    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+    assertRotationsFinishUnderCommits(cluster, coordinators.getFirst());
+  }
+
+  @Test
+  void takesOverOnASurvivorWhoseBacklogHasSealedTails() {
+    var scenario = new Scenario(2, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "moved", Collections.nCopies(600, 0));
+    List<ReferenceLog> coordinators = createCoordinators(scenario, 140_000);
+    cluster.getObjects().setUnavailable(true);
+    appendBacklog(cluster, partitions, 1);
+    cluster.submitCommand(
+        new TopicCommand.ReassignPartitions(
+            partitions.stream().collect(Collectors.toMap(ReferenceLog::getPartitionId, _ -> 1))));
+    cluster.runUntil(
+        "broker 1 serves the moved partitions",
+        () ->
+            partitions.stream()
+                .map(ReferenceLog::getPartitionId)
+                .allMatch(id -> cluster.getBroker(1).findActivePartition(id) != null));
+
+    cluster.getBroker(1).killProcess(false);
+
+    cluster.getScheduler().runFor(3_000);
+    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+    assertTrue(areServed(cluster, partitions), "A moved partition is offline");
+  }
+
+  /** With 30 rounds, the backlog grows until the WAL refuses further records. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void keepsItsWalUnderCommitsAfterATakeoverHasFilledTheStateRing(int backlogRoundCount) {
+    var scenario = new Scenario(2, 1, 16 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(5_400, 0));
+    List<ReferenceLog> coordinators = createCoordinators(scenario, 520_000);
+    cluster.getBroker(1).killProcess(false);
+    cluster.runUntil("broker 0 serves all coordinators", () -> areServed(cluster, coordinators));
+    cluster.getObjects().setUnavailable(backlogRoundCount > 0);
+    appendBacklog(cluster, partitions, backlogRoundCount);
+
+    assertRotationsFinishUnderCommits(cluster, coordinators.getFirst());
+
+    cluster.getBroker(0).killProcess(false);
+    cluster.restartBroker(0);
+    cluster.runUntil(
+        "every partition is served",
+        () -> areServed(cluster, coordinators) && areServed(cluster, partitions));
+  }
+
+  @Test
+  void uploadsBeforeTheFlushIntervalWhenTheRunListsAreFull() {
+    var scenario = new Scenario(1, 1, 4 << 20, Map.of("flush.interval.ms", "30000"));
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(4_200, 0));
+    cluster.getReferences().clear();
+    cluster.getScheduler().runFor(1_500);
+
+    appendBacklog(cluster, partitions, 1);
+
+    cluster.getScheduler().runFor(3_000);
+    assertEquals(0, cluster.getBroker(0).getLog().getStatistics().unuploadedBytes());
+  }
+
+  /** Offers broker 0 commits of 26 MB/s for 3 s. */
+  private static void assertRotationsFinishUnderCommits(
+      SimulatedCluster cluster, ReferenceLog coordinator) {
+    SimulatedBroker broker = cluster.getBroker(0);
+    var partition = broker.findActivePartition(coordinator.getPartitionId());
+    long startOffset = partition.getHighWatermark();
+    long rotationCount = broker.getLog().getEventCount(LogEvent.SNAPSHOT_ROTATION);
+    for (int index = 0; index < 1_500; index++) {
+      appendGroupRecord(broker, coordinator, 52_000);
+      cluster.getScheduler().runFor(2);
+      assertEquals(0, broker.getLog().getEventCount(LogEvent.WAL_FAILED));
+    }
+    assertTrue(broker.getLog().getEventCount(LogEvent.SNAPSHOT_ROTATION) >= rotationCount + 2);
+    assertTrue(partition.getHighWatermark() >= startOffset + 2);
+  }
+
+  /**
+   * Gives each of the brokers 0 and 1 ten coordinators with {@code groupBytes} in total, and
+   * removes all reference logs, which direct appends would violate.
+   */
+  private static List<ReferenceLog> createCoordinators(Scenario scenario, int groupBytes) {
+    SimulatedCluster cluster = scenario.cluster;
+    List<Integer> brokerIds = IntStream.range(0, 20).mapToObj(index -> index % 2).toList();
+    List<ReferenceLog> coordinators = createTopic(scenario, Topic.CONSUMER_OFFSETS, brokerIds);
+    cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
+    cluster.getReferences().clear();
+    for (int index = 0; index < brokerIds.size(); index++) {
+      appendGroupRecord(
+          cluster.getBroker(brokerIds.get(index)), coordinators.get(index), groupBytes / 10);
+      cluster.getScheduler().runFor(100);
+    }
+    return coordinators;
+  }
+
+  /** In each round, offers one small batch to each of the {@code partitions} of broker 0. */
+  private static void appendBacklog(
+      SimulatedCluster cluster, List<ReferenceLog> partitions, int roundCount) {
+    SimulatedBroker broker = cluster.getBroker(0);
+    for (int index = 0; index < roundCount * partitions.size(); index++) {
+      MemoryRecords batch =
+          MemoryRecords.withRecords(
+              Compression.NONE,
+              new SimpleRecord(cluster.getScheduler().getWallTimeMs(), new byte[1]));
+      broker
+          .findActivePartition(partitions.get(index % partitions.size()).getPartitionId())
+          .appendBatch(
+              Unpooled.wrappedBuffer(batch.buffer()), 0, batch.sizeInBytes(), new AppendResult());
+      if (index % 500 == 0) {
+        cluster.getScheduler().runFor(20);
+        assertEquals(0, broker.getLog().getEventCount(LogEvent.WAL_FAILED));
+      }
+    }
+    cluster.getScheduler().runFor(1_000);
   }
 
   /**

@@ -109,8 +109,7 @@ public final class StateWriter {
 
   /** Returns whether nothing more can be written until the start moves. */
   public boolean isFull() {
-    return ring.getSegmentNumber(position) - ring.getSegmentNumber(startPosition)
-        >= ring.segmentCount();
+    return getUsedBytes() >= ring.getSizeBytes();
   }
 
   /** Writes the queued records whose data is confirmed. */
@@ -131,7 +130,7 @@ public final class StateWriter {
   private void submitFrame() {
     int capacityBytes =
         Math.min(
-            ring.getRemainingBytes(position),
+            (int) Math.min(ring.getRemainingBytes(position), ring.getSizeBytes() - getUsedBytes()),
             Frames.getFrameSizeBytes(
                 (int) Math.min(queuedBytes, MAX_FRAME_SIZE_BYTES - Frames.HEADER_SIZE_BYTES)));
     ByteBuf frame =
