@@ -4,4 +4,7 @@
 
 **Cause.** The reserve covered only the internal partitions' own size, and the run lists of [survivors-1](survivors-1.md) took the other state beyond the third.
 
-**Not fixed.** The reserve was undone, so this is the remaining case of capacity-2, and shares its test.
+**Partly fixed.** The reserve was undone. Since the fix of survivors-1, run lists do not count against the third. A third that is full without them is the remaining case of capacity-2, which has the test.
+
+`findings/survivors/backlog-disables-coordinator-reserve` exits with 2, because it requires `tidelog_log_state_bytes` to be within the former reserve. In one run without that precondition,
+all coordinators were served after 3 s.
