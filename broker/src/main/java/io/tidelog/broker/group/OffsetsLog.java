@@ -32,8 +32,8 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.Deserializer;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.LoadedTimersMessage;
+import org.apache.kafka.coordinator.group.TopicIdRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
@@ -138,7 +138,7 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       TopicPartition topicPartition,
       Iterable<KeyedRecord> records,
       CoordinatorPlayback<CoordinatorRecord> playback) {
-    var serde = new GroupCoordinatorRecordSerde();
+    var serde = new TopicIdRecordSerde();
     Map<Uuid, String> topicNamesById = new HashMap<>();
     Map<Uuid, Uuid> sharedTopicIds = new HashMap<>();
     var groupReplay = new GroupRecordReplay(topicPartition, playback);

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.Deserializer;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.TopicIdRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +123,7 @@ public final class BrokerInspection {
     CoordinatorRecord decoded;
     try {
       decoded =
-          new GroupCoordinatorRecordSerde()
+          new TopicIdRecordSerde()
               .deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value()));
     } catch (Deserializer.UnknownRecordTypeException
         | Deserializer.UnknownRecordVersionException _) {

@@ -51,7 +51,7 @@ public record CoordinatorFactory(
         .withTime(time)
         .withTimer(timer)
         .withCoordinatorMetrics(metrics)
-        .withSerializer(new GroupCoordinatorRecordSerde())
+        .withSerializer(new TopicIdRecordSerde())
         .withWriteTimeout(Duration.ofMillis(config.offsetCommitTimeoutMs()))
         .withAppendLingerMs(config.appendLingerMs())
         .withCachedBufferMaxBytesSupplier(config::cachedBufferMaxBytes)

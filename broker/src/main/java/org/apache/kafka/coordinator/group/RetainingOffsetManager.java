@@ -21,6 +21,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.Topi
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetricsShard;
@@ -89,9 +90,9 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   }
 
   /**
-   * Kafka stores a commit that has its own retention time without the topic id, so that it would
-   * match a re-created topic. A longer retention than the cluster's postpones the commit's
-   * timestamp instead.
+   * A requested retention applies only if it exceeds the cluster's. It is then stored as an expiry
+   * time, which the previous release honors too, and postpones the commit's timestamp, to which the
+   * retention margin applies.
    */
   @Override
   public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
@@ -105,7 +106,10 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
     var result =
         super.commitOffset(
             context,
-            request.duplicate().setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME));
+            request
+                .duplicate()
+                .setRetentionTimeMs(
+                    extensionMs > 0 ? retentionMs : OffsetCommitRequest.DEFAULT_RETENTION_TIME));
     for (CoordinatorRecord record : result.records()) {
       var value = (OffsetCommitValue) record.value().message();
       value.setCommitTimestamp(value.commitTimestamp() + extensionMs);
@@ -115,8 +119,8 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
 
   /**
    * Keeps an offset for the retention after its commit, and also after its group became empty.
-   * Kafka checks only the former for consumer and streams groups, and only the latter for classic
-   * groups.
+   * Kafka checks only the former for consumer and streams groups, only the latter for classic
+   * groups, and neither for an offset with an expiry time.
    */
   @Override
   public boolean cleanupExpiredOffsets(String groupId, List<CoordinatorRecord> records) {
@@ -135,6 +139,11 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
         return false;
       }
       if (emptyTimeMs != null && emptyTimeMs > expiredUntilMs) {
+        return false;
+      }
+      if (group instanceof ClassicGroup classic
+          && classic.protocolType().isPresent()
+          && classic.currentStateTimestampOrDefault() > expiredUntilMs) {
         return false;
       }
     }

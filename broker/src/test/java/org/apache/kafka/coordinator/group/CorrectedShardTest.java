@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
@@ -136,16 +138,7 @@ class CorrectedShardTest {
 
   @Test
   void keepsANewCommitOfAClassicGroupThatHasLongBeenEmpty() {
-    var value =
-        new GroupMetadataValue()
-            .setProtocolType("consumer")
-            .setCurrentStateTimestamp(fixture.timeMs);
-    fixture.storeRecords(
-        new CoordinatorResult<>(
-            List.of(
-                CoordinatorRecord.record(
-                    new GroupMetadataKey().setGroup(ShardFixture.GROUP),
-                    new ApiMessageAndVersion(value, (short) 3)))));
+    storeEmptyClassicGroup();
     fixture.timeMs += RETENTION_MS - 1;
     fixture.commitOffset(7, -1);
 
@@ -157,6 +150,34 @@ class CorrectedShardTest {
     fixture.commitOffset(7, 3 * RETENTION_MS);
 
     assertExpiresAfter(3 * RETENTION_MS);
+  }
+
+  /** The previous release has Kafka's decoder, and counts from the time of the last departure. */
+  @Test
+  void keepsARequestedRetentionAfterARollback() {
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+    CoordinatorRecord record = fixture.records.getLast();
+
+    CoordinatorRecord decoded =
+        new GroupCoordinatorRecordSerde()
+            .deserialize(
+                ByteBuffer.wrap(fixture.serde.serializeKey(record)),
+                ByteBuffer.wrap(fixture.serde.serializeValue(record)));
+
+    var offset = OffsetAndMetadata.fromRecord(0, (OffsetCommitValue) decoded.value().message());
+    var condition = new OffsetExpirationConditionImpl(_ -> fixture.timeMs);
+    long expiryTimeMs = fixture.timeMs + 3 * RETENTION_MS;
+    assertFalse(condition.isOffsetExpired(offset, expiryTimeMs - 1, RETENTION_MS));
+    assertTrue(condition.isOffsetExpired(offset, expiryTimeMs, RETENTION_MS));
+  }
+
+  @Test
+  void keepsAnOffsetBeyondItsRequestedRetentionAfterTheLastClassicMemberLeaves() {
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+    fixture.timeMs += 4 * RETENTION_MS;
+    storeEmptyClassicGroup();
+
+    assertExpiresAfter(RETENTION_MS);
   }
 
   @Test
@@ -255,6 +276,19 @@ class CorrectedShardTest {
     fixture.topicId = NEW_TOPIC_ID;
 
     assertEquals(-1, fixture.fetchOffset());
+  }
+
+  private void storeEmptyClassicGroup() {
+    var value =
+        new GroupMetadataValue()
+            .setProtocolType("consumer")
+            .setCurrentStateTimestamp(fixture.timeMs);
+    fixture.storeRecords(
+        new CoordinatorResult<>(
+            List.of(
+                CoordinatorRecord.record(
+                    new GroupMetadataKey().setGroup(ShardFixture.GROUP),
+                    new ApiMessageAndVersion(value, (short) 3)))));
   }
 
   private void loadOffsetWithoutTopicId() {

@@ -58,6 +58,7 @@ public final class ShardFixture {
   Uuid topicId = new Uuid(1, 2);
   long timeMs = 1_000_000;
   long retentionMarginMs;
+  GroupCoordinatorRecordSerde serde = new TopicIdRecordSerde();
 
   public void commitOffset(long offset, long retentionMs) {
     var partition = new OffsetCommitRequestPartition().setCommittedOffset(offset);
@@ -175,7 +176,6 @@ public final class ShardFixture {
   }
 
   void storeRecords(CoordinatorResult<?, CoordinatorRecord> result) {
-    var serde = new GroupCoordinatorRecordSerde();
     for (CoordinatorRecord record : result.records()) {
       if (result.replayRecords()) {
         shard.replay(records.size(), -1, (short) -1, record);
