@@ -109,6 +109,10 @@ class GroupCoordinatorTest {
 
   @Test
   void expiresOnlyASilentMemberWhileItsCoordinatorKeepsMoving() {
+    assertOnlySilentMemberExpiresDuringMoves();
+  }
+
+  private void assertOnlySilentMemberExpiresDuringMoves() {
     long partitionId = CoordinatorTopic.GROUPS.findPartitionId(broker.getView(), "group");
     assertEquals(Errors.NONE, awaitHeartbeat(sendHeartbeat(groups, "silent", 0)));
     var response =
@@ -128,6 +132,15 @@ class GroupCoordinatorTest {
     }
 
     assertEquals(Errors.UNKNOWN_MEMBER_ID, awaitHeartbeat(sendHeartbeat(groups, "silent", -1)));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "levels-1")
+  void expiresASilentMemberAtTheInitialFeatureLevel() {
+    cluster.submitCommand(
+        new TopicCommand.UpdateEntries(
+            ActiveFeatureLevel.createEntry(FeatureLevel.INITIAL), List.of()));
+    assertOnlySilentMemberExpiresDuringMoves();
   }
 
   @ParameterizedTest

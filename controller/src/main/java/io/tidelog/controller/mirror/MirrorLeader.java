@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.controller.backup.BackupSource;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -196,6 +199,7 @@ public final class MirrorLeader implements AutoCloseable {
     awaitStep(
         generations
             .verifyNoNewerState(state)
+            .thenCompose(_ -> activateLevelOfVersion1State())
             .thenCompose(_ -> assignClusterId())
             .thenCompose(_ -> context.createPair(scope, state.getClusterId(), number, 0))
             .thenCompose(
@@ -206,6 +210,23 @@ public final class MirrorLeader implements AutoCloseable {
           creatingPair = false;
           storeGeneration();
         });
+  }
+
+  /**
+   * Only release 0.1.0 applied commands without a generation. Its upgrade stops every node and has
+   * no rollback, so the cluster starts at this release's level, as a new one does.
+   */
+  private CompletableFuture<Void> activateLevelOfVersion1State() {
+    ClusterState cluster = state.getClusterState();
+    if (state.getGeneration() != null
+        || cluster.getVersion() == 0
+        || cluster.getFeatureLevel() != FeatureLevel.INITIAL) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return proposer.submitAction(
+        LogEntry.createAction(
+            new TopicCommand.UpdateEntries(
+                ActiveFeatureLevel.createEntry(FeatureLevel.getSupportedLevel()), List.of())));
   }
 
   /**

@@ -8,6 +8,8 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
@@ -75,6 +77,12 @@ class UpgradeTest {
             .withSettings(Map.of("kafka.admin.password", UpgradeWorkload.PASSWORD)));
     ClusterArchive.extractArchive(fixture.resolve(DATA_FILE_NAME), cluster.getDirectory());
     verifyUpgrade(Files.readString(fixture.resolve(CONTENT_FILE_NAME)));
+    // Only the upgrade from 0.1.0 has no rollback, and so needs no finish-upgrade.
+    try (var admin = cluster.createClusterAdmin()) {
+      assertEquals(
+          fixture.endsWith("format-1") ? FeatureLevel.getSupportedLevel() : FeatureLevel.INITIAL,
+          ActiveFeatureLevel.getLevel(admin.fetchView().entries()));
+    }
   }
 
   /** Also adds the fixture that the system property {@code fixture.name} names. */
