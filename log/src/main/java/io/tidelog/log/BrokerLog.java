@@ -256,6 +256,12 @@ public final class BrokerLog implements Log {
   }
 
   @Override
+  public boolean hasProducerCapacity() {
+    WalAppender appender = findAppender();
+    return appender != null && appender.hasCapacity(1, /* fromCoordinator= */ false);
+  }
+
+  @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
   }

@@ -224,7 +224,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     releaseCapacity();
   }
 
-  private boolean hasCapacity(int entrySizeBytes, boolean fromCoordinator) {
+  boolean hasCapacity(int entrySizeBytes, boolean fromCoordinator) {
     return !checkpointer.isStateRingNearlyFull()
         && (fromCoordinator || !(runListsFull || hotCache.isExhausted()))
         && committer.canAllocate(

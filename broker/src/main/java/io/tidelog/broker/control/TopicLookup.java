@@ -38,6 +38,12 @@ public final class TopicLookup {
     return topic;
   }
 
+  /** Returns the topic's id, or {@link Uuid#ZERO_UUID}. */
+  public static Uuid findTopicId(ClusterView view, String name) {
+    Topic topic = view.topicsByName().get(name);
+    return topic == null ? Uuid.ZERO_UUID : toKafkaId(topic.topicId());
+  }
+
   /** Returns the partition's id, or {@link #NO_PARTITION}. */
   public static long findPartitionId(ClusterView view, String topicName, int partitionIndex) {
     Topic topic = view.topicsByName().get(topicName);

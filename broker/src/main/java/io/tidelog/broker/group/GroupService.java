@@ -101,7 +101,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
         new GroupStateLimit(
             () -> Math.min(settings.getMaxStateBytes(), log.getMaxKeyedSizeBytes()),
             () -> log.getStateUsage().computeOffsetLimitBytes(),
-            heapCapacityBytes);
+            heapCapacityBytes,
+            () ->
+                threads.awaitLogOperation(
+                    () -> CompletableFuture.completedFuture(log.hasProducerCapacity())));
     shards =
         new ShardTable<>(
             log,

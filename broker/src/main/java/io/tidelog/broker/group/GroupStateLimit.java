@@ -5,6 +5,7 @@ import io.tidelog.broker.limits.RateLimitedLogger;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.GroupBudget;
@@ -27,6 +28,7 @@ final class GroupStateLimit implements GroupBudget {
 
   private static final int SMALL_GROWTH_BYTES = 16 << 10;
   private static final double MAX_RESERVE = 4 / 16.0;
+  private static final double MAX_BACKGROUND_USAGE = 15 / 16.0;
 
   /**
    * What a request adds, and by which fraction a large and a small request may exceed the limits.
@@ -57,6 +59,7 @@ final class GroupStateLimit implements GroupBudget {
   /** What the WAL's other state leaves. It can shrink, so it does not apply to membership. */
   private final LongSupplier offsetLimitBytes;
 
+  private final BooleanSupplier walHasCapacity;
   private final long heapCapacityBytes;
   private final long maxHeapBytes;
   private final Map<Integer, LoadedShard> loadedByIndex = new ConcurrentHashMap<>();
@@ -67,7 +70,11 @@ final class GroupStateLimit implements GroupBudget {
 
   /** {@code heapCapacityBytes} holds the groups of two brokers that have used their reserves. */
   GroupStateLimit(
-      LongSupplier maxBrokerBytes, LongSupplier offsetLimitBytes, long heapCapacityBytes) {
+      LongSupplier maxBrokerBytes,
+      LongSupplier offsetLimitBytes,
+      long heapCapacityBytes,
+      BooleanSupplier walHasCapacity) {
+    this.walHasCapacity = walHasCapacity;
     this.offsetLimitBytes = offsetLimitBytes;
     this.maxBrokerBytes = maxBrokerBytes;
     this.heapCapacityBytes = heapCapacityBytes;
@@ -107,6 +114,21 @@ final class GroupStateLimit implements GroupBudget {
       throw Errors.COORDINATOR_NOT_AVAILABLE.exception(
           describeRefusal(groupId, Growth.MEMBERSHIP, size));
     }
+  }
+
+  @Override
+  public boolean hasSpareCapacity(int partitionIndex) {
+    long storedBytes = 0;
+    for (GroupShard shard : owned.shards()) {
+      storedBytes += shard.getStoredBytes();
+      if (shard.getPartitionIndex() == partitionIndex
+          && (!shard.isActive() || computePartitionUsage(getSize(shard)) > MAX_BACKGROUND_USAGE)) {
+        return false;
+      }
+    }
+    long limitBytes = Math.min(maxBrokerBytes.getAsLong(), offsetLimitBytes.getAsLong());
+    return (double) storedBytes <= MAX_BACKGROUND_USAGE * (double) limitBytes
+        && walHasCapacity.getAsBoolean();
   }
 
   /** Logs a refusal. */

@@ -3,6 +3,7 @@ package io.tidelog.broker.group;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import java.util.Map;
@@ -126,7 +127,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
                 time,
                 budget,
-                () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()))
+                () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()),
+                name -> TopicLookup.findTopicId(logAccess.getView(), name))
             .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.group.GroupStateLimit.Growth;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.log.api.StateUsage;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -19,6 +20,9 @@ class GroupStateLimitTest {
   private static final String GROUP_ID = "reader";
   private static final long RING_BYTES = 16 << 20;
   private static final long GROUP_BYTES = 1 << 20;
+
+  private boolean walHasCapacity = true;
+  private ReadablePartition.Status status = ReadablePartition.Status.ACTIVE;
 
   @Test
   void refusesOffsetsBeyondWhatTheOtherStateLeavesOfTheRing() {
@@ -43,12 +47,26 @@ class GroupStateLimitTest {
     assertTrue(limit.hasCapacity(GROUP_ID, Growth.OFFSETS, new StateSize(100_000, 0)));
   }
 
+  @Test
+  void hasNoSpareCapacityNearALimitOrDuringAMove() {
+    int index = CoordinatorTopic.getPartitionIndex(GROUP_ID);
+    assertTrue(createLimit(createUsage(0)).hasSpareCapacity(index));
+    assertFalse(createLimit(createUsage((4 << 20) - 1000)).hasSpareCapacity(index));
+
+    walHasCapacity = false;
+    assertFalse(createLimit(createUsage(0)).hasSpareCapacity(index));
+
+    walHasCapacity = true;
+    status = ReadablePartition.Status.PAUSED;
+    assertFalse(createLimit(createUsage(0)).hasSpareCapacity(index));
+  }
+
   private static StateUsage createUsage(long producerBytes) {
     return new StateUsage(
         RING_BYTES, 1, producerBytes + GROUP_BYTES, producerBytes, 0, 0, GROUP_BYTES);
   }
 
-  private static GroupStateLimit createLimit(StateUsage usage) {
+  private GroupStateLimit createLimit(StateUsage usage) {
     int index = CoordinatorTopic.getPartitionIndex(GROUP_ID);
     LeaderPartition partition =
         createStub(
@@ -58,11 +76,16 @@ class GroupStateLimitTest {
                 GROUP_BYTES,
                 "getPartitionId",
                 (long) index,
+                "getStatus",
+                status,
                 "getLeaderEpoch",
                 0));
-    var limit = new GroupStateLimit(() -> RING_BYTES / 6, usage::computeOffsetLimitBytes, 1L << 30);
-    limit.setShards(
-        List.of(new GroupShard(partition, createStub(GroupCoordinator.class, Map.of()))));
+    var limit =
+        new GroupStateLimit(
+            () -> RING_BYTES / 6, usage::computeOffsetLimitBytes, 1L << 30, () -> walHasCapacity);
+    var shard = new GroupShard(partition, createStub(GroupCoordinator.class, Map.of()));
+    shard.getLoading().complete(null);
+    limit.setShards(List.of(shard));
     limit.setUsage(
         index,
         createStub(

@@ -70,6 +70,11 @@ final class FakeLog implements Log {
   }
 
   @Override
+  public boolean hasProducerCapacity() {
+    return true;
+  }
+
+  @Override
   public StateUsage getStateUsage() {
     return stateUsage;
   }

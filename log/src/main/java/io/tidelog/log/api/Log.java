@@ -89,6 +89,9 @@ public interface Log {
    */
   long requestCommit();
 
+  /** Returns whether the WAL would accept a producer's batch, which cannot use its reserve. */
+  boolean hasProducerCapacity();
+
   CommitStatus getCommitStatus(long commitSequence);
 
   /** Completes with whether {@code commitSequence} was confirmed. For paths that may allocate. */

@@ -3,6 +3,7 @@ package io.tidelog.broker.group;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.SimulatedClientStates;
@@ -130,7 +131,8 @@ public final class EmbeddedGroups {
               scheduler,
               time,
               budget,
-              () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()));
+              () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()),
+              name -> TopicLookup.findTopicId(logAccess.getView(), name));
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

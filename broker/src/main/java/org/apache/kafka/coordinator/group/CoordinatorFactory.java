@@ -2,7 +2,9 @@ package org.apache.kafka.coordinator.group;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -24,7 +26,8 @@ public record CoordinatorFactory(
     Timer timer,
     Time time,
     GroupBudget budget,
-    IntSupplier featureLevel) {
+    IntSupplier featureLevel,
+    Function<String, Uuid> topicIdLookup) {
   /** {@code builder} must have the log, the threads and their metrics. */
   public GroupCoordinator createCoordinator(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder,
@@ -46,7 +49,9 @@ public record CoordinatorFactory(
       CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord> builder) {
     return builder
         .withCoordinatorShardBuilderSupplier(
-            () -> new CorrectedShardBuilder(config, groupConfigs, authorizer, budget, featureLevel))
+            () ->
+                new CorrectedShardBuilder(
+                    config, groupConfigs, authorizer, budget, featureLevel, topicIdLookup))
         .withLogContext(logContext)
         .withTime(time)
         .withTimer(timer)

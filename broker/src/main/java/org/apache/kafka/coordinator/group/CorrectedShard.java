@@ -49,6 +49,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   private final LoadedTimers loadedTimers;
   private final GroupSizes sizes;
   private final GroupBudget budget;
+  private final OffsetTopicIdMigration topicIdMigration;
   private final int partitionIndex;
 
   CorrectedShard(
@@ -62,7 +63,8 @@ final class CorrectedShard extends GroupCoordinatorShard {
       CoordinatorMetrics metrics,
       CoordinatorMetricsShard shardMetrics,
       GroupSizes sizes,
-      GroupBudget budget) {
+      GroupBudget budget,
+      OffsetTopicIdMigration topicIdMigration) {
     super(logContext, groups, offsets, time, periodicTimer, config, metrics, shardMetrics);
     this.groups = groups;
     this.offsets = offsets;
@@ -70,6 +72,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
     loadedTimers = timer.getLoadedTimers();
     this.sizes = sizes;
     this.budget = budget;
+    this.topicIdMigration = topicIdMigration;
     partitionIndex = shardMetrics.topicPartition().partition();
     timer.setWrapper(
         operation -> {
@@ -82,6 +85,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   public void onLoaded(CoordinatorMetadataImage image) {
     loadedTimers.loadTimers(() -> super.onLoaded(image));
     offsets.resolveMissingTopicIds(image);
+    topicIdMigration.startMigration(image);
     sizes.publishSizes();
     budget.setUsage(partitionIndex, sizes);
   }
@@ -209,10 +213,9 @@ final class CorrectedShard extends GroupCoordinatorShard {
       return;
     }
     if (record.key() instanceof OffsetCommitKey key) {
-      sizes.countOffset(
-          producerId,
-          key,
-          record.value() == null ? null : (OffsetCommitValue) record.value().message());
+      var value = record.value() == null ? null : (OffsetCommitValue) record.value().message();
+      sizes.countOffset(producerId, key, value);
+      topicIdMigration.replayOffset(key, value);
       super.replay(offset, producerId, producerEpoch, record);
       return;
     }

@@ -3,8 +3,10 @@ package org.apache.kafka.coordinator.group;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -27,6 +29,7 @@ final class CorrectedShardBuilder
   private final Optional<Plugin<Authorizer>> authorizer;
   private final GroupBudget budget;
   private final IntSupplier featureLevel;
+  private final Function<String, Uuid> topicIdLookup;
   private @Nullable SnapshotRegistry snapshots;
   private @Nullable LogContext logContext;
   private @Nullable Time time;
@@ -40,8 +43,10 @@ final class CorrectedShardBuilder
       GroupConfigManager groupConfigs,
       Optional<Plugin<Authorizer>> authorizer,
       GroupBudget budget,
-      IntSupplier featureLevel) {
+      IntSupplier featureLevel,
+      Function<String, Uuid> topicIdLookup) {
     this.featureLevel = featureLevel;
+    this.topicIdLookup = topicIdLookup;
     this.budget = budget;
     this.config = config;
     this.groupConfigs = groupConfigs;
@@ -117,6 +122,7 @@ final class CorrectedShardBuilder
             .build();
     var offsets =
         new RetainingOffsetManager(snapshots, logContext, time, groups, config, shardMetrics);
+    int partitionIndex = requireNonNull(partition).partition();
     return new CorrectedShard(
         logContext,
         groups,
@@ -128,6 +134,13 @@ final class CorrectedShardBuilder
         metrics,
         shardMetrics,
         new GroupSizes(snapshots, groups, offsets, timer),
-        budget);
+        budget,
+        new OffsetTopicIdMigration(
+            snapshots,
+            offsets,
+            timer,
+            featureLevel,
+            () -> budget.hasSpareCapacity(partitionIndex),
+            topicIdLookup));
   }
 }

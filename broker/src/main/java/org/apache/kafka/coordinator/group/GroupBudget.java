@@ -20,6 +20,9 @@ public interface GroupBudget {
   /** Returns the heap that a broker without any groups would grant. */
   long getMaxHeapBytes();
 
+  /** Returns whether a write that no client awaits leaves all reserves to the clients. */
+  boolean hasSpareCapacity(int partitionIndex);
+
   /** Throws COORDINATOR_NOT_AVAILABLE if the group's membership may not grow by {@code size}. */
   void requireCapacity(String groupId, StateSize size);
 }

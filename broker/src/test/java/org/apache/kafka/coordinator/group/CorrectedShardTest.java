@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.common.codec.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -267,15 +268,25 @@ class CorrectedShardTest {
 
   /** No shard is loaded during the deletion, so none receives onTopicsDeleted. */
   @Test
-  @ExpectedFailure(bug = "coordinators-10")
   void hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove() {
+    assertRecreatedTopicHasNoOffsetAfterMove();
+  }
+
+  private void assertRecreatedTopicHasNoOffsetAfterMove() {
     loadOffsetWithoutTopicId();
-    fixture.storeRecords(fixture.shard.cleanupGroupMetadata());
+    fixture.runTimer(OffsetTopicIdMigration.TIMER_KEY);
 
     reloadShard(NEW_TOPIC_ID);
     fixture.topicId = NEW_TOPIC_ID;
 
     assertEquals(-1, fixture.fetchOffset());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "coordinators-10")
+  void hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel() {
+    fixture.featureLevel = FeatureLevel.INITIAL;
+    assertRecreatedTopicHasNoOffsetAfterMove();
   }
 
   private void storeEmptyClassicGroup() {

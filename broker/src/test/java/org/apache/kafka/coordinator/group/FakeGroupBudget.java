@@ -6,6 +6,12 @@ import org.apache.kafka.common.protocol.Errors;
 public final class FakeGroupBudget implements GroupBudget {
   long maxHeapBytes = 1L << 40;
   Usage usage;
+  boolean spareCapacity = true;
+
+  @Override
+  public boolean hasSpareCapacity(int partitionIndex) {
+    return spareCapacity;
+  }
 
   @Override
   public void setUsage(int partitionIndex, Usage usage) {

@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,10 +43,11 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer.TimeoutOperation;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.timeline.SnapshotRegistry;
 
-/** A shard without threads or timers, with one group, one partition and a retention of a minute. */
+/** A shard without threads, with one group, one partition and a retention of a minute. */
 public final class ShardFixture {
   public static final String GROUP = "group";
   static final String TOPIC = "events";
@@ -54,6 +56,9 @@ public final class ShardFixture {
 
   public final List<CoordinatorRecord> records = new ArrayList<>();
   final FakeGroupBudget budget = new FakeGroupBudget();
+  final Map<String, TimeoutOperation<CoordinatorRecord>> timersByKey = new HashMap<>();
+  int featureLevel = FeatureLevel.getSupportedLevel();
+  SnapshotRegistry snapshots;
   public GroupCoordinatorShard shard = createShard();
   Uuid topicId = new Uuid(1, 2);
   long timeMs = 1_000_000;
@@ -187,8 +192,18 @@ public final class ShardFixture {
     }
   }
 
+  /** Does nothing unless the timer of {@code key} is scheduled. */
+  void runTimer(String key) {
+    TimeoutOperation<CoordinatorRecord> operation = timersByKey.remove(key);
+    if (operation != null) {
+      storeRecords(operation.generateRecords());
+    }
+  }
+
   @SuppressWarnings("unchecked")
   private GroupCoordinatorShard createShard() {
+    timersByKey.clear();
+    snapshots = new SnapshotRegistry(new LogContext());
     var settings = new GroupSettings(new Settings(Map.of("offsets.retention.minutes", "1")));
     GroupCoordinatorConfig config =
         settings.withRetentionMargin(() -> retentionMarginMs).getCoordinatorConfig();
@@ -197,9 +212,10 @@ public final class ShardFixture {
             new GroupConfigManager(config, settings.getShareGroupConfig()),
             Optional.empty(),
             budget,
-            FeatureLevel::getSupportedLevel)
+            () -> featureLevel,
+            _ -> topicId)
         .withLogContext(new LogContext())
-        .withSnapshotRegistry(new SnapshotRegistry(new LogContext()))
+        .withSnapshotRegistry(snapshots)
         .withTime(createFake(Time.class))
         .withTimer((CoordinatorTimer<CoordinatorRecord>) createFake(CoordinatorTimer.class))
         .withExecutor(
@@ -209,14 +225,21 @@ public final class ShardFixture {
         .build();
   }
 
-  /** The result schedules nothing, and each of its clocks returns {@link #timeMs}. */
+  /** The result only fills {@link #timersByKey}, and each of its clocks returns {@link #timeMs}. */
+  @SuppressWarnings("unchecked")
   private <T> T createFake(Class<T> type) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, _) ->
-                Map.of(long.class, timeMs, boolean.class, false).get(method.getReturnType())));
+            (_, method, arguments) -> {
+              if (type == CoordinatorTimer.class && method.getName().equals("schedule")) {
+                timersByKey.put(
+                    (String) arguments[0],
+                    (TimeoutOperation<CoordinatorRecord>) arguments[arguments.length - 1]);
+              }
+              return Map.of(long.class, timeMs, boolean.class, false).get(method.getReturnType());
+            }));
   }
 
   static RequestContext createContext(ApiKeys apiKey) {

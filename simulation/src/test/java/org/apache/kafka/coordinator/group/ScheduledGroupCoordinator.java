@@ -6,7 +6,9 @@ import io.tidelog.common.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -58,7 +60,8 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
           Scheduler scheduler,
           Time time,
           GroupBudget budget,
-          IntSupplier featureLevel) {
+          IntSupplier featureLevel,
+          Function<String, Uuid> topicIdLookup) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
@@ -72,7 +75,8 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
                 timer,
                 time,
                 budget,
-                featureLevel)
+                featureLevel,
+                topicIdLookup)
             .createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
                     .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
