@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.common.codec.FeatureLevel;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,7 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
@@ -136,16 +139,7 @@ class CorrectedShardTest {
 
   @Test
   void keepsANewCommitOfAClassicGroupThatHasLongBeenEmpty() {
-    var value =
-        new GroupMetadataValue()
-            .setProtocolType("consumer")
-            .setCurrentStateTimestamp(fixture.timeMs);
-    fixture.storeRecords(
-        new CoordinatorResult<>(
-            List.of(
-                CoordinatorRecord.record(
-                    new GroupMetadataKey().setGroup(ShardFixture.GROUP),
-                    new ApiMessageAndVersion(value, (short) 3)))));
+    storeEmptyClassicGroup();
     fixture.timeMs += RETENTION_MS - 1;
     fixture.commitOffset(7, -1);
 
@@ -157,6 +151,34 @@ class CorrectedShardTest {
     fixture.commitOffset(7, 3 * RETENTION_MS);
 
     assertExpiresAfter(3 * RETENTION_MS);
+  }
+
+  /** The previous release has Kafka's decoder, and counts from the time of the last departure. */
+  @Test
+  void keepsARequestedRetentionAfterARollback() {
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+    CoordinatorRecord record = fixture.records.getLast();
+
+    CoordinatorRecord decoded =
+        new GroupCoordinatorRecordSerde()
+            .deserialize(
+                ByteBuffer.wrap(fixture.serde.serializeKey(record)),
+                ByteBuffer.wrap(fixture.serde.serializeValue(record)));
+
+    var offset = OffsetAndMetadata.fromRecord(0, (OffsetCommitValue) decoded.value().message());
+    var condition = new OffsetExpirationConditionImpl(_ -> fixture.timeMs);
+    long expiryTimeMs = fixture.timeMs + 3 * RETENTION_MS;
+    assertFalse(condition.isOffsetExpired(offset, expiryTimeMs - 1, RETENTION_MS));
+    assertTrue(condition.isOffsetExpired(offset, expiryTimeMs, RETENTION_MS));
+  }
+
+  @Test
+  void keepsAnOffsetBeyondItsRequestedRetentionAfterTheLastClassicMemberLeaves() {
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+    fixture.timeMs += 4 * RETENTION_MS;
+    storeEmptyClassicGroup();
+
+    assertExpiresAfter(RETENTION_MS);
   }
 
   @Test
@@ -246,15 +268,38 @@ class CorrectedShardTest {
 
   /** No shard is loaded during the deletion, so none receives onTopicsDeleted. */
   @Test
-  @ExpectedFailure(bug = "coordinators-10")
   void hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove() {
+    assertRecreatedTopicHasNoOffsetAfterMove();
+  }
+
+  private void assertRecreatedTopicHasNoOffsetAfterMove() {
     loadOffsetWithoutTopicId();
-    fixture.storeRecords(fixture.shard.cleanupGroupMetadata());
+    fixture.runTimer(OffsetTopicIdMigration.TIMER_KEY);
 
     reloadShard(NEW_TOPIC_ID);
     fixture.topicId = NEW_TOPIC_ID;
 
     assertEquals(-1, fixture.fetchOffset());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "coordinators-10")
+  void hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel() {
+    fixture.featureLevel = FeatureLevel.INITIAL;
+    assertRecreatedTopicHasNoOffsetAfterMove();
+  }
+
+  private void storeEmptyClassicGroup() {
+    var value =
+        new GroupMetadataValue()
+            .setProtocolType("consumer")
+            .setCurrentStateTimestamp(fixture.timeMs);
+    fixture.storeRecords(
+        new CoordinatorResult<>(
+            List.of(
+                CoordinatorRecord.record(
+                    new GroupMetadataKey().setGroup(ShardFixture.GROUP),
+                    new ApiMessageAndVersion(value, (short) 3)))));
   }
 
   private void loadOffsetWithoutTopicId() {
