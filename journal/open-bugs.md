@@ -44,8 +44,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | procedures-2 | Partly fixed, with a proof for its script: see [procedures-2.md](procedures-2.md) | `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether` |
 | ledger-2, isolation-2, witness-3 | The skip is fixed: see [ledger-2.md](ledger-2.md) and [witness-3.md](witness-3.md) | `findings/ledger/epoch_zero_commit_skips_records.py` |
 | ledger-5 | See the proof in [ledger-5.md](ledger-5.md) | `LibrdkafkaTimeoutTest.abortsAndContinuesAfterALateCommit`, `findings/ledger/silent_coordinator_fences_producer.py` |
-| inheritance-1 | Fixed as reported. The rest breaks no promise: see [inheritance-1.md](inheritance-1.md) | None |
-| coordinators-10, inheritance-3, witness-4 | Partly fixed: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` |
+| coordinators-10, inheritance-3, witness-4 | Partly fixed: see [coordinators-10.md](coordinators-10.md) and [witness-4.md](witness-4.md) | `CorrectedShardTest.hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted` |
 | J55 | Partly fixed: see [J55.md](J55.md) | `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval` |
 | J44 | A deleted user is fixed. The rest breaks no promise: see [J44.md](J44.md) | None |
 | J43 | Breaks no promise if the network plugin enforces policies: see [J43.md](J43.md) | None: enforcement needs a Kubernetes cluster |
@@ -56,8 +55,6 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | guards-7 | Fixed as reported. For the rest, see the proof in [guards-7.md](guards-7.md) | `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` |
 | fleet-12 | Fixed as reported. The rest was tried without success: see [fleet-12.md](fleet-12.md) | `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore` |
 | capacity-2, survivors-2 | Fixed as reported. The rest was tried without success: see [capacity-2.md](capacity-2.md) | `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing` |
-| survivors-1 | Not tried: see [survivors-1.md](survivors-1.md) | `findings/survivors/backlog-blocks-takeover` |
-| survivors-3 | Reduced: see [survivors-3.md](survivors-3.md) | `findings/survivors/reserve-exhausts-state-ring` |
 | capacity-4 | Fixed as reported. The rest was tried without success: see [capacity-4.md](capacity-4.md) | `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing` |
 | capacity-5 | Partly fixed: see [capacity-5.md](capacity-5.md) | `StateCapacityTest.reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` |
 | listener-2 | See [listener-2.md](listener-2.md) | `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined` |
@@ -90,7 +87,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
 | acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
 | positions-2 | See the proof in [positions-2.md](positions-2.md) | `findings/positions/assignment_stalls_after_kill.py` |
-| levels-1 | The upgrade's steps are corrected: see [levels-1.md](levels-1.md) | `findings/levels/first_upgrade_stays_at_level_0.py` |
+| levels-1 | Fixed as reported: see [levels-1.md](levels-1.md) | `GroupCoordinatorTest.expiresASilentMemberAtTheInitialFeatureLevel` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, with a model of the client |

@@ -51,6 +51,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   private final GroupSizes sizes;
   private final GroupBudget budget;
   private final OffsetTopicIdMigration topicIdMigration;
+  private final StaticMemberRecords staticMembers;
   private final int partitionIndex;
 
   CorrectedShard(
@@ -65,7 +66,8 @@ final class CorrectedShard extends GroupCoordinatorShard {
       CoordinatorMetricsShard shardMetrics,
       GroupSizes sizes,
       GroupBudget budget,
-      OffsetTopicIdMigration topicIdMigration) {
+      OffsetTopicIdMigration topicIdMigration,
+      StaticMemberRecords staticMembers) {
     super(logContext, groups, offsets, time, periodicTimer, config, metrics, shardMetrics);
     this.groups = groups;
     this.offsets = offsets;
@@ -74,6 +76,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
     this.sizes = sizes;
     this.budget = budget;
     this.topicIdMigration = topicIdMigration;
+    this.staticMembers = staticMembers;
     partitionIndex = shardMetrics.topicPartition().partition();
     timer.setWrapper(
         operation -> {
@@ -177,7 +180,13 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> classicGroupLeave(
       AuthorizableRequestContext context, LeaveGroupRequestData request) {
-    return runOperation(request.groupId(), () -> super.classicGroupLeave(context, request));
+    return runOperation(
+        request.groupId(),
+        () ->
+            staticMembers.storeChanges(
+                findClassicGroup(request.groupId()),
+                super.classicGroupLeave(context, request),
+                new CompletableFuture<>()));
   }
 
   /**
@@ -202,13 +211,32 @@ final class CorrectedShard extends GroupCoordinatorShard {
       var result =
           runOperation(
               request.groupId(),
-              () -> super.classicGroupJoin(context, request, response, topologyCleanupHandled));
+              () -> joinGroup(context, request, response, topologyCleanupHandled));
       if (!result.replayRecords()) {
         result.records().forEach(offsets.getEmptyGroupTimes()::replayRecord);
       }
       return result;
     }
     return refuseJoin(request, response, Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  /** A restarted static member learns its new member id only once that is stored. */
+  private CoordinatorResult<Boolean, CoordinatorRecord> joinGroup(
+      AuthorizableRequestContext context,
+      JoinGroupRequestData request,
+      CompletableFuture<JoinGroupResponseData> response,
+      boolean topologyCleanupHandled) {
+    if (request.groupInstanceId() == null || !request.memberId().isEmpty()) {
+      return super.classicGroupJoin(context, request, response, topologyCleanupHandled);
+    }
+    var pendingResponse = new CompletableFuture<JoinGroupResponseData>();
+    var appendFuture = new CompletableFuture<Void>();
+    // If the append fails, GroupCoordinatorService completes the response with the error.
+    var _ = pendingResponse.thenAcceptBoth(appendFuture, (data, _) -> response.complete(data));
+    return staticMembers.storeChanges(
+        findClassicGroup(request.groupId()),
+        super.classicGroupJoin(context, request, pendingResponse, topologyCleanupHandled),
+        appendFuture);
   }
 
   /**
@@ -270,6 +298,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
     sizes.countRecord(record);
     offsets.getEmptyGroupTimes().replayRecord(record);
     sessionTimers.replayRecord(record);
+    staticMembers.replayRecord(record);
   }
 
   @Override
@@ -286,6 +315,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
       var result = new AssignmentLimit(budget, sizes, groupId).runOperation(operation);
       if (!result.replayRecords()) {
         result.records().forEach(sizes::countRecord);
+        result.records().forEach(staticMembers::replayRecord);
       }
       return result;
     } finally {

@@ -141,6 +141,7 @@ final class CorrectedShardBuilder
             timer,
             featureLevel,
             () -> budget.hasSpareCapacity(partitionIndex),
-            topicIdLookup));
+            topicIdLookup),
+        new StaticMemberRecords(snapshots));
   }
 }
