@@ -84,3 +84,13 @@ The former cases of `DelayedKeyCompactionTest` have two brokers again. `AbandonW
 
 Independent checks of later fixes read these changes, and found them as strict as before: `StateCapacityTest`, `CorrectedShardTest`, `SequenceRestartTest`, the oversized key of `MirrorTest`, and the migration's scripts.
 The same holds for the tests that now set feature level 0. With `OLD_LAUNCHER`, `tombstones/mirror_with_slow_volumes.py` leaves its broker on the previous release.
+
+## The script of losses-1
+
+An independent check read the change of `c340347d` to `findings/losses/commit_at_unfenced_coordinator.py`, and accepted it.
+
+| Question | Verdict |
+|---|---|
+| Was the old script wrong? | Yes. It required `abandon-wal` to succeed during the cut, which nothing promises, so it reported a safe refusal as inconclusive |
+| Is the new one as strict? | Yes, for a commit after the command's success. The faults, the delay of 5 s and the comparison are the same. It accepts only a refusal that names the isolated WAL, none with `--control`, and then requires success. In one run each, it showed the bug on the commit's parent and passed on `a720792c` |
+| What changed in its timing? | The first command has 30 s instead of 600 s. **With the fix, the cut ends before the commit,** so no commit reaches an isolated coordinator. One that does still stores half a transaction: [revocation-2](../findings/revocation.md) |
