@@ -17,6 +17,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
+| revocation-2 | See the proof in [revocation-2.md](revocation-2.md) | `findings/revocation/commit_while_command_waits.py` |
 | operator-1 | One case remains: see [control-4.md](control-4.md) | `CommandAdmissionTest.keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults` |
 | control-1 | Fixed for one broker per machine: see [control-1.md](control-1.md) | `ClockAgreementTest.countsAHostWithTwoBrokersOnceWithDefaultHostIds` |
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |

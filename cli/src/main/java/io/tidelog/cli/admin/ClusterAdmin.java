@@ -1,7 +1,5 @@
 package io.tidelog.cli.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoopGroup;
@@ -34,7 +32,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -74,35 +71,27 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns the result of {@code command}, or throws if the controller refuses it. */
   @CanIgnoreReturnValue
   public CommandResult submitCommand(Command command) {
-    return submitCommand(command, Duration.ZERO, _ -> {});
+    return submitCommand(command, Duration.ZERO, () -> {}, _ -> {});
   }
 
   /**
    * Submits {@code command} again while it is UNAVAILABLE, for up to {@code retryTimeout}, and
-   * passes the reason to {@code progress}.
+   * passes the reason to {@code progress}. {@code retryCheck} may throw to prevent a retry.
    */
   @CanIgnoreReturnValue
   public CommandResult submitCommand(
-      Command command, Duration retryTimeout, Consumer<String> progress) {
-    var reporter = new ProgressReporter(progress);
-    var lastResult = new AtomicReference<CommandResult>();
-    Polling.pollUntil(
-        retryTimeout,
-        () -> {
-          CommandResult attempt =
-              awaitResult(
-                  command instanceof ConditionalCommand conditional
-                          && conditional.precondition().equals(Precondition.NONE)
-                      ? ConditionalSubmission.submitCommand(client, conditional)
-                      : client.submitCommand(command));
-          lastResult.set(attempt);
-          if (attempt.status() != CommandResult.Status.UNAVAILABLE) {
-            return true;
-          }
-          reporter.reportLine("Waiting: " + attempt.message() + ".");
-          return false;
-        });
-    CommandResult result = requireNonNull(lastResult.get());
+      Command command, Duration retryTimeout, Runnable retryCheck, Consumer<String> progress) {
+    CommandResult result =
+        CommandRetries.retryCommand(
+            () ->
+                awaitResult(
+                    command instanceof ConditionalCommand conditional
+                            && conditional.precondition().equals(Precondition.NONE)
+                        ? ConditionalSubmission.submitCommand(client, conditional)
+                        : client.submitCommand(command)),
+            retryTimeout,
+            retryCheck,
+            progress);
     if (result.status() != CommandResult.Status.OK) {
       throw new OperationException("The controller refused the command: " + result.message() + ".");
     }

@@ -86,18 +86,23 @@ public final class AbandonWalCommand implements Runnable {
         System.out.println("Nothing was changed. Add --confirm to discard these offsets.");
         return;
       }
-      if (!forced) {
-        requireMissingVolume(settings, wal, admin.fetchView().clusterId(), cluster.volumes());
-        if (hasRunningHolder) {
-          throw new OperationException(
-              "Broker %d may upload WAL %d from its memory once the object store is available. If it cannot, add --force."
-                  .formatted(wal.holderBrokerId(), wal.walEpoch()));
-        }
+      String clusterId = admin.fetchView().clusterId();
+      // The volume can return while the command waits for other brokers or WALs.
+      Runnable volumeCheck =
+          forced
+              ? () -> {}
+              : () -> requireMissingVolume(settings, wal, clusterId, cluster.volumes());
+      volumeCheck.run();
+      if (!forced && hasRunningHolder) {
+        throw new OperationException(
+            "Broker %d may upload WAL %d from its memory once the object store is available. If it cannot, add --force."
+                .formatted(wal.holderBrokerId(), wal.walEpoch()));
       }
       publishLoss(admin, wal.walEpoch());
       admin.submitCommand(
           new OperatorCommand.AbandonWal(wal.walEpoch(), new Precondition(cluster.version(), 0)),
           timeoutOption.getTimeout(),
+          volumeCheck,
           System.out::println);
       Polling.waitUntil(
           "every partition of WAL " + wal.walEpoch() + " has a new owner",
