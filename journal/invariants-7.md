@@ -7,7 +7,6 @@
 **Fix.** Before the response, `StaticMemberRecords` stores the member with a session timeout of 1 ms. A coordinator that loads it expires it and rebalances.
 Omitting the member would leave a stable group with unassigned partitions.
 
-**Not changed.** A dynamic member's departure just before a move is still noticed only after its session timeout, like its crash.
-Storing each would write the whole group's record for every consumer that closes.
+[drivers-2](drivers-2.md) is the same mistake for dynamic members.
 
 **Tests.** `StaticMemberRecordsTest` and `findings/invariants/move_restores_removed_member.py`.

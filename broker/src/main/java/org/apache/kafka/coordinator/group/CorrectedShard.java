@@ -31,6 +31,7 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
@@ -180,13 +181,20 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> classicGroupLeave(
       AuthorizableRequestContext context, LeaveGroupRequestData request) {
-    return runOperation(
-        request.groupId(),
-        () ->
-            staticMembers.storeChanges(
-                findClassicGroup(request.groupId()),
-                super.classicGroupLeave(context, request),
-                new CompletableFuture<>()));
+    return runOperation(request.groupId(), () -> leaveGroup(context, request));
+  }
+
+  private CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> leaveGroup(
+      AuthorizableRequestContext context, LeaveGroupRequestData request) {
+    ClassicGroup group = findClassicGroup(request.groupId());
+    var result = super.classicGroupLeave(context, request);
+    if (group != null && result.records().isEmpty()) {
+      result.response().members().stream()
+          .filter(
+              member -> member.errorCode() == Errors.NONE.code() && !member.memberId().isEmpty())
+          .forEach(member -> loadedTimers.addDeparture(request.groupId(), member.memberId()));
+    }
+    return staticMembers.storeChanges(group, result, new CompletableFuture<>());
   }
 
   /**
@@ -298,7 +306,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
     sizes.countRecord(record);
     offsets.getEmptyGroupTimes().replayRecord(record);
     sessionTimers.replayRecord(record);
-    staticMembers.replayRecord(record);
+    trackStoredMembers(record);
   }
 
   @Override
@@ -308,6 +316,20 @@ final class CorrectedShard extends GroupCoordinatorShard {
         producerId, () -> super.replayEndTransactionMarker(producerId, producerEpoch, result));
   }
 
+  private void trackStoredMembers(CoordinatorRecord record) {
+    staticMembers.replayRecord(record);
+    if (record.key() instanceof GroupMetadataKey key) {
+      ClassicGroup group = findClassicGroup(key.group());
+      // A record of StaticMemberRecords still has the departed members.
+      if (group == null
+          || record.value() == null
+          || ((GroupMetadataValue) record.value().message())
+              .members().stream().allMatch(member -> group.hasMember(member.memberId()))) {
+        loadedTimers.removeDepartures(key.group());
+      }
+    }
+  }
+
   /** Limits the assignments of {@code operation}, and counts what it changes without a replay. */
   private <T> CoordinatorResult<T, CoordinatorRecord> runOperation(
       String groupId, Supplier<CoordinatorResult<T, CoordinatorRecord>> operation) {
@@ -315,7 +337,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
       var result = new AssignmentLimit(budget, sizes, groupId).runOperation(operation);
       if (!result.replayRecords()) {
         result.records().forEach(sizes::countRecord);
-        result.records().forEach(staticMembers::replayRecord);
+        result.records().forEach(this::trackStoredMembers);
       }
       return result;
     } finally {

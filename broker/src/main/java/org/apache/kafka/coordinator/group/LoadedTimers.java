@@ -2,6 +2,8 @@ package org.apache.kafka.coordinator.group;
 
 import io.tidelog.common.codec.FeatureLevel;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +19,9 @@ import org.apache.kafka.timeline.TimelineObject;
 /**
  * Kafka restarts every member's timeouts at a load, so repeated moves would keep a failed member
  * forever. This stores how long the timers of a load have run without a request of their member,
- * and the next load continues from there. Confined to the events of one offsets partition.
+ * and the next load continues from there. It also stores the timer of a departed classic member as
+ * expired, while the group's record still has that member. Confined to the events of one offsets
+ * partition.
  */
 final class LoadedTimers {
   private static final String TICK_KEY = "advance-loaded-timers";
@@ -48,6 +52,7 @@ final class LoadedTimers {
   private final CoordinatorTimer<CoordinatorRecord> timer;
   private final TimelineObject<Map<Long, Integer>> stored;
   private final Map<String, LoadedTimer> timersByKey = new TreeMap<>();
+  private final Map<String, List<String>> departedKeysByGroupId = new HashMap<>();
   private final IntSupplier featureLevel;
   private boolean loading;
 
@@ -110,6 +115,33 @@ final class LoadedTimers {
           WRITE_KEY, WRITE_DELAY_MS, TimeUnit.MILLISECONDS, true, this::storeTimers);
       scheduleTick();
     }
+  }
+
+  void addDeparture(String groupId, String memberId) {
+    if (timersByKey.size() < MAX_STORED_COUNT) {
+      String key = GroupMetadataManager.classicGroupHeartbeatKey(groupId, memberId);
+      var departed = new LoadedTimer(key, Integer.MAX_VALUE);
+      departed.elapsedMs = departed.timeoutMs;
+      // The id of a departed member is in no memory budget, so only its hash is kept.
+      String hashedKey = Long.toHexString(departed.keyHash);
+      timersByKey.remove(key);
+      timersByKey.put(hashedKey, departed);
+      departedKeysByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(hashedKey);
+      scheduleImmediateWrite();
+    }
+  }
+
+  /** Call this when the current members of {@code groupId} are stored. */
+  void removeDepartures(String groupId) {
+    List<String> keys = departedKeysByGroupId.remove(groupId);
+    if (keys != null) {
+      keys.forEach(timersByKey::remove);
+      scheduleImmediateWrite();
+    }
+  }
+
+  private void scheduleImmediateWrite() {
+    timer.schedule(WRITE_KEY, 0, TimeUnit.MILLISECONDS, true, this::storeTimers);
   }
 
   private void scheduleTick() {

@@ -100,7 +100,7 @@ final class ClassicGroupClient {
             .setProtocolName(protocolName);
     var response = new CompletableFuture<SyncGroupResponseData>();
     try {
-      fixture.storeRecords(
+      storeRecords(
           fixture.shard.classicGroupSync(
               ShardFixture.createContext(ApiKeys.SYNC_GROUP), request, response));
     } catch (ApiException e) {
@@ -110,15 +110,20 @@ final class ClassicGroupClient {
   }
 
   void removeMember(String instanceId) {
+    sendLeaveGroup(new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId(instanceId));
+  }
+
+  void leaveGroup(String memberId) {
+    sendLeaveGroup(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId));
+  }
+
+  private void sendLeaveGroup(LeaveGroupRequestData.MemberIdentity member) {
     storeRecords(
         fixture.shard.classicGroupLeave(
             ShardFixture.createContext(ApiKeys.LEAVE_GROUP),
             new LeaveGroupRequestData()
                 .setGroupId(ShardFixture.GROUP)
-                .setMembers(
-                    List.of(
-                        new LeaveGroupRequestData.MemberIdentity()
-                            .setGroupInstanceId(instanceId)))));
+                .setMembers(List.of(member))));
   }
 
   private void storeRecords(CoordinatorResult<?, CoordinatorRecord> result) {

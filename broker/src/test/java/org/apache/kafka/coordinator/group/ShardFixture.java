@@ -186,9 +186,11 @@ public final class ShardFixture {
         shard.replay(records.size(), -1, (short) -1, record);
       }
       records.add(
-          serde.deserialize(
-              ByteBuffer.wrap(serde.serializeKey(record)),
-              record.value() == null ? null : ByteBuffer.wrap(serde.serializeValue(record))));
+          record.key() instanceof LoadedTimersMessage
+              ? record
+              : serde.deserialize(
+                  ByteBuffer.wrap(serde.serializeKey(record)),
+                  record.value() == null ? null : ByteBuffer.wrap(serde.serializeValue(record))));
     }
   }
 
