@@ -12,7 +12,12 @@ at the fetch offset. If the response is still empty and the request has brod's s
 **Cost.** Such a Fetch takes as long as its cold read. One at the end of its partitions is still answered at once. The errors count in the broker's
 error metrics, and brod's synchronous `fetch` returns them to its caller.
 
-**Still open.** Requests with a `min_bytes` above 0 are unchanged, and no fix was tried for them, because kafka-go's Reader sends the same shape.
-With that setting, brod skips an offset when it is throttled, when a read outlasts `max_wait_time`, and after an eviction.
+**Other clients.** The shape is Fetch 10, or 7 before brod 4.4, without a session or leader epoch and with a log start offset of -1. `min_bytes` is not part of it.
 
-**Tests.** `BrodFetchTest` and `findings/markers/brod-skips-cold-records.py`. `BrodFetchTest.sendsARetriableErrorWithMinBytes` is expected to fail.
+| Client | By its source |
+|---|---|
+| kafka-go's Reader and `Conn`, Sarama | Send a log start offset of 0 |
+| kafka-go's `Client.Fetch`, librdkafka, KafkaJS, @platformatic/kafka | Support version 11 or later |
+| kafka-python without fetch sessions; franz-go without them and with old `MaxVersions` | Can match, and by default retry the error without reporting it |
+
+**Tests.** `BrodFetchTest` and `findings/markers/brod-skips-cold-records.py`.

@@ -27,6 +27,7 @@ final class FetchEntry {
   long fetchOffset = -1;
   int maxBytes;
   int expectedLeaderEpoch;
+  boolean requestHasLogStartOffset;
 
   /** The number of the last full request that listed this partition. */
   int fullRequestNumber;

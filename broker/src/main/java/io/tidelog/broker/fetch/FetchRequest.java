@@ -23,6 +23,7 @@ final class FetchRequest {
   private static final short LAST_REPLICA_ID_VERSION = 14;
   private static final short KAFKA_GO_VERSION = 10;
   private static final short BROD_VERSION = 10;
+  private static final short BROD_BEFORE_4_4_VERSION = 7;
   private static final short KAFKAJS_VERSION = 11;
   private static final byte READ_COMMITTED = 1;
 
@@ -78,10 +79,13 @@ final class FetchRequest {
         && client.getApiVersionsVersion() == 0;
   }
 
-  /** brod fetches without a session or a leader epoch, and by default with a minBytes of 0. */
+  /**
+   * brod fetches without a session or a leader epoch, and with a log start offset of -1. kafka-go's
+   * Reader and Sarama send 0.
+   */
   boolean isFromBrod(FetchEntry entry) {
-    return version == BROD_VERSION
-        && minBytes <= 0
+    return (version == BROD_VERSION || version == BROD_BEFORE_4_4_VERSION)
+        && !entry.requestHasLogStartOffset
         && sessionEpoch == FINAL_EPOCH
         && entry.expectedLeaderEpoch < 0;
   }

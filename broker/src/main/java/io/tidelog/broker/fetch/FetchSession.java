@@ -271,8 +271,8 @@ final class FetchSession {
             && lastFetchedEpoch == entry.expectedLeaderEpoch
             && version >= FetchRequest.FIRST_HINT_VERSION
             && connection.getClient().getApiVersionsVersion() < 0;
-    // Only replicas set the log start offset.
-    reader.skipBytes(version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION ? Long.BYTES : 0);
+    entry.requestHasLogStartOffset =
+        version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION && reader.readLong() >= 0;
     entry.maxBytes = Math.max(0, reader.readInt());
     reader.skipTaggedFields();
   }

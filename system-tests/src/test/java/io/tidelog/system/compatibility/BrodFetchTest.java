@@ -3,7 +3,6 @@ package io.tidelog.system.compatibility;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.protocol.Batches;
 import java.util.Map;
@@ -16,6 +15,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** After an empty response below the last stable offset, brod skips the fetch offset. */
 class BrodFetchTest {
@@ -61,24 +62,26 @@ class BrodFetchTest {
   }
 
   @Test
-  void sendsARetriableErrorUntilTheColdReadCompletes() {
-    assertErrorsPrecedeRecords(0);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "markers-2", deterministic = false)
-  void sendsARetriableErrorWithMinBytes() {
-    assertErrorsPrecedeRecords(1);
-  }
-
-  private void assertErrorsPrecedeRecords(int minBytes) {
+  void sendsNoErrorForTheLogStartOffsetOfKafkaGoAndSarama() {
+    var request = Batches.createFetchRequest(TOPIC, 0, 1).setMinBytes(1);
+    request.topics().getFirst().partitions().getFirst().setLogStartOffset(0);
     try (WireClient client = fixture.connectTo(1)) {
-      PartitionData partition = fetchPartition(client, BROD_FETCH_VERSION, 0, minBytes, 0);
+      FetchResponseData response = client.callBroker(request, BROD_FETCH_VERSION);
+      assertEquals(
+          Errors.NONE.code(), response.responses().getFirst().partitions().getFirst().errorCode());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "10, 1", "7, 1"})
+  void sendsARetriableErrorUntilTheColdReadCompletes(int version, int minBytes) {
+    try (WireClient client = fixture.connectTo(1)) {
+      PartitionData partition = fetchPartition(client, version, 0, minBytes, 0);
       long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MS);
       while (FetchResponse.recordsSize(partition) == 0) {
         assertEquals(Errors.REQUEST_TIMED_OUT, Errors.forCode(partition.errorCode()));
         assertTrue(System.nanoTime() - deadlineNs < 0, "The cold read did not complete");
-        partition = fetchPartition(client, BROD_FETCH_VERSION, 0, minBytes, 0);
+        partition = fetchPartition(client, version, 0, minBytes, 0);
       }
       assertEquals(Errors.NONE.code(), partition.errorCode());
     }
