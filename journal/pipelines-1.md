@@ -17,9 +17,22 @@ Version 1.62.0 had no failure in either run.
 
 **What remains.** With its own `ClientID` and a `Version` below 2.4, Sarama sends no name, and is treated as before. The rule cannot apply to every client,
 since others resend a batch after a sequence error, and would store it twice. The four duplicates were not traced; these versions form new batches
-after a disconnect. A reused sequence above 0 that is a connection's first sign of the defect still passes for a retry.
+after a disconnect. A reused sequence above 0 that is a connection's first sign of the defect still passes for a retry
+if the stored batch is deleted, compacted or unreadable for 5 s, or has the same keys, values and headers.
 
 **Tests.** `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceSaramaHasReusedOne`, and an expected failure beside it.
 
-With Sarama 1.45.2 and the default `ClientID`, one of six runs of `sarama-moves.py` lost 1 of 38,478 acknowledged records. It probably reused a sequence above 0 before
-the guard was active. Two traced runs with 991,375 records did not repeat it, and no test shows it. [The report](../findings/retries.md) has the evidence.
+## A reused sequence above 0
+
+With Sarama 1.45.2 and the default `ClientID`, one of six runs of `sarama-moves.py` lost 1 of 38,478 acknowledged records ([report](../findings/retries.md)).
+
+**Cause, by reading.** That run has no trace. Each failed send raises the epoch and resets the sequences of all partitions. A queued record keeps its sequence,
+and `produceSet.add` gives it the new epoch. It is retried as a gap until new records have used that sequence, and then passes for a retry.
+The guard is inactive if the failed send went to another broker.
+
+**Fix.** `AppendTimeLookups` compares Sarama's apparent duplicates with the stored batches, and a difference activates the guard. It ignores timestamps,
+which Sarama renews after a disconnect. A duplicate whose offset is unknown gets a sequence error, as on Kafka.
+
+**Cost.** For all versions of Sarama, a retry of a stored batch takes one read, or 5 s if that is unreadable. One whose offset is unknown fails although it is stored.
+
+**Tests.** `SequenceRestartTest.refusesSaramaSequenceFromAnEarlierEpoch` and `acknowledgesSaramaRetryWithNewTimestamps`.
