@@ -182,7 +182,7 @@ final class AppendPipeline implements Log.Listener {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
         entry.setError(Errors.REQUEST_TIMED_OUT);
       }
-      needsStoredBatches |= entry.needsStoredAppendTime || entry.needsRecordComparison;
+      needsStoredBatches |= entry.needsStoredBatch();
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);
     if (needsStoredBatches && request.acks != 0) {

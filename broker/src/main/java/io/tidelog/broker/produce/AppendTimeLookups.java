@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -22,7 +25,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  *
  * <p>It also compares the records of a suspected restart with the stored ones. The producer's state
  * has the checksum of the stored bytes, which a retry lacks if the broker rewrites it differently,
- * as after a change of the topic's compression or timestamp type. Confined to the log's thread.
+ * as after a change of the topic's compression or timestamp type. Sarama's other apparent
+ * duplicates are compared without timestamps, which it renews after a disconnect. Confined to the
+ * log's thread.
  */
 final class AppendTimeLookups {
   private static final long TIMEOUT_MS = 1000;
@@ -72,10 +77,10 @@ final class AppendTimeLookups {
     boolean needsComparison = false;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
-      if (entry.needsStoredAppendTime || entry.needsRecordComparison) {
+      if (entry.needsStoredBatch()) {
         entries.add(entry);
       }
-      needsComparison |= entry.needsRecordComparison;
+      needsComparison |= entry.needsRecordComparison || entry.duplicateBatch != null;
     }
     var lookup = new RequestLookup(entries, worker);
     long timeoutMs = needsComparison ? COMPARISON_TIMEOUT_MS : TIMEOUT_MS;
@@ -84,6 +89,7 @@ final class AppendTimeLookups {
         lookup.completion.thenRun(
             () -> {
               timer.cancelTask();
+              entries.forEach(entry -> entry.duplicateBatch = null);
               log.getScheduler().execute(onComplete);
             });
     waitingLookups.add(lookup);
@@ -135,7 +141,37 @@ final class AppendTimeLookups {
               && entry.baseTimestamp
                   == batches.getLong(batches.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);
       if (entry.needsRecordComparison) {
-        compareRecords(lookup, entry, batches);
+        int checksum = entry.recordsChecksum;
+        compareRecords(
+            lookup,
+            batches,
+            () -> checksum == BatchValidator.computeRecordsChecksum(batches, batches.readerIndex()),
+            equal -> {
+              entry.needsRecordComparison = false;
+              if (equal) {
+                entry.duplicateEvidence = DuplicateEvidence.SAME_CHECKSUM;
+              }
+            });
+        return;
+      }
+      // Key compaction may have removed some of the records.
+      if (entry.duplicateBatch != null
+          && containsBatch(batches, entry)
+          && entry.recordCount
+              == batches.getInt(batches.readerIndex() + RecordBatches.RECORD_COUNT_OFFSET)) {
+        ByteBuf duplicate = Unpooled.wrappedBuffer(entry.duplicateBatch);
+        compareRecords(
+            lookup,
+            batches,
+            () ->
+                BatchValidator.computeChecksumWithoutTimestamps(duplicate, 0)
+                    == BatchValidator.computeChecksumWithoutTimestamps(
+                        batches, batches.readerIndex()),
+            equal -> {
+              if (!equal) {
+                entry.duplicateEvidence = DuplicateEvidence.DIFFERENT_CHECKSUM;
+              }
+            });
         return;
       }
     }
@@ -144,20 +180,20 @@ final class AppendTimeLookups {
   }
 
   /** Releases {@code batches}. */
-  private void compareRecords(RequestLookup lookup, ProduceEntry entry, ByteBuf batches) {
+  private void compareRecords(
+      RequestLookup lookup,
+      ByteBuf batches,
+      BooleanSupplier comparison,
+      Consumer<Boolean> onResult) {
     log.getScheduler()
         .onCompletion(
             // Unlike supplyAsync, this turns the executor's rejection into a failed future.
-            CompletableFuture.completedFuture(batches.readerIndex())
-                .thenApplyAsync(
-                    index -> BatchValidator.computeRecordsChecksum(batches, index), lookup.worker)
+            CompletableFuture.completedFuture(comparison)
+                .thenApplyAsync(BooleanSupplier::getAsBoolean, lookup.worker)
                 .whenComplete((_, _) -> batches.release()),
-            storedChecksum -> {
+            equal -> {
               if (!lookup.completion.isDone()) {
-                entry.needsRecordComparison = false;
-                if (storedChecksum == entry.recordsChecksum) {
-                  entry.duplicateEvidence = DuplicateEvidence.SAME_CHECKSUM;
-                }
+                onResult.accept(equal);
               }
               finishRead(lookup);
             },

@@ -9,6 +9,8 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.broker.produce.BatchRejectedException.RecordError;
 import io.tidelog.history.api.RecordBatches;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.xerial.snappy.SnappyError;
 
 /**
@@ -115,6 +118,36 @@ final class BatchValidator {
    */
   int getRecordsChecksum() {
     return (int) recordsChecksum.getValue();
+  }
+
+  /** Returns the CRC of a valid batch's offset deltas, keys, values and headers. May block. */
+  static int computeChecksumWithoutTimestamps(ByteBuf buffer, int index) {
+    ByteBuffer records =
+        buffer.nioBuffer(
+            index + HEADER_SIZE_BYTES,
+            RecordBatches.getSizeBytes(buffer, index) - HEADER_SIZE_BYTES);
+    var fieldsChecksum = new CRC32C();
+    byte[] chunk = new byte[COPY_BUFFER_BYTES];
+    try (var stream =
+        new DataInputStream(
+            new BufferedInputStream(
+                new Decompressor().openStream(getCompressionType(buffer, index), records)))) {
+      for (int count = buffer.getInt(index + RecordBatches.RECORD_COUNT_OFFSET);
+          count > 0;
+          count--) {
+        int remainingBytes = ByteUtils.readVarint(stream) - Byte.BYTES;
+        stream.skipNBytes(Byte.BYTES); // The attributes precede the timestamp delta.
+        remainingBytes -= ByteUtils.sizeOfVarlong(ByteUtils.readVarlong(stream));
+        for (; remainingBytes > 0; remainingBytes -= chunk.length) {
+          int sizeBytes = Math.min(remainingBytes, chunk.length);
+          stream.readFully(chunk, 0, sizeBytes);
+          fieldsChecksum.update(chunk, 0, sizeBytes);
+        }
+      }
+      return (int) fieldsChecksum.getValue();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

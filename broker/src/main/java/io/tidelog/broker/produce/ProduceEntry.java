@@ -53,6 +53,9 @@ final class ProduceEntry {
   /** Whether {@link AppendTimeLookups} has yet to compare the batch with the stored one. */
   boolean needsRecordComparison;
 
+  /** A copy of an apparent duplicate that is compared with the stored batch without timestamps. */
+  byte @Nullable [] duplicateBatch;
+
   boolean transactional;
 
   /** The leader epoch for which the transaction is being verified or has been. */
@@ -97,6 +100,7 @@ final class ProduceEntry {
     logAppendTimeMs = -1;
     needsStoredAppendTime = false;
     needsRecordComparison = false;
+    duplicateBatch = null;
     logStartOffset = -1;
   }
 
@@ -108,6 +112,11 @@ final class ProduceEntry {
     logAppendTimeMs = -1;
     needsStoredAppendTime = false;
     needsRecordComparison = false;
+    duplicateBatch = null;
+  }
+
+  boolean needsStoredBatch() {
+    return needsStoredAppendTime || needsRecordComparison || duplicateBatch != null;
   }
 
   void rejectBatch(BatchRejectedException rejection) {

@@ -3,6 +3,7 @@ package io.tidelog.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
@@ -185,6 +186,12 @@ final class RequestAppender {
             && !entry.transactional
             && result.getStatus() == AppendResult.Status.DUPLICATE
             && operation.getProcessor().suspectsRestart(entry.duplicateEvidence);
+    if (result.getStatus() == AppendResult.Status.DUPLICATE
+        && !entry.needsRecordComparison
+        && entry.duplicateEvidence != AppendResult.DuplicateEvidence.SAME_CHECKSUM
+        && operation.getProcessor().connection.getClient().isSaramaClient()) {
+      entry.duplicateBatch = ByteBufUtil.getBytes(buffer, batchIndex, sizeBytes);
+    }
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();
     operation.lastCommitSequence = entry.commitSequence;

@@ -41,7 +41,7 @@ public final class AppendResult {
     }
   }
 
-  /** Why a batch counts as stored earlier. Only sequence 0 can have a known checksum. */
+  /** Why a batch counts as stored earlier. The log knows a checksum only for sequence 0. */
   public enum DuplicateEvidence {
     /** The batch is no duplicate. */
     NONE,

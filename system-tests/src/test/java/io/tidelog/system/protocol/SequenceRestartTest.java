@@ -82,6 +82,46 @@ class SequenceRestartTest {
     assertAppended(batchCount, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
   }
 
+  /**
+   * Sarama keeps a queued record's sequence when an error on another connection raises its epoch.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void refusesSaramaSequenceFromAnEarlierEpoch(int batchCount) {
+    storeBatches("sarama", 2, "CreateTime");
+    MemoryRecords queuedBatch = createIdempotentBatch(1, 1, 2, "old");
+    assertAnswer(Errors.NOT_ENOUGH_REPLICAS, queuedBatch);
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      assertAppended(
+          2 + sequence, produceBatch(client, topic, createIdempotentBatch(1, 1, sequence, "new")));
+    }
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, queuedBatch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void acknowledgesSaramaRetryWithNewTimestamps(String codec) {
+    storeBatches("sarama", 1, "CreateTime");
+    assertAppended(1, produceBatch(client, topic, createSecondBatch(codec, 1000, "old")));
+    client.close();
+    client = FIXTURE.moveTopic(topic, 0);
+    sendSoftwareName("sarama");
+
+    assertAppended(1, produceBatch(client, topic, createSecondBatch(codec, 90_000, "old")));
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createSecondBatch(codec, 1000, "new"));
+  }
+
+  private static MemoryRecords createSecondBatch(String codec, long timestamp, String lastValue) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.of(codec).build(),
+        1,
+        (short) 0,
+        1,
+        new SimpleRecord(timestamp, new byte[40_000]),
+        new SimpleRecord(2 * timestamp, lastValue.getBytes(UTF_8)));
+  }
+
   @Test
   @ExpectedFailure(bug = "pipelines-1")
   void acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne() {
