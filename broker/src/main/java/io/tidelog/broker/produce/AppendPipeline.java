@@ -136,7 +136,7 @@ final class AppendPipeline implements Log.Listener {
       return false;
     }
     operation.releaseBytes();
-    releasedBytes += operation.getChargedBytes();
+    releasedBytes += operation.getChargedBytes() - operation.duplicateBytes;
     if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
       returnOperation(operation);
     } else if (isPending(operation)) {
@@ -200,6 +200,8 @@ final class AppendPipeline implements Log.Listener {
   }
 
   private void returnOperation(ProduceOperation operation) {
+    releasedBytes += operation.duplicateBytes;
+    operation.duplicateBytes = 0;
     if (operation.loop.addResolvedOperation(operation)) {
       loopsWithResults.add(operation.loop);
     }

@@ -2,6 +2,7 @@ package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.produce.ProduceEntry.ContentComparison;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -25,9 +26,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  *
  * <p>It also compares the records of a suspected restart with the stored ones. The producer's state
  * has the checksum of the stored bytes, which a retry lacks if the broker rewrites it differently,
- * as after a change of the topic's compression or timestamp type. Sarama's other apparent
- * duplicates are compared without timestamps, which it renews after a disconnect. Confined to the
- * log's thread.
+ * as after a change of the topic's compression or timestamp type. Other apparent duplicates are
+ * compared without timestamps, which KafkaJS and Sarama renew in a retry. Confined to the log's
+ * thread.
  */
 final class AppendTimeLookups {
   private static final long TIMEOUT_MS = 1000;
@@ -118,6 +119,7 @@ final class AppendTimeLookups {
     }
     if (endOffset <= partition.getLogStartOffset()) {
       entry.needsRecordComparison = false;
+      entry.contentComparison = ContentComparison.NONE;
       lookup.finishEntry();
       return;
     }
@@ -168,12 +170,15 @@ final class AppendTimeLookups {
                     == BatchValidator.computeChecksumWithoutTimestamps(
                         batches, batches.readerIndex()),
             equal -> {
+              entry.contentComparison =
+                  equal ? ContentComparison.EQUAL : ContentComparison.DIFFERENT;
               if (!equal) {
                 entry.duplicateEvidence = DuplicateEvidence.DIFFERENT_CHECKSUM;
               }
             });
         return;
       }
+      entry.contentComparison = ContentComparison.NONE;
     }
     batches.release();
     finishRead(lookup);

@@ -137,7 +137,10 @@ final class BatchValidator {
           count--) {
         int remainingBytes = ByteUtils.readVarint(stream) - Byte.BYTES;
         stream.skipNBytes(Byte.BYTES); // The attributes precede the timestamp delta.
-        remainingBytes -= ByteUtils.sizeOfVarlong(ByteUtils.readVarlong(stream));
+        // A valid varlong may be longer than its value requires.
+        do {
+          remainingBytes--;
+        } while (stream.readByte() < 0);
         for (; remainingBytes > 0; remainingBytes -= chunk.length) {
           int sizeBytes = Math.min(remainingBytes, chunk.length);
           stream.readFully(chunk, 0, sizeBytes);

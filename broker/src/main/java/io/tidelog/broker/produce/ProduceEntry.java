@@ -9,6 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a Produce request and its outcome. Reused with its {@link ProduceOperation}. */
 final class ProduceEntry {
+  /** The result of comparing {@link #duplicateBatch} with the stored batch. */
+  enum ContentComparison {
+    /** None is needed, or the stored records are deleted or compacted. */
+    NONE,
+    /** In a resolved request, the read has failed or timed out. */
+    PENDING,
+    EQUAL,
+    DIFFERENT
+  }
+
   static final long NO_COMMIT = Long.MIN_VALUE;
 
   WireTopic topic;
@@ -56,6 +66,8 @@ final class ProduceEntry {
   /** A copy of an apparent duplicate that is compared with the stored batch without timestamps. */
   byte @Nullable [] duplicateBatch;
 
+  ContentComparison contentComparison = ContentComparison.NONE;
+
   boolean transactional;
 
   /** The leader epoch for which the transaction is being verified or has been. */
@@ -101,6 +113,7 @@ final class ProduceEntry {
     needsStoredAppendTime = false;
     needsRecordComparison = false;
     duplicateBatch = null;
+    contentComparison = ContentComparison.NONE;
     logStartOffset = -1;
   }
 
@@ -113,6 +126,7 @@ final class ProduceEntry {
     needsStoredAppendTime = false;
     needsRecordComparison = false;
     duplicateBatch = null;
+    contentComparison = ContentComparison.NONE;
   }
 
   boolean needsStoredBatch() {

@@ -7,6 +7,7 @@ import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.TrafficCounters;
+import io.tidelog.broker.produce.ProduceEntry.ContentComparison;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
@@ -45,6 +46,9 @@ final class ProduceProcessor implements RequestProcessor {
   private final RetryTracker retries = new RetryTracker();
   private final SequenceRestartDetector restarts = new SequenceRestartDetector();
   private final SaramaSequenceGuard saramaSequences = new SaramaSequenceGuard();
+
+  /** The last producer that got a sequence error for an apparent duplicate. */
+  private long reusingProducerId = -1;
 
   private boolean hasStartedRequest;
   private boolean hasValidatedRequest;
@@ -122,7 +126,8 @@ final class ProduceProcessor implements RequestProcessor {
     long recordCount = 0;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
-      if (entry.needsRecordComparison && connection.getClient().isFranzGoClient()) {
+      if (entry.contentComparison == ContentComparison.PENDING
+          || (entry.needsRecordComparison && connection.getClient().isFranzGoClient())) {
         // The stored batch was unreadable. A sequence error would make a retry's records new ones.
         entry.setError(Errors.REQUEST_TIMED_OUT);
       }
@@ -138,7 +143,9 @@ final class ProduceProcessor implements RequestProcessor {
                 entry.baseSequence,
                 entry.oldest,
                 entry.error);
-        if (entry.baseSequence == 0 || restarts.isTracking()) {
+        if (entry.baseSequence == 0
+            || entry.duplicateEvidence != DuplicateEvidence.NONE
+            || restarts.isTracking()) {
           detectSequenceRestart(entry);
         }
       }
@@ -176,12 +183,24 @@ final class ProduceProcessor implements RequestProcessor {
     };
   }
 
-  /** Java and librdkafka restart their sequences only with a new epoch or producer id. */
+  /**
+   * Returns whether the client may send new records with a used {@code baseSequence}. Java and
+   * librdkafka restart their sequences only with a new epoch or producer id, and franz-go only at
+   * 0. Any thread may call this.
+   */
+  boolean mayReuseSequence(int baseSequence) {
+    ClientState client = connection.getClient();
+    return !client.isJavaClient()
+        && !client.isLibrdkafkaClient()
+        && (baseSequence == 0 || !client.isFranzGoClient());
+  }
+
   private void detectSequenceRestart(ProduceEntry entry) {
     ClientState client = connection.getClient();
-    if (client.isJavaClient() || client.isLibrdkafkaClient()) {
+    if (!mayReuseSequence(0)) {
       return;
     }
+    boolean different = entry.contentComparison == ContentComparison.DIFFERENT;
     Errors error =
         restarts.recordOutcome(
             entry.partitionId,
@@ -189,8 +208,21 @@ final class ProduceProcessor implements RequestProcessor {
             entry.producerEpoch,
             entry.baseSequence,
             entry.duplicateEvidence,
-            client.isFranzGoClient(),
+            client.isFranzGoClient() || different,
             entry.error);
+    if (entry.duplicateEvidence != DuplicateEvidence.NONE && mayReuseSequence(entry.baseSequence)) {
+      // Once a producer has reused a sequence, an earlier sequence no longer proves a retry.
+      boolean unproven =
+          entry.producerId == reusingProducerId
+              && entry.duplicateEvidence != DuplicateEvidence.SAME_CHECKSUM
+              && entry.contentComparison != ContentComparison.EQUAL;
+      if (error == entry.error && (different || unproven)) {
+        error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      }
+      if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+        reusingProducerId = entry.producerId;
+      }
+    }
     if (error != entry.error) {
       entry.setError(error);
     }

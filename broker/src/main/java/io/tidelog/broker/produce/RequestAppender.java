@@ -189,8 +189,11 @@ final class RequestAppender {
     if (result.getStatus() == AppendResult.Status.DUPLICATE
         && !entry.needsRecordComparison
         && entry.duplicateEvidence != AppendResult.DuplicateEvidence.SAME_CHECKSUM
-        && operation.getProcessor().connection.getClient().isSaramaClient()) {
+        && operation.request.acks != 0
+        && operation.getProcessor().mayReuseSequence(entry.baseSequence)) {
       entry.duplicateBatch = ByteBufUtil.getBytes(buffer, batchIndex, sizeBytes);
+      entry.contentComparison = ProduceEntry.ContentComparison.PENDING;
+      operation.duplicateBytes += sizeBytes;
     }
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();

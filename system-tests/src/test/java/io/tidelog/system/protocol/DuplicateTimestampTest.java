@@ -10,6 +10,7 @@ import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,12 @@ class DuplicateTimestampTest {
                             && partition.tails().getFirst().startOffset() > 0));
     FIXTURE.failover.setObjectStoreAvailable(false);
     try (var client = FIXTURE.moveTopic("moved", 1)) {
+      // An unknown client's retry with new timestamps needs the stored batch for its comparison.
+      client.callBroker(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("apache-kafka-java")
+              .setClientSoftwareVersion("1"),
+          3);
       assertEquals(-1, sendBatch(client, "moved", 0));
 
       FIXTURE.failover.setObjectStoreAvailable(true);

@@ -123,11 +123,53 @@ class SequenceRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "pipelines-1")
   void acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne() {
-    acknowledgesNoNewBatchAfterRestart("other", 20);
+    storeBatches("other", 20, "CreateTime");
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 0, "new"));
+    for (int sequence = 1; sequence < 20; sequence++) {
+      assertAnswer(Errors.NOT_ENOUGH_REPLICAS, createIdempotentBatch(1, 0, sequence, "new"));
+    }
+
+    for (int sequence = 1; sequence < 20; sequence++) {
+      assertAnswer(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, sequence, "new"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "pipelines-1")
+  void refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset() {
+    storeBatches("other", 20, "CreateTime");
 
     assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 1, "new"));
+  }
+
+  /** KafkaJS has no software name, reuses a failed call's sequences, and renews timestamps. */
+  @ParameterizedTest
+  @CsvSource({
+    "none, compression.type, producer",
+    "gzip, compression.type, zstd",
+    "none, message.timestamp.type, LogAppendTime"
+  })
+  void distinguishesReusedSequenceFromRetryWithNewTimestamps(
+      String codec, String key, String value) {
+    client = FIXTURE.createTopic(topic, 1);
+    assertAppended(0, produceBatch(client, topic, createIdempotentBatch(1, 0, 0, "first")));
+    assertAppended(1, produceBatch(client, topic, createSecondBatch(codec, 1000, "old")));
+    changeTopicSetting(key, value);
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createSecondBatch(codec, 1000, "new"));
+    assertAppended(1, produceBatch(client, topic, createSecondBatch(codec, 90_000, "old")));
+    assertAppended(3, produceBatch(client, topic, createIdempotentBatch(1, 0, 3, "last")));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "invariants-3")
+  void refusesReusedSequenceAfterTheStoredBatchIsDeleted() {
+    storeBatches("other", 2, "CreateTime");
+    deleteFirstBatch();
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 0, "new"));
   }
 
   @ParameterizedTest
@@ -149,7 +191,6 @@ class SequenceRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "clients-1")
   void refusesRestartOfUnknownClientWithinTheLastFiveBatches() {
     acknowledgesNoNewBatchAfterRestart("other", 3);
   }
@@ -240,8 +281,9 @@ class SequenceRestartTest {
     return result.get();
   }
 
-  @Test
-  void timesOutUntilTheStoredBatchIsReadable() {
+  @ParameterizedTest
+  @ValueSource(strings = {"kgo", "other"})
+  void timesOutUntilTheStoredBatchIsReadable(String softwareName) {
     MemoryRecords batch = createIdempotentBatch(1, 0, 0, "old");
     client = FIXTURE.createTopic(topic, 1, Map.of("compression.type", "gzip"));
     assertAppended(0, produceBatch(client, topic, batch));
@@ -259,7 +301,7 @@ class SequenceRestartTest {
     FIXTURE.failover.setObjectStoreAvailable(false);
     try {
       client = FIXTURE.moveTopic(topic, 1);
-      sendSoftwareName("kgo");
+      sendSoftwareName(softwareName);
       changeTopicSetting("compression.type", "lz4");
 
       assertAnswer(Errors.REQUEST_TIMED_OUT, batch);
