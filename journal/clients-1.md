@@ -19,8 +19,9 @@ negative coordinator epoch, a field that is unused before the first marker. The 
 | Deciding by the client's name alone | An unknown client with over five batches in flight would duplicate them all |
 | Refusing every changed checksum | A client may encode a retry again with new timestamps, and Kafka accepts that |
 
-**What remains.** An unknown client that restarts within its first five batches, with the same record counts, loses them, as on
-Kafka: its requests equal those of a client that encodes retries again. So does franz-go once the partition has one of its markers.
+A restart within the first five batches, by an unknown client or without a known checksum, is found by the comparison of [invariants-3](invariants-3.md).
+
+**What remains.** Such a restart still loses its batches if they have the stored keys, values and headers, or if the stored batches are deleted or compacted.
 
 **Cost.** An unknown client whose first batch is retried after five later ones gets a sequence error, as on Kafka, if the bytes
 have changed or the checksum is unknown. A snapshot grows by up to 4 bytes per producer.
