@@ -15,9 +15,11 @@ sequence error, which Sarama reports without a retry.
 
 Version 1.62.0 had no failure in either run.
 
-**What remains.** With its own `ClientID` and a `Version` below 2.4, Sarama sends no name, and is treated as before. The rule cannot apply to every client,
-since others resend a batch after a sequence error, and would store it twice. The four duplicates were not traced; these versions form new batches
-after a disconnect. A reused sequence above 0 that is a connection's first sign of the defect still passes for a retry.
+A reused sequence above 0 is found by [a comparison with the stored batch](invariants-3.md).
+
+**What remains.** With its own `ClientID` and a `Version` below 2.4, Sarama sends no name. Until its connection has shown a reuse, a reused sequence above 0
+whose offset the partition no longer has still passes for a retry. It cannot be refused for every client, since others resend a batch after a sequence error,
+and would store it twice. The four duplicates were not traced; these versions form new batches after a disconnect.
 
 **Tests.** `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceSaramaHasReusedOne`, and an expected failure beside it.
 
