@@ -13,7 +13,7 @@ from pipeline_support import SMALL_CLUSTER_ARGUMENTS, Cluster, create_java_comma
 KAFKA_PEER = SOURCE_DIRECTORY.parent / "kafka-peer/kafka-peer"
 TOOL_CLASSES = {"consumer-groups": "consumer.group.ConsumerGroupCommand", "get-offsets": "GetOffsetShell", "configs": "ConfigCommand",
                 "console-consumer": "consumer.ConsoleConsumer", "transactions": "TransactionsCommand", "groups": "GroupsCommand",
-                "streams-groups": "streams.StreamsGroupCommand", "topics": "TopicCommand"}
+                "streams-groups": "streams.StreamsGroupCommand", "topics": "TopicCommand", "console-producer": "ConsoleProducer"}
 
 
 class Migration:
@@ -26,7 +26,7 @@ class Migration:
         def find_blocks(language):
             return re.findall(f"^```{language}\n(.*?)^```", guide.replace(":8083", f":{port + 980}"), re.S | re.M)
 
-        scripts = dict(zip(("check-copy", "add-missing-offsets", "exclude-from-mirror"), find_blocks("bash")))
+        scripts = dict(zip(("check-copy", "add-missing-offsets", "exclude-from-mirror", "reset-copy"), find_blocks("bash")))
         scripts |= {f"kafka-{name}.sh": f'#!/bin/sh\nexec "{KAFKA_PEER}" tool {class_name} "$@"\n' for name, class_name in TOOL_CLASSES.items()}
         (directory / "bin").mkdir(exist_ok=True)
         for name, text in scripts.items():

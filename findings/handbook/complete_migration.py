@@ -63,9 +63,6 @@ def run_scenario(launcher, port, directory, is_control):
             print_line(f"{arguments} exited with {result.returncode}: {result.stdout[-500:]} {result.stderr[-300:] if result.returncode else ''}")
             return result.returncode == 0
 
-        def list_lags(group_id):
-            return [int(lag) for lag in re.findall(r"(-?\d+) +- +- +-", run_tool(migration, "consumer-groups", target, "--describe", "--group", group_id))]
-
         run_load(["images"], 0.01, 5_000_000)
         run_load(TOPIC_CONFIGS, 2)
         for stage in STAGES:
@@ -83,15 +80,12 @@ def run_scenario(launcher, port, directory, is_control):
             consume_to_end(source, group_id, protocol, topics)
             for topic in topics:
                 assert wait_until(lambda: run_step("check-copy", topic), 150), "check-copy did not succeed"
-            if not wait_until(lambda: all(lag <= 1 for lag in list_lags(group_id)), 70, 3):
-                failures.append(f"step 3 did not end for {group_id}: lags={list_lags(group_id)}")
-            for topic in topics:
-                assert wait_until(lambda: run_step("add-missing-offsets", group_id, topic), 90), "add-missing-offsets did not succeed"
             mirror.terminate()
             mirror.wait()
             assert all(run_step("exclude-from-mirror", topic, group_id) for topic in topics * 2), "exclude-from-mirror failed"
             if topics != remaining_topics:
                 mirror = migration.start_mirror()
+            assert all(run_step("add-missing-offsets", group_id, topic) for topic in topics), "add-missing-offsets failed"
             target_producer = Producer(create_config(target))
             for topic in topics:
                 copied = [(message.partition(), message.key(), message.value(), message.timestamp()[1], message.headers())

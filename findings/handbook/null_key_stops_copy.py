@@ -16,7 +16,7 @@ def run_scenario(launcher, port, directory, is_control):
         run_tool(migration, "topics", source, "--create", "--topic", "other")
         produce_values(source, [0], key="key" if is_control else None)
         run_tool(migration, "configs", source, "--alter", "--topic", TOPIC, "--add-config", "cleanup.policy=compact")
-        start_mirroring(migration)
+        mirror = start_mirroring(migration)
         admin, producer = AdminClient(create_config(target)), Producer(create_config(source))
         assert wait_until(lambda: {TOPIC, "other"} <= admin.list_topics().topics.keys(), 120), "The topics were not created"
         time.sleep(20)
@@ -26,6 +26,14 @@ def run_scenario(launcher, port, directory, is_control):
         def count_records():
             return sum(1 for topic in (TOPIC, "other") for _ in read_topic(target, topic, 1))
 
+        remedy = re.search(r"`InvalidRecordException`.*Set `(.*?)`", (Path(launcher).parent / "docs/migration.md").read_text())
+        if remedy and not is_control:
+            assert wait_until(lambda: "InvalidRecordException" in (directory / "mirror.log").read_text(), 45), "No record was refused"
+            for bootstrap in (source, target):
+                run_tool(migration, "configs", bootstrap, "--alter", "--topic", TOPIC, "--add-config", remedy[1])
+            mirror.terminate()
+            mirror.wait()
+            migration.start_mirror()
         is_complete = wait_until(lambda: count_records() == 2, 45, 3)
         exception_names = set(re.findall(r"Caused by: [\w.]+\.(\w+)", (directory / "mirror.log").read_text()))
         return int(not is_complete), f"{count_records()} of 2 records are copied: {exception_names=}"

@@ -1,7 +1,7 @@
 #!/bin/sh
 "exec" "${PYTHON:-python3}" "-B" "$0" "$@"
-# handbook-3: step 5 of docs/migration.md restarts MirrorMaker for one topic, 15 s after it has copied the last records of another.
-# The other topic's group has read to the end, so its switch must succeed and repeat nothing. --control leaves out step 5.
+# handbook-3: step 3 of docs/migration.md restarts MirrorMaker for one topic, 15 s after it has copied the last records of another.
+# The other topic's group has read to the end, so its switch must succeed and repeat nothing. --control leaves out step 3.
 import sys
 from pathlib import Path
 
@@ -39,6 +39,7 @@ def run_scenario(launcher, port, directory, is_control):
             return untranslated_count
 
         wait_until(lambda: count_untranslated() == 0, 120, 15)
+        assert wait_until(lambda: migration.run_command("check-copy", TOPIC).returncode == 0, 150), "check-copy did not succeed"
         result = migration.run_command("add-missing-offsets", GROUP_ID, TOPIC)
         untranslated_count = count_untranslated()
         return int(untranslated_count > 0), (f"{untranslated_count} of {PARTITION_COUNT} positions are missing or before the end. "

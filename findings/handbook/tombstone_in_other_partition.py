@@ -1,7 +1,7 @@
 #!/bin/sh
 "exec" "${PYTHON:-python3}" "-B" "$0" "$@"
 # handbook-2: the tombstones for a re-created topic in docs/migration.md are written with librdkafka's default partitioner, as by kcat.
-# --control writes each to its key's partition.
+# --control writes each to its key's partition. If the guide has reset-copy, that script writes them instead.
 import sys
 from pathlib import Path
 
@@ -38,10 +38,13 @@ def run_scenario(launcher, port, directory, is_control):
             for future in admin.delete_topics(TOPICS).values():
                 future.result()
         create_topics(150)
-        producer = Producer(create_config(target))
-        for partition, key in {(message.partition(), message.key()) for message in read_topic(target, OFFSETS_TOPIC, 25)}:
-            producer.produce(OFFSETS_TOPIC, None, key, partition if is_control else -1)
-        assert producer.flush(30) == 0, "The tombstones were not acknowledged"
+        if (directory / "bin/reset-copy").exists():
+            assert all(migration.run_command("reset-copy", topic).returncode == 0 for topic in TOPICS), "reset-copy failed"
+        else:
+            producer = Producer(create_config(target))
+            for partition, key in {(message.partition(), message.key()) for message in read_topic(target, OFFSETS_TOPIC, 25)}:
+                producer.produce(OFFSETS_TOPIC, None, key, partition if is_control else -1)
+            assert producer.flush(30) == 0, "The tombstones were not acknowledged"
         start_mirroring(migration)
         assert wait_until(lambda: all(149 in read_values(topic) for topic in TOPICS), 120), "The second copy did not reach the end"
         record_counts = {topic: len(read_values(topic)) for topic in TOPICS}

@@ -58,15 +58,15 @@ def start_mirroring(migration):
 
 
 def switch_topic(migration, mirror, end_offsets):
-    """Runs steps 2 to 5 for a group that has read to `end_offsets`, which have no gaps. Returns the running MirrorMaker."""
+    """Runs steps 2 to 4 for a group that has read to `end_offsets`, which have no gaps. Returns the running MirrorMaker."""
     assert wait_until(lambda: migration.run_command("check-copy", TOPIC).returncode == 0, 150), "check-copy did not succeed"
     assert wait_until(lambda: all(get_committed_offset(migration.cluster.bootstrap, partition) >= offset
                                   for partition, offset in enumerate(end_offsets)), 90), "The group's position was not copied"
-    assert migration.run_command("add-missing-offsets", GROUP_ID, TOPIC).returncode == 0, "add-missing-offsets failed"
     if (migration.directory / "bin/exclude-from-mirror").exists():  # An earlier guide has no such step.
         mirror.terminate()
         mirror.wait()
         assert migration.run_command("exclude-from-mirror", TOPIC, GROUP_ID).returncode == 0, "exclude-from-mirror failed"
         mirror = migration.start_mirror()
+    assert migration.run_command("add-missing-offsets", GROUP_ID, TOPIC).returncode == 0, "add-missing-offsets failed"
     print_line("The topic is switched")
     return mirror

@@ -5,7 +5,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 kafka, tidelog, *mirror_maker_command = sys.argv[1:]
@@ -57,7 +57,12 @@ for future in admin.delete_records([TopicPartition("purged", 1, 50)]).values():
 groups, positions = ["reader", "with space", "a,b"], [("a.b", 1, 50), ("a.b", 0, 0), ("purged", 1, 50), ("empty", 3, 0)]
 for group in groups:
     consumer = Consumer({**config, "group.id": group})
-    consumer.committed([TopicPartition("a.b", 0)], 30)
+    for _ in range(30):
+        try:
+            consumer.committed([TopicPartition("a.b", 0)], 30)
+            break
+        except KafkaException:  # Kafka answers NOT_COORDINATOR while it creates __consumer_offsets.
+            time.sleep(1)
     consumer.commit(offsets=[TopicPartition(*position) for position in positions], asynchronous=False)
 mirror_maker = subprocess.Popen(mirror_maker_command, stdout=open("mirror-maker.log", "w"), stderr=subprocess.STDOUT)
 time.sleep(45)

@@ -54,6 +54,7 @@ class MigrationGuideTest {
           "kafka-topics.sh", "tools.TopicCommand",
           "kafka-get-offsets.sh", "tools.GetOffsetShell",
           "kafka-console-consumer.sh", "tools.consumer.ConsoleConsumer",
+          "kafka-console-producer.sh", "tools.ConsoleProducer",
           "kafka-consumer-groups.sh", "tools.consumer.group.ConsumerGroupCommand",
           "connect-mirror-maker.sh", "connect.mirror.MirrorMaker");
 
@@ -81,6 +82,7 @@ class MigrationGuideTest {
     writeScript("check-copy", findBlocks(guide, "bash").get(0));
     writeScript("add-missing-offsets", findBlocks(guide, "bash").get(1));
     writeScript("exclude-from-mirror", findBlocks(guide, "bash").get(2));
+    writeScript("reset-copy", findBlocks(guide, "bash").getLast());
     Files.writeString(directory.resolve("mm2.properties"), findBlocks(guide, "properties").get(0));
     for (var tool : CLASS_BY_TOOL.entrySet()) {
       writeScript(
@@ -185,9 +187,8 @@ class MigrationGuideTest {
       assertTrue(check.getOutput().contains(topic + " was re-created"), check::toString);
     }
 
-    getResult(tidelogAdmin.deleteTopics(List.of("unrecorded", "emptied")).all());
-    deleteMirrorMakerPositions("emptied");
-    deleteMirrorMakerPositions("unrecorded");
+    assertExitCode(0, runScript("reset-copy", "emptied"));
+    assertExitCode(0, runScript("reset-copy", "unrecorded"));
     startMirrorMaker();
     waitForCopies("unrecorded", "emptied");
     assertEquals(
@@ -249,6 +250,60 @@ class MigrationGuideTest {
             .value());
   }
 
+  @Test
+  void comparesTheClustersInsteadOfTrustingMirrorMaker() throws IOException {
+    createTopic(EVENTS.topic(), RECORD_COUNT);
+    assertExitCode(0, runScript("prepare-cluster"));
+    startMirrorMaker();
+    waitForCopy(EVENTS.topic());
+    stopMirrorMaker();
+    assertGroupsAtTheEndGetTheRecordedEnd();
+    assertDifferingCopiesAreRefused();
+  }
+
+  private void assertGroupsAtTheEndGetTheRecordedEnd() {
+    long copiedEnd;
+    try (var consumer = createConsumer(cluster.getBootstrap(), Map.of("group.id", "outdated"))) {
+      copiedEnd = consumer.endOffsets(List.of(EVENTS)).get(EVENTS);
+      consumer.commitSync(Map.of(EVENTS, new OffsetAndMetadata(2 * copiedEnd)));
+    }
+    try (var producer = createProducer(cluster.getBootstrap(), Map.of())) {
+      getResult(producer.send(new ProducerRecord<>(EVENTS.topic(), "after the switch")));
+    }
+    for (String group : List.of("outdated", "untranslated,with-comma")) {
+      commitOnKafka(group, RECORD_COUNT);
+      assertExitCode(0, runScript("add-missing-offsets", group, EVENTS.topic()));
+      assertEquals(copiedEnd, getMirroredOffset(group), group);
+    }
+  }
+
+  private void assertDifferingCopiesAreRefused() throws IOException {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, EVENTS.topic());
+    setConfig(topic, "retention.ms", "86400000");
+    assertCopyIsRefused("settings of " + EVENTS.topic() + " differ");
+    setConfig(topic, "retention.ms", "604800000");
+
+    writeTombstonesToAnotherPartition(EVENTS.topic());
+    assertCopyIsRefused("in two partitions");
+
+    getResult(kafkaAdmin.deleteTopics(List.of(EVENTS.topic())).all());
+    createTopic(EVENTS.topic(), RECORD_COUNT);
+    Files.writeString(directory.resolve("kafka-topics.txt"), "");
+    assertCopyIsRefused("first records differ");
+  }
+
+  /** Repeats check-copy, because a run whose reads time out fails with another message. */
+  private void assertCopyIsRefused(String expectedMessage) {
+    Polling.waitUntil(
+        "check-copy reports: " + expectedMessage,
+        TIMEOUT,
+        () -> {
+          CommandRun check = runScript("check-copy", EVENTS.topic());
+          assertExitCode(1, check);
+          return check.toString().contains(expectedMessage);
+        });
+  }
+
   private void setConfig(ConfigResource resource, String name, String value) {
     var operation = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
     getResult(tidelogAdmin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all());
@@ -260,7 +315,7 @@ class MigrationGuideTest {
         .toList();
   }
 
-  private void deleteMirrorMakerPositions(String topic) {
+  private void writeTombstonesToAnotherPartition(String topic) {
     String offsetsTopic = "mm2-offsets.kafka.internal";
     try (var consumer = createConsumer(cluster.getBootstrap(), Map.of());
         var producer = createProducer(cluster.getBootstrap(), Map.of())) {
@@ -272,7 +327,9 @@ class MigrationGuideTest {
       consumer.seekToBeginning(partitions);
       for (var record : pollToEnd(consumer, consumer.endOffsets(partitions)::get)) {
         if (record.key().contains('"' + topic + '"')) {
-          getResult(producer.send(new ProducerRecord<>(offsetsTopic, record.key(), null)));
+          int partition = (record.partition() + 1) % partitions.size();
+          getResult(
+              producer.send(new ProducerRecord<>(offsetsTopic, partition, record.key(), null)));
         }
       }
     }
