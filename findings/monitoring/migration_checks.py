@@ -35,6 +35,7 @@ def run_transaction(topic, outcome):
 
 def run_script(name, argument):
     os.mkdir(f"{name}-{argument}")
+    os.symlink("../copied-ends", f"{name}-{argument}/copied-ends")
     result = subprocess.run(["timeout", "100", name, argument], capture_output=True, text=True, cwd=f"{name}-{argument}")
     print(name, argument, result.returncode, repr(result.stdout[-200:]), flush=True)
     return result.returncode == 0
@@ -77,8 +78,9 @@ admin.delete_topics(["recreated"])["recreated"].result()
 time.sleep(1)
 admin.create_topics([NewTopic("recreated", 12, 1)])["recreated"].result()
 send_values(Producer(config), "recreated", 20)
+os.mkdir("copied-ends")
 with ThreadPoolExecutor(10) as executor:
-    topic_results = executor.map(lambda topic: run_script("check-copy", topic) == IS_COPIED[topic], IS_COPIED)
+    topic_results = list(executor.map(lambda topic: run_script("check-copy", topic) == IS_COPIED[topic], IS_COPIED))
     group_results = executor.map(check_group, groups)
     mismatches = [name for name, is_correct in zip([*IS_COPIED, *groups], [*topic_results, *group_results]) if not is_correct]
 print(f"{'BUG' if mismatches else 'HOLDS'}: {mismatches=}")
