@@ -6,5 +6,12 @@
 
 **Partly fixed.** The reserve was undone. Since the fix of survivors-1, run lists do not count against the third. A third that is full without them is the remaining case of capacity-2, which has the test.
 
-`findings/survivors/backlog-disables-coordinator-reserve` exits with 2, because it requires `tidelog_log_state_bytes` to be within the former reserve. In one run without that precondition,
-all coordinators were served after 3 s.
+**Test.** `findings/survivors/backlog-disables-coordinator-reserve`. All coordinators are served after 3 s.
+
+**The script's precondition** was wrong after the fix of survivors-1, and the independent check of that fix replaced it. The script writes until
+`tidelog_log_state_bytes` exceeds the third, and requires an excess below 300,000 bytes. That metric now includes 32 bytes for each partition with a
+backlog, so the first round of records raised it by 955,648 bytes. The script then stopped writing before any run was packed, and exited with 2.
+
+Removing the upper bound would have kept that smaller backlog. The script instead measures the first round's growth, which was 0 before the fix, and
+subtracts it. The bounds, the workload, the timing and the verdict are thus the original ones. It passes with an excess of 175,251 bytes, and
+the fix's parent commit still fails with 167,027: 25 coordinators have no leader after 43 s.
