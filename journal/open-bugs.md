@@ -14,7 +14,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | adapters-1 | Tried without success: see [adapters-1.md](adapters-1.md) | `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove` |
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
 | audit-5 | See the proof in [audit-5.md](audit-5.md) | `findings/audit/close_commits_undelivered_records.py` |
-| pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceAnUnknownClientHasReusedOne` |
+| pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |
 | J35 | See [J35.md](J35.md) | `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` |
 | revocation-2 | See the proof in [revocation-2.md](revocation-2.md) | `findings/revocation/commit_while_command_waits.py` |
@@ -23,7 +23,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J40 | See [J40.md](J40.md) | `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks` |
 | coordinators-3 | See [coordinators-3.md](coordinators-3.md) | `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone` |
 | J13 | See [J13.md](J13.md) | `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim` |
-| clients-1 | See [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesRestartOfUnknownClientWithinTheLastFiveBatches` |
+| invariants-3, clients-1 | Fixed as reported: see [invariants-3.md](invariants-3.md) and [clients-1.md](clients-1.md) | `SequenceRestartTest.refusesReusedSequenceAfterTheStoredBatchIsDeleted` |
 | J14 | See [J14.md](J14.md) | `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName` |
 | recovery-5 | See [recovery-5.md](recovery-5.md) | `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` |
 | bucket-5 | Partly fixed: see [bucket-5.md](bucket-5.md) | `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` |

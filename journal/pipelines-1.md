@@ -34,6 +34,6 @@ The guard is inactive if the failed send went to another broker.
 **Fix.** `AppendTimeLookups` compares Sarama's apparent duplicates with the stored batches, and a difference activates the guard. It ignores timestamps,
 which Sarama renews after a disconnect. A duplicate whose offset is unknown gets a sequence error, as on Kafka.
 
-**Cost.** For all versions of Sarama, a retry of a stored batch takes one read, or 5 s if that is unreadable. One whose offset is unknown fails although it is stored.
+**Cost.** For all versions of Sarama, a retry of a stored batch takes one read, and gets a retriable error if that is unreadable. One whose offset is unknown fails although it is stored.
 
 **Tests.** `SequenceRestartTest.refusesSaramaSequenceFromAnEarlierEpoch` and `acknowledgesSaramaRetryWithNewTimestamps`.
