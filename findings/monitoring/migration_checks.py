@@ -5,7 +5,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 kafka, tidelog, *mirror_maker_command = sys.argv[1:]
@@ -35,6 +35,7 @@ def run_transaction(topic, outcome):
 
 def run_script(name, argument):
     os.mkdir(f"{name}-{argument}")
+    os.symlink("../copied-ends", f"{name}-{argument}/copied-ends")
     result = subprocess.run(["timeout", "100", name, argument], capture_output=True, text=True, cwd=f"{name}-{argument}")
     print(name, argument, result.returncode, repr(result.stdout[-200:]), flush=True)
     return result.returncode == 0
@@ -57,7 +58,12 @@ for future in admin.delete_records([TopicPartition("purged", 1, 50)]).values():
 groups, positions = ["reader", "with space", "a,b"], [("a.b", 1, 50), ("a.b", 0, 0), ("purged", 1, 50), ("empty", 3, 0)]
 for group in groups:
     consumer = Consumer({**config, "group.id": group})
-    consumer.committed([TopicPartition("a.b", 0)], 30)
+    for _ in range(30):
+        try:
+            consumer.committed([TopicPartition("a.b", 0)], 30)
+            break
+        except KafkaException:  # Kafka answers NOT_COORDINATOR while it creates __consumer_offsets.
+            time.sleep(1)
     consumer.commit(offsets=[TopicPartition(*position) for position in positions], asynchronous=False)
 mirror_maker = subprocess.Popen(mirror_maker_command, stdout=open("mirror-maker.log", "w"), stderr=subprocess.STDOUT)
 time.sleep(45)
@@ -72,8 +78,9 @@ admin.delete_topics(["recreated"])["recreated"].result()
 time.sleep(1)
 admin.create_topics([NewTopic("recreated", 12, 1)])["recreated"].result()
 send_values(Producer(config), "recreated", 20)
+os.mkdir("copied-ends")
 with ThreadPoolExecutor(10) as executor:
-    topic_results = executor.map(lambda topic: run_script("check-copy", topic) == IS_COPIED[topic], IS_COPIED)
+    topic_results = list(executor.map(lambda topic: run_script("check-copy", topic) == IS_COPIED[topic], IS_COPIED))
     group_results = executor.map(check_group, groups)
     mismatches = [name for name, is_correct in zip([*IS_COPIED, *groups], [*topic_results, *group_results]) if not is_correct]
 print(f"{'BUG' if mismatches else 'HOLDS'}: {mismatches=}")

@@ -9,6 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a Produce request and its outcome. Reused with its {@link ProduceOperation}. */
 final class ProduceEntry {
+  /** The result of comparing {@link #duplicateBatch} with the stored batch. */
+  enum ContentComparison {
+    /** None is needed, or the stored records are deleted or compacted. */
+    NONE,
+    /** In a resolved request, the read has failed or timed out. */
+    PENDING,
+    EQUAL,
+    DIFFERENT
+  }
+
   static final long NO_COMMIT = Long.MIN_VALUE;
 
   WireTopic topic;
@@ -52,6 +62,11 @@ final class ProduceEntry {
 
   /** Whether {@link AppendTimeLookups} has yet to compare the batch with the stored one. */
   boolean needsRecordComparison;
+
+  /** A copy of an apparent duplicate that is compared with the stored batch without timestamps. */
+  byte @Nullable [] duplicateBatch;
+
+  ContentComparison contentComparison = ContentComparison.NONE;
 
   boolean transactional;
 
@@ -97,6 +112,8 @@ final class ProduceEntry {
     logAppendTimeMs = -1;
     needsStoredAppendTime = false;
     needsRecordComparison = false;
+    duplicateBatch = null;
+    contentComparison = ContentComparison.NONE;
     logStartOffset = -1;
   }
 
@@ -108,6 +125,12 @@ final class ProduceEntry {
     logAppendTimeMs = -1;
     needsStoredAppendTime = false;
     needsRecordComparison = false;
+    duplicateBatch = null;
+    contentComparison = ContentComparison.NONE;
+  }
+
+  boolean needsStoredBatch() {
+    return needsStoredAppendTime || needsRecordComparison || duplicateBatch != null;
   }
 
   void rejectBatch(BatchRejectedException rejection) {
