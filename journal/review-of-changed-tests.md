@@ -94,3 +94,14 @@ An independent check read the change of `c340347d` to `findings/losses/commit_at
 | Was the old script wrong? | Yes. It required `abandon-wal` to succeed during the cut, which nothing promises, so it reported a safe refusal as inconclusive |
 | Is the new one as strict? | Yes, for a commit after the command's success. The faults, the delay of 5 s and the comparison are the same. It accepts only a refusal that names the isolated WAL, none with `--control`, and then requires success. In one run each, it showed the bug on the commit's parent and passed on `a720792c` |
 | What changed in its timing? | The first command has 30 s instead of 600 s. **With the fix, the cut ends before the commit,** so no commit reaches an isolated coordinator. One that does still stores half a transaction: [revocation-2](../findings/revocation.md) |
+
+## `59fbc6d2`: topic ids for stored offsets
+
+An [independent check](../findings/assignors.md) read these changes.
+
+| Change | Verdict |
+|---|---|
+| `hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove` runs the migration's timer instead of the cleanup, and must pass | Stricter. Its assertion is the same, and fails if no timer was scheduled. Both versions let background work run before the second load |
+| `hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel` becomes the expected failure | Accepted. It shows one of the three remaining cases; the time before a batch and a broker above 15/16 of its limit have no expected failure |
+| `ShardFixture` records timers and has a feature level; the shard of `GroupStateLimitTest` is loaded and active | As strict. Timers run only on request, the default level is the same, and no assertion or limit changed |
+| `FakeLog`, `FakeGroupBudget`, `EmbeddedGroups`, `ScheduledGroupCoordinator` | They only adapt to new signatures |

@@ -1,7 +1,7 @@
 #!/bin/sh
 "exec" "${PYTHON:-python3}" "-B" "$0" "$@"
 # After a move of the coordinator, kcat with only "roundrobin" joins a librdkafka consumer with the default "range,roundrobin".
-# kcat must keep running. It needs an early librdkafka, such as Debian 12's 2.0.2. --control omits the move.
+# kcat must keep running.
 import subprocess
 import time
 
