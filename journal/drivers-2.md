@@ -4,8 +4,7 @@
 
 **Cause.** A classic group's record is written only at the end of a rebalance.
 
-**Fix.** `LoadedTimers` stores the member's timer as expired until then, so the next coordinator removes it after 1 s. That takes 12 bytes. Rewriting the group's record, as
-[invariants-7](invariants-7.md) does, would write the whole group for every consumer that closes.
+**Fix.** `LoadedTimers` stores the member's timer as expired until then, so the next coordinator removes it after 1 s. That takes 12 bytes.
 
 **Limits.** The write follows the response in the next event. It needs feature level 1, and fewer than 4,096 such timers in the offsets partition. Otherwise the member expires after its session timeout.
 

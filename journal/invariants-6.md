@@ -4,9 +4,9 @@
 
 **Cause.** In a rebalance, Kafka gives a static member a new member id, but stores it only with the leader's SyncGroup. The next coordinator loaded the old id.
 
-**Fix.** `StaticMemberRecords` stores the id in a copy of the last generation's record, and the JoinGroup response waits for that write.
-The format is unchanged. Storing the group's current state instead would make the next coordinator load an unfinished generation as stable.
+**Fix.** `DepartedMembers` stores the replaced member as expired, as for [drivers-2](drivers-2.md), whose limits and cost apply. The next coordinator releases its instance id, so the
+successor gets `UNKNOWN_MEMBER_ID` and joins again.
 
-**Cost.** One record of the group for each such restart, as Kafka writes for a restart in a stable group. The record stays in memory, and shares its arrays with the members.
+**Failed attempt.** Storing the new id in a copy of the group's record caused [assignors-2](assignors-2.md).
 
-**Tests.** `StaticMemberRecordsTest` and `findings/invariants/move_fences_static_member.py`.
+**Tests.** `DepartedMembersTest` and `findings/invariants/move_fences_static_member.py`.

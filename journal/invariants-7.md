@@ -4,9 +4,6 @@
 
 **Cause.** As in [invariants-6](invariants-6.md), the change was stored only at the rebalance's end.
 
-**Fix.** Before the response, `StaticMemberRecords` stores the member with a session timeout of 1 ms. A coordinator that loads it expires it and rebalances.
-Omitting the member would leave a stable group with unassigned partitions.
+**Fix.** That of invariants-6. The next coordinator expires the member after 1 s, and rebalances.
 
-[drivers-2](drivers-2.md) is the same mistake for dynamic members.
-
-**Tests.** `StaticMemberRecordsTest` and `findings/invariants/move_restores_removed_member.py`.
+**Tests.** `DepartedMembersTest` and `findings/invariants/move_restores_removed_member.py`.

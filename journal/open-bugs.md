@@ -88,6 +88,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
 | acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
 | positions-2 | See the proof in [positions-2.md](positions-2.md) | `findings/positions/assignment_stalls_after_kill.py` |
+| followup-3, assignors-4 | Fixed as reported. For static members the fix was undone: see [followup-3.md](followup-3.md) | `ClassicProtocolsTest.admitsAMemberWithTheSecondProtocolOfALoadedStaticMember` |
 | levels-1 | Fixed as reported: see [levels-1.md](levels-1.md) | `GroupCoordinatorTest.expiresASilentMemberAtTheInitialFeatureLevel` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |

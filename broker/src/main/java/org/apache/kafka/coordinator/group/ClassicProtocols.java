@@ -17,14 +17,12 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 final class ClassicProtocols {
   /** May be incomplete, because a group's record stores only the selected protocol. */
   private static final class LoadedProtocols extends JoinGroupRequestProtocolCollection {
-    void addMissingProtocols(JoinGroupRequestProtocolCollection protocols) {
+    LoadedProtocols(JoinGroupRequestProtocolCollection protocols) {
       for (var protocol : protocols) {
-        if (find(protocol.name()) == null) {
-          add(
-              new JoinGroupRequestData.JoinGroupRequestProtocol()
-                  .setName(protocol.name())
-                  .setMetadata(protocol.metadata()));
-        }
+        add(
+            new JoinGroupRequestData.JoinGroupRequestProtocol()
+                .setName(protocol.name())
+                .setMetadata(protocol.metadata()));
       }
     }
   }
@@ -34,16 +32,18 @@ final class ClassicProtocols {
   /** The mark lasts until a JoinGroup replaces the member's protocols. */
   static void markMembersAsLoaded(ClassicGroup group) {
     for (ClassicGroupMember member : group.allMembers()) {
-      var protocols = new LoadedProtocols();
-      protocols.addMissingProtocols(member.supportedProtocols());
-      member.setSupportedProtocols(protocols);
+      member.setSupportedProtocols(new LoadedProtocols(member.supportedProtocols()));
     }
   }
 
-  /** Returns whether only the protocols of loaded members conflict with {@code request}. */
+  /**
+   * Returns whether only the protocols of loaded members conflict with {@code request}. A group
+   * with static members is excluded, because a rebalance would wait for a stopped one.
+   */
   static boolean conflictsOnlyWithLoadedMembers(ClassicGroup group, JoinGroupRequestData request) {
     return group.protocolType().filter(request.protocolType()::equals).isPresent()
         && !group.supportsProtocols(request.protocolType(), request.protocols())
+        && group.allMembers().stream().noneMatch(ClassicGroupMember::isStaticMember)
         && group.allMembers().stream().anyMatch(ClassicProtocols::isLoadedMember)
         && hasCommonProtocolWithJoinedMembers(group, request);
   }
@@ -57,29 +57,6 @@ final class ClassicProtocols {
       }
     }
     return !names.isEmpty();
-  }
-
-  /**
-   * Adds the protocols of {@code request} to the loaded member that it replaces, whose own
-   * JoinGroup will never arrive. Only the first request does, which bounds their memory.
-   */
-  static void extendPredecessorProtocols(ClassicGroup group, JoinGroupRequestData request) {
-    String instanceId = request.groupInstanceId();
-    String memberId =
-        instanceId != null && group.hasStaticMember(instanceId)
-            ? group.staticMemberId(instanceId)
-            : request.memberId();
-    if (!group.hasMember(memberId)) {
-      return;
-    }
-    ClassicGroupMember member = group.member(memberId);
-    if (isLoadedMember(member) && member.supportedProtocols().size() == 1) {
-      var protocols = new LoadedProtocols();
-      protocols.addMissingProtocols(member.supportedProtocols());
-      protocols.addMissingProtocols(request.protocols());
-      group.updateMember(
-          member, protocols, member.rebalanceTimeoutMs(), member.sessionTimeoutMs(), null);
-    }
   }
 
   /**

@@ -31,7 +31,6 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
-import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
@@ -52,7 +51,6 @@ final class CorrectedShard extends GroupCoordinatorShard {
   private final GroupSizes sizes;
   private final GroupBudget budget;
   private final OffsetTopicIdMigration topicIdMigration;
-  private final StaticMemberRecords staticMembers;
   private final int partitionIndex;
 
   CorrectedShard(
@@ -67,8 +65,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
       CoordinatorMetricsShard shardMetrics,
       GroupSizes sizes,
       GroupBudget budget,
-      OffsetTopicIdMigration topicIdMigration,
-      StaticMemberRecords staticMembers) {
+      OffsetTopicIdMigration topicIdMigration) {
     super(logContext, groups, offsets, time, periodicTimer, config, metrics, shardMetrics);
     this.groups = groups;
     this.offsets = offsets;
@@ -77,7 +74,6 @@ final class CorrectedShard extends GroupCoordinatorShard {
     this.sizes = sizes;
     this.budget = budget;
     this.topicIdMigration = topicIdMigration;
-    this.staticMembers = staticMembers;
     partitionIndex = shardMetrics.topicPartition().partition();
     timer.setWrapper(
         operation -> {
@@ -88,6 +84,11 @@ final class CorrectedShard extends GroupCoordinatorShard {
 
   @Override
   public void onLoaded(CoordinatorMetadataImage image) {
+    for (String groupId : groups.groupIds()) {
+      if (groups.group(groupId) instanceof ClassicGroup group) {
+        DepartedMembers.releaseInstanceIds(loadedTimers, group);
+      }
+    }
     loadedTimers.loadTimers(() -> super.onLoaded(image));
     offsets.resolveMissingTopicIds(image);
     topicIdMigration.startMigration(image);
@@ -181,20 +182,14 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> classicGroupLeave(
       AuthorizableRequestContext context, LeaveGroupRequestData request) {
-    return runOperation(request.groupId(), () -> leaveGroup(context, request));
-  }
-
-  private CoordinatorResult<LeaveGroupResponseData, CoordinatorRecord> leaveGroup(
-      AuthorizableRequestContext context, LeaveGroupRequestData request) {
-    ClassicGroup group = findClassicGroup(request.groupId());
-    var result = super.classicGroupLeave(context, request);
-    if (group != null && result.records().isEmpty()) {
-      result.response().members().stream()
-          .filter(
-              member -> member.errorCode() == Errors.NONE.code() && !member.memberId().isEmpty())
-          .forEach(member -> loadedTimers.addDeparture(request.groupId(), member.memberId()));
-    }
-    return staticMembers.storeChanges(group, result, new CompletableFuture<>());
+    return runOperation(
+        request.groupId(),
+        () ->
+            DepartedMembers.recordDepartures(
+                loadedTimers,
+                findClassicGroup(request.groupId()),
+                request.members(),
+                () -> super.classicGroupLeave(context, request)));
   }
 
   /**
@@ -216,10 +211,21 @@ final class CorrectedShard extends GroupCoordinatorShard {
     }
     if (request.memberId().isEmpty() || !needsConversion(request.groupId())) {
       requireStaticMemberCapacity(request);
+      var member =
+          new LeaveGroupRequestData.MemberIdentity()
+              .setMemberId(request.memberId())
+              .setGroupInstanceId(request.groupInstanceId());
       var result =
           runOperation(
               request.groupId(),
-              () -> joinGroup(context, request, response, topologyCleanupHandled));
+              () ->
+                  DepartedMembers.recordDepartures(
+                      loadedTimers,
+                      group,
+                      List.of(member),
+                      () ->
+                          super.classicGroupJoin(
+                              context, request, response, topologyCleanupHandled)));
       if (!result.replayRecords()) {
         result.records().forEach(offsets.getEmptyGroupTimes()::replayRecord);
       }
@@ -228,35 +234,12 @@ final class CorrectedShard extends GroupCoordinatorShard {
     return refuseJoin(request, response, Errors.UNKNOWN_MEMBER_ID);
   }
 
-  /** A restarted static member learns its new member id only once that is stored. */
-  private CoordinatorResult<Boolean, CoordinatorRecord> joinGroup(
-      AuthorizableRequestContext context,
-      JoinGroupRequestData request,
-      CompletableFuture<JoinGroupResponseData> response,
-      boolean topologyCleanupHandled) {
-    if (request.groupInstanceId() == null || !request.memberId().isEmpty()) {
-      return super.classicGroupJoin(context, request, response, topologyCleanupHandled);
-    }
-    var pendingResponse = new CompletableFuture<JoinGroupResponseData>();
-    var appendFuture = new CompletableFuture<Void>();
-    // If the append fails, GroupCoordinatorService completes the response with the error.
-    var _ = pendingResponse.thenAcceptBoth(appendFuture, (data, _) -> response.complete(data));
-    return staticMembers.storeChanges(
-        findClassicGroup(request.groupId()),
-        super.classicGroupJoin(context, request, pendingResponse, topologyCleanupHandled),
-        appendFuture);
-  }
-
   /**
    * Makes the loaded members rejoin if {@code request} depends on their protocols, and returns
    * whether it does.
    */
   private boolean requestLoadedMembersProtocols(ClassicGroup group, JoinGroupRequestData request) {
     if (!ClassicProtocols.conflictsOnlyWithLoadedMembers(group, request)) {
-      return false;
-    }
-    ClassicProtocols.extendPredecessorProtocols(group, request);
-    if (group.supportsProtocols(request.protocolType(), request.protocols())) {
       return false;
     }
     if (group.canRebalance()) {
@@ -317,16 +300,8 @@ final class CorrectedShard extends GroupCoordinatorShard {
   }
 
   private void trackStoredMembers(CoordinatorRecord record) {
-    staticMembers.replayRecord(record);
     if (record.key() instanceof GroupMetadataKey key) {
-      ClassicGroup group = findClassicGroup(key.group());
-      // A record of StaticMemberRecords still has the departed members.
-      if (group == null
-          || record.value() == null
-          || ((GroupMetadataValue) record.value().message())
-              .members().stream().allMatch(member -> group.hasMember(member.memberId()))) {
-        loadedTimers.removeDepartures(key.group());
-      }
+      loadedTimers.removeDepartures(key.group());
     }
   }
 

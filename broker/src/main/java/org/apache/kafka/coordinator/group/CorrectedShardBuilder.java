@@ -141,7 +141,6 @@ final class CorrectedShardBuilder
             timer,
             featureLevel,
             () -> budget.hasSpareCapacity(partitionIndex),
-            topicIdLookup),
-        new StaticMemberRecords(snapshots));
+            topicIdLookup));
   }
 }

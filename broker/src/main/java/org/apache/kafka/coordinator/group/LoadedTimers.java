@@ -39,8 +39,7 @@ final class LoadedTimers {
     int elapsedMs;
 
     LoadedTimer(String key, int timeoutMs) {
-      keyHash =
-          UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+      keyHash = hashKey(key);
       this.timeoutMs = timeoutMs;
     }
 
@@ -115,6 +114,14 @@ final class LoadedTimers {
           WRITE_KEY, WRITE_DELAY_MS, TimeUnit.MILLISECONDS, true, this::storeTimers);
       scheduleTick();
     }
+  }
+
+  int getStoredElapsedMs(String key) {
+    return stored.get().getOrDefault(hashKey(key), 0);
+  }
+
+  private static long hashKey(String key) {
+    return UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
   void addDeparture(String groupId, String memberId) {

@@ -1,6 +1,5 @@
 package org.apache.kafka.coordinator.group;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -22,7 +21,7 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 
-/** Sends the requests of static classic members to a shard. */
+/** Sends the requests of classic members to a shard. */
 final class ClassicGroupClient {
   private static final byte[] SUBSCRIPTION =
       Utils.toArray(
@@ -30,15 +29,14 @@ final class ClassicGroupClient {
   private static final byte[] ASSIGNMENT =
       Utils.toArray(ConsumerProtocol.serializeAssignment(new Assignment(List.of())));
 
-  final List<CompletableFuture<Void>> pendingAppends = new ArrayList<>();
-  boolean delaysAppends;
+  boolean usesStaticMembers = true;
   private final ShardFixture fixture;
 
   ClassicGroupClient(ShardFixture fixture) {
     this.fixture = fixture;
   }
 
-  /** Each member's instance id equals its member id. */
+  /** A static member's instance id equals its member id. */
   void loadGroup(String... memberIds) {
     var value =
         new GroupMetadataValue()
@@ -52,7 +50,7 @@ final class ClassicGroupClient {
                         memberId ->
                             new GroupMetadataValue.MemberMetadata()
                                 .setMemberId(memberId)
-                                .setGroupInstanceId(memberId)
+                                .setGroupInstanceId(usesStaticMembers ? memberId : null)
                                 .setSessionTimeout(10_000)
                                 .setSubscription(SUBSCRIPTION)
                                 .setAssignment(ASSIGNMENT))
@@ -128,9 +126,7 @@ final class ClassicGroupClient {
 
   private void storeRecords(CoordinatorResult<?, CoordinatorRecord> result) {
     fixture.storeRecords(result);
-    if (delaysAppends) {
-      pendingAppends.add(result.appendFuture());
-    } else if (result.appendFuture() != null) {
+    if (result.appendFuture() != null) {
       result.appendFuture().complete(null);
     }
   }

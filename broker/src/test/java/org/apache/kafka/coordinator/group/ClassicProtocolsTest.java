@@ -2,6 +2,7 @@ package org.apache.kafka.coordinator.group;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.common.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -13,34 +14,46 @@ class ClassicProtocolsTest {
 
   @Test
   void admitsAMemberWithTheSecondProtocolOfALoadedMember() {
+    client.usesStaticMembers = false;
     client.loadGroup("a");
 
-    assertError(Errors.COORDINATOR_LOAD_IN_PROGRESS, client.joinGroup("", "b", "sticky"));
-    var _ = client.joinGroup("a", "a", "range", "sticky");
+    assertError(Errors.COORDINATOR_LOAD_IN_PROGRESS, client.joinGroup("", null, "sticky"));
+    var _ = client.joinGroup("a", null, "range", "sticky");
     var response = client.joinGroup("", "b", "sticky");
-    var _ = client.joinGroup("a", "a", "range", "sticky");
+    var _ = client.joinGroup("a", null, "range", "sticky");
 
     assertEquals("sticky", response.resultNow().protocolName());
   }
 
   @Test
   void refusesAnUnsupportedProtocolOnceTheLoadedMembersHaveRejoined() {
+    client.usesStaticMembers = false;
     client.loadGroup("a");
 
-    assertError(Errors.COORDINATOR_LOAD_IN_PROGRESS, client.joinGroup("", "b", "sticky"));
-    var _ = client.joinGroup("a", "a", "range");
+    assertError(Errors.COORDINATOR_LOAD_IN_PROGRESS, client.joinGroup("", null, "sticky"));
+    var _ = client.joinGroup("a", null, "range");
 
-    assertError(Errors.INCONSISTENT_GROUP_PROTOCOL, client.joinGroup("", "b", "sticky"));
+    assertError(Errors.INCONSISTENT_GROUP_PROTOCOL, client.joinGroup("", null, "sticky"));
   }
 
   @Test
-  void doesNotWaitForThePredecessorOfAStaticMember() {
+  void startsNoRebalanceThatWouldWaitForAStoppedStaticMember() {
     client.loadGroup("a", "b");
 
-    assertError(Errors.COORDINATOR_LOAD_IN_PROGRESS, client.joinGroup("", "b", "sticky"));
-    var _ = client.joinGroup("a", "a", "range", "sticky");
+    var _ = client.joinGroup("", "b", "unknown");
 
-    assertEquals("sticky", client.joinGroup("", "b", "sticky").resultNow().protocolName());
+    assertEquals(Errors.NONE, client.syncGroup("a", 1, "range"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "followup-3")
+  void admitsAMemberWithTheSecondProtocolOfALoadedStaticMember() {
+    client.loadGroup("a");
+    int generationId = client.joinGroup("a", "a", "range", "sticky").resultNow().generationId();
+    var _ = client.syncGroup("a", generationId, "range");
+    fixture.expireOffsets(0);
+
+    assertError(Errors.MEMBER_ID_REQUIRED, client.joinGroup("", null, "sticky"));
   }
 
   @Test

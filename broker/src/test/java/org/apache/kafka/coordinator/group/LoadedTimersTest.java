@@ -9,7 +9,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class LoadedTimersTest {
-  private static final String WRITE_TIMER_KEY = "store-loaded-timers";
+  static final String WRITE_TIMER_KEY = "store-loaded-timers";
 
   private final ShardFixture fixture = new ShardFixture();
   private final ClassicGroupClient client = new ClassicGroupClient(fixture);

@@ -1,0 +1,76 @@
+package org.apache.kafka.coordinator.group;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka stores a classic member's removal, or its replacement during a rebalance, only at the
+ * rebalance's end, so a move would undo it. This stores it in {@link LoadedTimers} meanwhile.
+ */
+final class DepartedMembers {
+  private DepartedMembers() {}
+
+  /** Runs {@code operation}, and records those of {@code members} that it removes or replaces. */
+  static <T> CoordinatorResult<T, CoordinatorRecord> recordDepartures(
+      LoadedTimers timers,
+      @Nullable ClassicGroup group,
+      List<MemberIdentity> members,
+      Supplier<CoordinatorResult<T, CoordinatorRecord>> operation) {
+    if (group == null) {
+      return operation.get();
+    }
+    List<String> memberIds =
+        members.stream()
+            .map(member -> resolveMemberId(group, member))
+            .filter(group::hasMember)
+            .distinct()
+            .toList();
+    var result = operation.get();
+    if (result.records().isEmpty()) {
+      memberIds.stream()
+          .filter(memberId -> !group.hasMember(memberId))
+          .forEach(memberId -> timers.addDeparture(group.groupId(), memberId));
+    }
+    return result;
+  }
+
+  private static String resolveMemberId(ClassicGroup group, MemberIdentity member) {
+    String instanceId = member.groupInstanceId();
+    return instanceId != null && group.hasStaticMember(instanceId)
+        ? group.staticMemberId(instanceId)
+        : member.memberId();
+  }
+
+  /**
+   * Makes the departed static members of a loaded group dynamic, so that they do not fence their
+   * successors. They stay until their expiry, which starts a rebalance.
+   */
+  static void releaseInstanceIds(LoadedTimers timers, ClassicGroup group) {
+    for (ClassicGroupMember member : List.copyOf(group.allMembers())) {
+      if (member.isStaticMember()
+          && timers.getStoredElapsedMs(
+                  GroupMetadataManager.classicGroupHeartbeatKey(group.groupId(), member.memberId()))
+              >= member.sessionTimeoutMs()) {
+        group.remove(member.memberId());
+        group.add(
+            new ClassicGroupMember(
+                member.memberId(),
+                Optional.empty(),
+                member.clientId(),
+                member.clientHost(),
+                member.rebalanceTimeoutMs(),
+                member.sessionTimeoutMs(),
+                member.protocolType(),
+                member.supportedProtocols(),
+                member.assignment()));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package org.apache.kafka.coordinator.group;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.junit.jupiter.api.Test;
+
+class DepartedMembersTest {
+  private final ShardFixture fixture = new ShardFixture();
+  private final ClassicGroupClient client = new ClassicGroupClient(fixture);
+
+  @Test
+  void doesNotFenceAMemberThatRestartedInARebalanceBeforeAMove() {
+    client.loadGroup("a", "b");
+    var _ = client.joinGroup("a", "a", "range");
+    String memberId = client.joinGroup("", "b", "range").resultNow().memberId();
+
+    moveCoordinator();
+
+    assertEquals(Errors.UNKNOWN_MEMBER_ID, getJoinError(memberId, "b"));
+    assertEquals(Errors.FENCED_INSTANCE_ID, getJoinError("former", "a"));
+  }
+
+  @Test
+  void storesRemovalsWithoutRewritingTheGroup() {
+    client.loadGroup("a", "b", "c");
+
+    client.removeMember("a");
+    client.removeMember("b");
+    fixture.runTimer(LoadedTimersTest.WRITE_TIMER_KEY);
+
+    assertEquals(2, fixture.records.size());
+    var message =
+        assertInstanceOf(LoadedTimersMessage.class, fixture.records.getLast().value().message());
+    assertEquals(2, message.elapsedMsByKeyHash().size());
+  }
+
+  @Test
+  void storesNothingForANewInstanceOrAnUnknownOne() {
+    client.loadGroup("a");
+
+    var _ = client.joinGroup("", "b", "range");
+    client.removeMember("c");
+    fixture.runTimer(LoadedTimersTest.WRITE_TIMER_KEY);
+
+    assertEquals(1, fixture.records.size());
+  }
+
+  private void moveCoordinator() {
+    fixture.runTimer(LoadedTimersTest.WRITE_TIMER_KEY);
+    fixture.expireOffsets(0);
+    fixture.shard.onLoaded(CoordinatorMetadataImage.EMPTY);
+  }
+
+  private Errors getJoinError(String memberId, String instanceId) {
+    return Errors.forCode(client.joinGroup(memberId, instanceId, "range").resultNow().errorCode());
+  }
+}
