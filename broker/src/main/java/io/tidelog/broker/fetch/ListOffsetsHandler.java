@@ -74,6 +74,7 @@ public final class ListOffsetsHandler implements ApiHandler {
                   topic.name(),
                   partition.partitionIndex(),
                   partition.currentLeaderEpoch(),
+                  /* allowsOlderEpoch= */ false,
                   /* findsFirstMatch= */ timestamp >= 0,
                   leader -> findOffset(leader, timestamp, readCommitted, request.client())));
           results.add(result);

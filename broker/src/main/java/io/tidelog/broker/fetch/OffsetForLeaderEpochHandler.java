@@ -10,9 +10,11 @@ import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /**
@@ -20,6 +22,14 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
  * other past epoch is answered with the current end offset, and no history of epochs is needed.
  */
 public final class OffsetForLeaderEpochHandler implements ApiHandler {
+  /**
+   * Matches "NAME VERSION" of librdkafka 2.1 and 2.2. They ignore a new leader epoch until their
+   * validation has succeeded, and so would repeat it indefinitely after FENCED_LEADER_EPOCH. Their
+   * next Fetch gets that error, after which they adopt the epoch and validate again.
+   */
+  private static final Pattern STALE_EPOCH_CLIENT_VERSION =
+      Pattern.compile("(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?2\\.[12]\\.(?!.*rdkafka).*");
+
   private final PartitionDirectory directory;
 
   public OffsetForLeaderEpochHandler(PartitionDirectory directory) {
@@ -28,6 +38,11 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
 
   @Override
   public CompletableFuture<OffsetForLeaderEpochResponseData> handleRequest(KafkaRequest request) {
+    ClientInformation client = request.client().getInformation();
+    boolean allowsOlderEpoch =
+        STALE_EPOCH_CLIENT_VERSION
+            .matcher(client.softwareName() + " " + client.softwareVersion())
+            .matches();
     var response = new OffsetForLeaderEpochResponseData();
     List<OffsetLookups.Query> queries = new ArrayList<>();
     List<EpochEndOffset> results = new ArrayList<>();
@@ -43,6 +58,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
                 topic.topic(),
                 partition.partition(),
                 partition.currentLeaderEpoch(),
+                allowsOlderEpoch,
                 /* findsFirstMatch= */ false,
                 leader ->
                     CompletableFuture.completedFuture(

@@ -26,12 +26,14 @@ final class OffsetLookups {
   /**
    * A lookup in one partition. Completing the future of {@code lookUp} ends its reads.
    *
+   * @param allowsOlderEpoch whether {@code expectedLeaderEpoch} may be below the current epoch
    * @param findsFirstMatch whether later records cannot change an answer other than NOT_FOUND
    */
   record Query(
       String topicName,
       int partitionIndex,
       int expectedLeaderEpoch,
+      boolean allowsOlderEpoch,
       boolean findsFirstMatch,
       Function<ReadablePartition, CompletableFuture<TimestampedOffset>> lookUp) {}
 
@@ -169,7 +171,8 @@ final class OffsetLookups {
 
     private CompletableFuture<Void> queryPartition(ReadablePartition found, long timeoutNs) {
       Errors error = PartitionDirectory.checkLeaderEpoch(found, query.expectedLeaderEpoch());
-      if (error != Errors.NONE) {
+      if (error != Errors.NONE
+          && !(error == Errors.FENCED_LEADER_EPOCH && query.allowsOlderEpoch())) {
         answer = Answer.ofError(error);
         return CompletableFuture.completedFuture(null);
       }

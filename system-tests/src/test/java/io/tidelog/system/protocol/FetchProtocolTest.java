@@ -60,6 +60,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Fetch and offset lookups in the situations in which other Kafka-protocol servers have failed. */
 class FetchProtocolTest {
@@ -301,6 +303,43 @@ class FetchProtocolTest {
           Errors.FENCED_LEADER_EPOCH, findEpochEnd(client, "epochs", epoch - 1, 0).errorCode());
       assertError(
           Errors.UNKNOWN_LEADER_EPOCH, findEpochEnd(client, "epochs", epoch + 1, 0).errorCode());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 2.1.1, NONE",
+    "confluent-kafka-go, 2.2.0, NONE",
+    "confluent-kafka-python, 2.0.2-rdkafka-2.2.0, NONE",
+    "confluent-kafka-python, 2.1.1-rdkafka-2.3.0, FENCED_LEADER_EPOCH",
+    "librdkafka, 2.14.1, FENCED_LEADER_EPOCH",
+    "kgo, 2.1.1, FENCED_LEADER_EPOCH"
+  })
+  void validatesWithAnOlderEpochOnlyForClientsThatCannotUpdateIt(
+      String name, String version, Errors expected) {
+    String topic = name + "-" + version;
+    FIXTURE.createTopic(topic, 1).close();
+    try (WireClient client = FIXTURE.moveTopic(topic, 1)) {
+      var _ =
+          client.callBroker(
+              new ApiVersionsRequestData()
+                  .setClientSoftwareName(name)
+                  .setClientSoftwareVersion(version),
+              3);
+      assertAppended(0, produceBatch(client, topic, createBatch("value")));
+      int epoch = describePartition(client, topic).leaderEpoch();
+
+      EpochEndOffset result = findEpochEnd(client, topic, epoch - 1, epoch - 1);
+
+      assertError(expected, result.errorCode());
+      assertEquals(expected == Errors.NONE ? 1 : -1, result.endOffset());
+      assertError(
+          Errors.UNKNOWN_LEADER_EPOCH, findEpochEnd(client, topic, epoch + 1, epoch).errorCode());
+      FetchRequestData fetch = createFetchRequest(topic, 0, 1);
+      fetch.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(epoch - 1);
+      assertError(
+          Errors.FENCED_LEADER_EPOCH,
+          getOnlyResult(client.<FetchResponseData>callBroker(fetch, FETCH_VERSION)).errorCode());
     }
   }
 
