@@ -5,6 +5,7 @@ Each group has two members. After all have their positions, partition 0 moves on
 each partition gets its first two records. The refresh interval is 50 s, or with --default-refresh the default of 300 s.
 With --java, the members use Java 4.4, and the records are sent during the move.
 --scale adds a broker instead of the move. With --kafka, partition 0 changes its leader.
+--three-replicas replaces the default replication factor, and needs --scale to change the racks.
 """
 import sys
 import threading
@@ -39,7 +40,7 @@ def run_scenario(launcher, port, directory, is_control):
         if uses_kafka:
             set_kafka_racks(port, directory / "kafka")
         admin = cluster.create_admin()
-        admin.create_topics([NewTopic(TOPIC, PARTITION_COUNT)])[TOPIC].result()
+        admin.create_topics([NewTopic(TOPIC, PARTITION_COUNT, 3 if "--three-replicas" in sys.argv else -1)])[TOPIC].result()
         time.sleep(3)
         delivered, acknowledged, assignment_counts, partitions_at_end, errors = defaultdict(set), set(), Counter(), defaultdict(set), []
 

@@ -53,6 +53,9 @@ public final class MetadataHandler implements EncodingHandler {
   private static final long MAX_CACHE_BYTES = HeapShare.getBytes(16);
   private static final long SIZE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The Metadata version of librdkafka 2.2, the first release that compares racks (KIP-881). */
+  private static final short FIRST_RACK_AWARE_LIBRDKAFKA_VERSION = 9;
+
   /**
    * Further topics of a request are reported as unknown, and are created when the client retries.
    */
@@ -181,7 +184,9 @@ public final class MetadataHandler implements EncodingHandler {
     short version = body.version();
     var format =
         new TopicMetadataCache.Format(
-            version, client.isJavaClient() && takeoverWindow.isOpen(view, System.nanoTime()));
+            version,
+            client.isJavaClient() && takeoverWindow.isOpen(view, System.nanoTime()),
+            client.isLibrdkafkaClient() && version >= FIRST_RACK_AWARE_LIBRDKAFKA_VERSION);
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     cache.setView(view);
     limitCacheSize(format);

@@ -37,8 +37,12 @@ final class TopicMetadataCache {
    * A Java client doubles its refresh interval, up to 1 s, with each response that raises no leader
    * epoch, but not if a response lacks one. {@code omitsOfflineEpochs} therefore makes it find a
    * new leader within 100 ms. See journal/takeover-time.md.
+   *
+   * <p>A librdkafka consumer with {@code client.rack} rejoins its group, and loses its uncommitted
+   * positions, when the racks of a partition's replicas change. {@code spansZones} prevents that if
+   * the replication factor is at least the number of zones. See journal/drivers-1.md.
    */
-  record Format(short version, boolean omitsOfflineEpochs) {}
+  record Format(short version, boolean omitsOfflineEpochs, boolean spansZones) {}
 
   private record EncodedTopic(TopicView source, byte[] bytes) {}
 
@@ -47,6 +51,7 @@ final class TopicMetadataCache {
   private ClusterView view = ClusterView.EMPTY;
   private Map<Long, Integer> leadersByWal = Map.of();
   private Map<Integer, Boolean> runningByBrokerId = Map.of();
+  private List<Integer> listedBrokerIds = List.of();
   private ReportedReplicas reportedReplicas = new ReportedReplicas(view);
   private @Nullable ByteBuf allTopics;
 
@@ -66,8 +71,13 @@ final class TopicMetadataCache {
       Map<Integer, Boolean> newRunning =
           newView.brokers().values().stream()
               .collect(Collectors.toMap(Broker::brokerId, Broker::isRunning));
-      reportedReplicas = new ReportedReplicas(newView);
-      if (!newLeaders.equals(leadersByWal) || !newRunning.equals(runningByBrokerId)) {
+      List<Integer> newListedIds =
+          ClusterNodes.listBrokers(newView).stream().map(Broker::brokerId).toList();
+      reportedReplicas = new ReportedReplicas(newView, format.spansZones());
+      if (!newLeaders.equals(leadersByWal)
+          || !newRunning.equals(runningByBrokerId)
+          || !newListedIds.equals(listedBrokerIds)) {
+        listedBrokerIds = newListedIds;
         runningByBrokerId = newRunning;
         leadersByWal = newLeaders;
         clearCache();

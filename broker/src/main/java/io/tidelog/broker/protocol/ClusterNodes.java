@@ -31,9 +31,13 @@ public final class ClusterNodes {
    */
   public static List<Broker> listBrokers(ClusterView view) {
     return view.brokers().values().stream()
-        .filter(broker -> broker.isRunning() && !broker.isEvacuated())
+        .filter(ClusterNodes::isListed)
         .sorted(Comparator.comparingInt(Broker::brokerId))
         .toList();
+  }
+
+  static boolean isListed(Broker broker) {
+    return broker.isRunning() && !broker.isEvacuated();
   }
 
   /**

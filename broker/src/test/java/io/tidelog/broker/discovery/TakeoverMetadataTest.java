@@ -38,7 +38,9 @@ class TakeoverMetadataTest {
   @CsvSource({"true, 80, 120", "false, 800, 1000"})
   void limitsTheRefreshBackoffOfAJavaClientByOmittingOfflineEpochs(
       boolean omitsOfflineEpochs, long minBackoffMs, long maxBackoffMs) {
-    var cache = new TopicMetadataCache(new TopicMetadataCache.Format(VERSION, omitsOfflineEpochs));
+    var cache =
+        new TopicMetadataCache(
+            new TopicMetadataCache.Format(VERSION, omitsOfflineEpochs, /* spansZones= */ false));
     cache.setView(createView(7));
     var data = new MetadataResponseData();
     data.topics()
