@@ -31,7 +31,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J32 | See [J32.md](J32.md) | `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch` |
 | owners-3 | The refusal is fixed: see [owners-3.md](owners-3.md) | `FirstChecksumTest.storesACoordinatorEpochThatThePreviousReleaseCanReport` |
 | J30 | See [J30.md](J30.md) | `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry` |
-| markers-2 | The default is fixed, and the rest was not tried: see [markers-2.md](markers-2.md) | `BrodFetchTest.sendsARetriableErrorWithMinBytes` |
+| drivers-1 | Partly fixed: see [drivers-1.md](drivers-1.md) | `ReportedReplicasTest.keepsTheRackOfASingleReplicaThroughAMove` |
 | interop-4 | The fix was undone: see [interop-4.md](interop-4.md) | `KafkaGoTransactionsTest` |
 | interop-5 | Tried without success: see [interop-5.md](interop-5.md) | `findings/interop/kafkajs-reorders-at-refresh.py` |
 | interop-6 | No response can help: see [interop-6.md](interop-6.md) | That of adapters-1; its own script needs Go |
@@ -91,6 +91,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | followup-3, assignors-4 | Fixed as reported. For static members the fix was undone: see [followup-3.md](followup-3.md) | `ClassicProtocolsTest.admitsAMemberWithTheSecondProtocolOfALoadedStaticMember` |
 | levels-1 | Fixed as reported: see [levels-1.md](levels-1.md) | `GroupCoordinatorTest.expiresASilentMemberAtTheInitialFeatureLevel` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
+| drivers-3 | Tried without success: see [drivers-3.md](drivers-3.md) | `findings/drivers/lookups-after-move.py` |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, with a model of the client |
 | J33 | See the proof in [J33.md](J33.md) | `DefaultGoProducerTest.acknowledgesFranzGoInARecreatedTopic`, with a model of the client |
