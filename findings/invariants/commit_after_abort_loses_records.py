@@ -42,7 +42,14 @@ def commit_after_abort():
             producer.commit_transaction(30)
         except KafkaException as error:
             print_event("The commit failed:", error)
-            expected_keys = []
+            if error.args[0].txn_requires_abort():
+                producer.abort_transaction(30)
+                producer.begin_transaction()
+                for key in expected_keys:
+                    send_record(key, RECORD_BYTES)
+                producer.commit_transaction(30)
+            else:
+                expected_keys = []
         time.sleep(2)
         print_event("read_uncommitted:", read_keys(address, "read_uncommitted"))
         keys = list(read_keys(address, "read_committed").values())

@@ -6,7 +6,15 @@ import threading
 import time
 
 from kafka import KafkaProducer
+from kafka.errors import OutOfOrderSequenceNumberError
 from reset_support import IS_CONTROL, lose_responses, read_keys, run_in_sandbox, set_packet_rules, start_server
+
+
+def commit_record(producer):
+    producer.begin_transaction()
+    offset = producer.send("events", b"value", b"committed", partition=0).get(30).offset
+    producer.commit_transaction()
+    return offset
 
 
 def commit_after_abort():
@@ -21,9 +29,13 @@ def commit_after_abort():
         if IS_CONTROL:
             producer.flush()
         producer.abort_transaction()
-        producer.begin_transaction()
-        offset = producer.send("events", b"value", b"committed", partition=0).get(30).offset
-        producer.commit_transaction()
+        try:
+            offset = commit_record(producer)
+        except OutOfOrderSequenceNumberError:
+            producer.abort_transaction()
+            producer = KafkaProducer(bootstrap_servers=address, transactional_id="writer")
+            producer.init_transactions()
+            offset = commit_record(producer)
         time.sleep(2)
         keys = list(read_keys(address, "read_committed").values())
         return keys != ["committed"], f"the committed record got offset={offset}, a read_committed consumer received {keys}, and the log has {read_keys(address, 'read_uncommitted')}"

@@ -274,6 +274,7 @@ final class SimulatedProducer {
         yield true;
       }
       case OUT_OF_ORDER_SEQUENCE,
+          REUSED_SEQUENCE,
           UNKNOWN_SEQUENCE,
           PRODUCER_STATE_FULL,
           INVALID_PRODUCER_EPOCH,

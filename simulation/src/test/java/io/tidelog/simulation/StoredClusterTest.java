@@ -64,6 +64,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * with what its brokers served before they lost power. A fixture is never rewritten.
  */
 class StoredClusterTest {
+  private static final int FLAGS_POSITION = 22;
+  private static final int TRANSACTIONAL_FLAG = 0x10;
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
   private static final String DATA_FILE_NAME = "cluster.gz";
   private static final String CONTENT_FILE_NAME = "content.txt";
@@ -464,6 +466,8 @@ class StoredClusterTest {
     }
     var bytes = ByteBuffer.allocate(batch.sizeInBytes());
     batch.writeTo(bytes);
+    // With the transactional flag, only a batch of an open transaction is a duplicate.
+    bytes.put(FLAGS_POSITION, (byte) (bytes.get(FLAGS_POSITION) & ~TRANSACTIONAL_FLAG));
     var result = new AppendResult();
     partition.appendBatch(Unpooled.wrappedBuffer(bytes.array()), 0, batch.sizeInBytes(), result);
     return result.getStatus() == AppendResult.Status.DUPLICATE

@@ -33,6 +33,7 @@ public record Marker(long producerId, short producerEpoch, int sequence, boolean
       case DUPLICATE,
           OLD_DUPLICATE,
           OUT_OF_ORDER_SEQUENCE,
+          REUSED_SEQUENCE,
           UNKNOWN_SEQUENCE,
           PRODUCER_STATE_FULL,
           INVALID_TRANSACTION_STATE,

@@ -43,6 +43,9 @@ final class ProduceEntry {
   /** {@code AppendResult.isResumed}, if the batch has no error. */
   boolean resumed;
 
+  /** Whether the status was REUSED_SEQUENCE, which takes precedence over a later error. */
+  boolean reusedSequence;
+
   DuplicateEvidence duplicateEvidence = DuplicateEvidence.NONE;
 
   long baseTimestamp;
@@ -87,6 +90,7 @@ final class ProduceEntry {
     producerId = -1;
     leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     oldest = false;
+    reusedSequence = false;
     duplicateEvidence = DuplicateEvidence.NONE;
     transactional = false;
     verifiedLeaderEpoch = RetryTracker.NO_LEADER_EPOCH;

@@ -142,6 +142,13 @@ final class ProduceProcessor implements RequestProcessor {
           detectSequenceRestart(entry);
         }
       }
+      if (entry.reusedSequence) {
+        // A sequence error is fatal for librdkafka. After this one, it aborts with a new epoch.
+        entry.setError(
+            connection.getClient().isLibrdkafkaClient()
+                ? Errors.UNKNOWN_PRODUCER_ID
+                : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      }
       if (entry.error == Errors.NONE) {
         entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);
         sizeBytes += entry.batchSizeBytes;

@@ -176,6 +176,7 @@ final class RequestAppender {
       batchCount++;
       batchBytes += entry.batchSizeBytes;
     } else {
+      entry.reusedSequence = result.getStatus() == AppendResult.Status.REUSED_SEQUENCE;
       entry.setError(result.getStatus().getError());
     }
     entry.duplicateEvidence = result.getDuplicateEvidence();

@@ -172,6 +172,12 @@ final class ProducerHandlers {
       // An unknown error is fatal for this client. After this one, it aborts with InitProducerId.
       return Errors.INVALID_PRODUCER_ID_MAPPING.code();
     }
+    if (errorCode == Errors.INVALID_TXN_STATE.code()
+        && !data.committed()
+        && request.client().isLibrdkafkaClient()) {
+      // This client also aborts a transaction whose AddPartitionsToTxn was refused or lost.
+      return Errors.INVALID_PRODUCER_ID_MAPPING.code();
+    }
     boolean deferred =
         errorCode == Errors.INVALID_TXN_STATE.code()
             && data.committed()

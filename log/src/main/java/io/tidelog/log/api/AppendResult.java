@@ -16,6 +16,11 @@ public final class AppendResult {
     OLD_DUPLICATE(Errors.DUPLICATE_SEQUENCE_NUMBER),
     OUT_OF_ORDER_SEQUENCE(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
     /**
+     * A transactional batch has an earlier sequence and is not stored in the open transaction. Its
+     * error must not be retriable, because the producer's next batch may be appended.
+     */
+    REUSED_SEQUENCE(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
+    /**
      * The partition has no sequence of the producer, and the batch is not known to be its oldest.
      */
     UNKNOWN_SEQUENCE(Errors.UNKNOWN_PRODUCER_ID),

@@ -430,11 +430,28 @@ public final class PartitionState {
         result.setDuplicateEvidence(DuplicateEvidence.OLD_SEQUENCE);
       }
     }
+    if (RecordBatches.isTransactional(buffer, index)
+        && producers.isEarlierSequence(entry, epoch, baseSequence)
+        && !isDuplicateInOpenTransaction(producerId, entry, baseSequence, result)) {
+      result.setOutcome(Status.REUSED_SEQUENCE, -1, 0);
+      result.setDuplicateEvidence(DuplicateEvidence.NONE);
+    }
     if (baseSequence == 0 && result.getDuplicateEvidence() != DuplicateEvidence.NONE) {
       result.setDuplicateEvidence(
           producers.compareFirstChecksum(
               entry, computeContentChecksum(buffer, index), result.getDuplicateEvidence()));
     }
+  }
+
+  /** A client that aborts with unacknowledged batches may reuse their sequences for new records. */
+  private boolean isDuplicateInOpenTransaction(
+      long producerId, int entry, int baseSequence, AppendResult result) {
+    long startOffset = getTransactionStartOffset(producerId);
+    long maxOffset =
+        result.getStatus() == Status.OLD_DUPLICATE
+            ? producers.computeMaxOffset(entry, baseSequence)
+            : result.getBaseOffset();
+    return startOffset >= 0 && maxOffset >= startOffset;
   }
 
   /** Checks a batch that has the right sequence against the transaction and the budget. */

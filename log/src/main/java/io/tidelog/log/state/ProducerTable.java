@@ -182,6 +182,35 @@ final class ProducerTable {
     }
   }
 
+  /** Returns whether the entry has batches of {@code epoch} and expects a later sequence. */
+  boolean isEarlierSequence(int entry, short epoch, int sequence) {
+    if (entry == NO_ENTRY
+        || epoch != getEpoch(entry)
+        || entries.getBuffer().getLong(entry + BATCHES) == 0) {
+      return false;
+    }
+    int distance = addToSequence(entries.getBuffer().getInt(entry + NEXT_SEQUENCE), -sequence);
+    return sequence >= 0 && distance > 0 && distance <= MAX_SEQUENCE_DISTANCE;
+  }
+
+  /**
+   * Returns an upper bound for the offset of a stored sequence that precedes the entry's batches.
+   */
+  long computeMaxOffset(int entry, int oldSequence) {
+    ByteBuffer buffer = entries.getBuffer();
+    long offset = getNewestOffset(entry);
+    int sequence = buffer.getInt(entry + NEXT_SEQUENCE);
+    for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
+      long batch = buffer.getLong(entry + field);
+      if (batch == 0) {
+        break;
+      }
+      offset = getBaseOffset(batch, offset);
+      sequence = addToSequence(sequence, -getOffsetCount(batch));
+    }
+    return offset - addToSequence(sequence, -oldSequence);
+  }
+
   /** Refines the {@code evidence} for a duplicate at sequence 0 by its {@code checksum}. */
   DuplicateEvidence compareFirstChecksum(int entry, int checksum, DuplicateEvidence evidence) {
     int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);

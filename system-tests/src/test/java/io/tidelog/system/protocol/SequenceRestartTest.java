@@ -7,12 +7,14 @@ import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -174,6 +176,107 @@ class SequenceRestartTest {
       assertError(
           Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, sendTransactionalBatch(producer, 0).errorCode());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 1, UNKNOWN_PRODUCER_ID",
+    "librdkafka, 2, UNKNOWN_PRODUCER_ID",
+    "other, 1, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    "other, 2, OUT_OF_ORDER_SEQUENCE_NUMBER"
+  })
+  void refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt(
+      String softwareName, int recordCount, Errors expected) {
+    InitProducerIdResponseData producer = endThreeBatches(false);
+    sendSoftwareName(softwareName);
+    assertAppended(4, sendTransactionalBatch(producer, 3));
+    var records = new SimpleRecord[recordCount];
+    Arrays.fill(records, new SimpleRecord(1000, new byte[1]));
+    MemoryRecords batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, producer.producerId(), producer.producerEpoch(), 1, records);
+
+    assertError(expected, sendTransactionalOnce(client, batch));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "invariants-2")
+  void withholdsSuccessAfterAReusedSequenceThatMissedTheOwner() {
+    InitProducerIdResponseData producer = endThreeBatches(false);
+    try (WireClient formerOwner = client) {
+      client = FIXTURE.moveTopic(topic, 0);
+      assertError(
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          sendTransactionalOnce(
+              formerOwner,
+              MemoryRecords.withTransactionalRecords(
+                  Compression.NONE,
+                  producer.producerId(),
+                  producer.producerEpoch(),
+                  2,
+                  new SimpleRecord(1000, new byte[2]))));
+    }
+    sendSoftwareName("librdkafka");
+
+    assertNotEquals(Errors.NONE.code(), sendTransactionalBatch(producer, 3).errorCode());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"librdkafka, INVALID_PRODUCER_ID_MAPPING", "other, INVALID_TXN_STATE"})
+  void directsLibrdkafkaToANewEpochAfterAnAbortWithoutPartitions(
+      String softwareName, Errors expected) {
+    InitProducerIdResponseData producer = endThreeBatches(true);
+    client.close();
+    client = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0);
+    sendSoftwareName(softwareName);
+
+    assertError(expected, endTransaction(client, producer, false));
+  }
+
+  /** Leaves {@code client} connected to broker 1, which owns the partition. */
+  private InitProducerIdResponseData endThreeBatches(boolean commit) {
+    client = FIXTURE.createTopic(topic, 1);
+    var lookup =
+        new FindCoordinatorRequestData().setKeyType(CoordinatorType.TRANSACTION.id()).setKey(topic);
+    callWithRetries(client, lookup, FindCoordinatorResponseData::errorCode);
+    client.close();
+    client = FIXTURE.moveTopic(topic, 1);
+    try (WireClient coordinator = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0)) {
+      InitProducerIdResponseData producer =
+          callWithRetries(
+              coordinator,
+              new InitProducerIdRequestData()
+                  .setTransactionalId(topic)
+                  .setTransactionTimeoutMs(600_000),
+              InitProducerIdResponseData::errorCode);
+      for (int sequence = 0; sequence < 3; sequence++) {
+        assertAppended(sequence, sendTransactionalBatch(producer, sequence));
+      }
+      assertError(Errors.NONE, endTransaction(coordinator, producer, commit));
+      TestCluster.waitUntil(
+          "the marker is written",
+          () -> ProtocolFixture.listOffset(client, topic, -1).offset() == 4);
+      return producer;
+    }
+  }
+
+  private short endTransaction(
+      WireClient coordinator, InitProducerIdResponseData producer, boolean commit) {
+    var request =
+        new EndTxnRequestData()
+            .setTransactionalId(topic)
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.producerEpoch())
+            .setCommitted(commit);
+    return callWithRetries(coordinator, request, EndTxnResponseData::errorCode).errorCode();
+  }
+
+  private short sendTransactionalOnce(WireClient broker, MemoryRecords batch) {
+    ProduceResponseData response =
+        broker.callBroker(
+            Batches.createProduceRequest(topic, batch).setTransactionalId(topic),
+            ProtocolFixture.PRODUCE_VERSION);
+    return Batches.getOnlyResult(response).errorCode();
   }
 
   private PartitionProduceResponse sendTransactionalBatch(
