@@ -23,3 +23,6 @@ already has over five batches, interleaved with other producers' records. Neithe
 
 **Tests.** `ReusedSequenceTest`, `SequenceRestartTest.refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt`, and
 `commit_after_abort_loses_records.py` and `kafka_python_commit_after_abort.py` in `findings/invariants`.
+
+**Changed tests.** `StoredClusterTest` clears the transactional flag of the retries with which it reads a producer's last five batches, and expects the same results.
+`SimulatedProducer` accepts the new status if the reference log has that batch and a later marker of its producer.

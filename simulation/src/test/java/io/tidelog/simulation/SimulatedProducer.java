@@ -245,6 +245,14 @@ final class SimulatedProducer {
     }
   }
 
+  /** These markers bypass MarkerWriter, so a delayed copy of one can end the next transaction. */
+  private boolean precedesMarker(RecordBatch batch) {
+    return reference.getBatchesFrom(0).values().stream()
+        .filter(stored -> stored.producerId() == producerId)
+        .dropWhile(stored -> stored.checksum() != batch.checksum())
+        .anyMatch(RecordBatch::isControlBatch);
+  }
+
   /** Returns whether the response acknowledges the batch. */
   private boolean checkResponse(RecordBatch batch, boolean sentAsFirst, Response response) {
     return switch (response.status()) {
@@ -286,6 +294,9 @@ final class SimulatedProducer {
             (response.status() == AppendResult.Status.OUT_OF_ORDER_SEQUENCE
                     || response.status() == AppendResult.Status.UNKNOWN_SEQUENCE)
                 && !sentAsFirst;
+        if (response.status() == AppendResult.Status.REUSED_SEQUENCE && precedesMarker(batch)) {
+          yield true;
+        }
         checkInvariant(
             replaced || reordered,
             "no false error",
