@@ -16,7 +16,7 @@ beside much state did not help, because the takeover can come last. The snapshot
 **Cost.** The run lists reach their limit about five segments earlier. With the default WAL, which has 383, that limit needs over 50,000 partitions with a batch in every segment.
 `tidelog_log_state_bytes` includes the 32 bytes.
 
-**Limits.** Sealed tails beyond the eighth still count against the third. With the default WAL, that takes over a million moves from one broker in one outage, or run lists that already fill the eighth.
+**Limits.** This fix caused [rotation-1](rotation-1.md) and [rotation-2](rotation-2.md), whose fixes replace the limits and the cost above. Backlog state beyond 9/64 of the ring counts against the third.
 
 **Tests.** `StateCapacityTest.takesOverOnASurvivorWhoseBacklogHasLongRunLists`, `takesOverOnASurvivorWhoseBacklogHasSealedTails` and
 `uploadsBeforeTheFlushIntervalWhenTheRunListsAreFull`, and `findings/survivors/backlog-blocks-takeover`.

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * every tail in rotation. Once a rotation is confirmed, everything before it is free.
  *
  * <p>Half of the ring is reserved for the snapshots of the next rotation. Those consist of the
- * partition state, which handoffs may raise to a third of the ring, and the backlog's state, which
- * has an eighth.
+ * partition state and the backlog's state. Producers and handoffs stop when both together take 1/3
+ * + 1/8 of the ring and a margin of 1/64. The coordinators' minimum shares can make that 47/96.
  */
 final class Checkpointer {
   private static final int MAX_DESCRIPTOR_RECORD_BYTES = 128 << 10;
@@ -160,9 +160,33 @@ final class Checkpointer {
     return ringSizeBytes / 4;
   }
 
-  /** Returns the ring's share for the sum of {@link WalTail#getBacklogStateBytes}. */
-  long getBacklogBudgetBytes() {
-    return ringSizeBytes / 8;
+  /**
+   * Returns whether producers must wait for an upload to free run lists and sealed tails.
+   *
+   * @param dataBytes the used bytes of the data ring, which exceed the size of the packed runs
+   */
+  boolean exceedsBacklogLimit(long dataBytes) {
+    if (dataBytes <= ringSizeBytes / 8 && stateSizeBytes <= ringSizeBytes / 3) {
+      return false;
+    }
+    long backlogBytes = tails.sumOverTails(WalTail::getBacklogStateBytes);
+    long partitionBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes) - backlogBytes;
+    // A takeover can double the partition state, up to its third. The next 1/64 is the margin.
+    long reservedBytes =
+        Math.max(
+            Math.min(2 * partitionBytes, ringSizeBytes / 3), partitionBytes - ringSizeBytes / 64);
+    long roomBytes = ringSizeBytes * 11 / 24 - reservedBytes;
+    return backlogBytes > Math.max(roomBytes, ringSizeBytes / 16)
+        || (backlogBytes > ringSizeBytes / 8
+            && tails.sumOverTails(WalTail::getPackedRunBytes) > ringSizeBytes / 8);
+  }
+
+  /**
+   * Returns how much of the backlog's state does not count against the limits of the partition
+   * state: an eighth of the ring, and a margin for the tick by which appends overshoot their limit.
+   */
+  static long getExemptBacklogBytes(long ringSizeBytes) {
+    return ringSizeBytes / 8 + ringSizeBytes / 64;
   }
 
   /** Returns the data position from which recovery would scan. */
@@ -204,11 +228,8 @@ final class Checkpointer {
       measureState();
     }
     long excessBytes = stateSizeBytes + addedStateBytes - ringSizeBytes / 3;
-    // Run lists can overshoot their own limit by one tick. Sealed tails have no other limit.
-    return excessBytes > 0
-        && excessBytes > tails.sumOverTails(WalTail::getRunListSizeBytes)
-        && excessBytes
-            > Math.min(tails.sumOverTails(WalTail::getBacklogStateBytes), getBacklogBudgetBytes());
+    return excessBytes > getExemptBacklogBytes(ringSizeBytes)
+        || (excessBytes > 0 && excessBytes > tails.sumOverTails(WalTail::getBacklogStateBytes));
   }
 
   /** Returns the written and queued bytes, except the snapshots of a rotation in progress. */

@@ -164,7 +164,8 @@ final class TailTable {
     Topic transactionTopic = view.topicsByName().get(Topic.TRANSACTION_STATE);
     int partitionCount = 0;
     int transactionPartitionCount = 0;
-    long totalBytes = 0;
+    long backlogBytes = sumOverTails(WalTail::getBacklogStateBytes);
+    long totalBytes = Math.max(0, backlogBytes - Checkpointer.getExemptBacklogBytes(ringBytes));
     long producerBytes = 0;
     long transactionalIdBytes = 0;
     long groupBytes = 0;

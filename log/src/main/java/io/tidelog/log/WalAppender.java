@@ -28,7 +28,6 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private final LogContext context;
   private final WalVolume volume;
   private final Ring ring;
-  private final TailTable tails;
   private final CommitTracker commitTracker;
   private final int maxBatchSizeBytes;
   private final GroupCommitter<CommitContents> committer;
@@ -54,7 +53,6 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     this.context = context;
     this.volume = volume;
     this.ring = volume.getLayout().dataRing();
-    this.tails = tails;
     this.commitTracker = commitTracker;
     maxBatchSizeBytes = getMaxBatchSizeBytes(ring);
     long intervalNs =
@@ -178,10 +176,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     } else {
       firstNeededSegmentNumber = Math.min(number, segmentNumber);
       hotCache.reclaimBuffers();
-      long runListBudgetBytes = checkpointer.getBacklogBudgetBytes();
-      runListsFull =
-          getUsedBytes() > runListBudgetBytes
-              && tails.sumOverTails(WalTail::getRunListSizeBytes) > runListBudgetBytes;
+      runListsFull = checkpointer.exceedsBacklogLimit(getUsedBytes());
       releaseCapacity();
     }
   }

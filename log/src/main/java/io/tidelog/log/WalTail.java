@@ -162,7 +162,11 @@ final class WalTail {
     return (runs.isEmpty() ? 0 : 1) + runs.getPackedSizeBytes();
   }
 
-  long getRunListSizeBytes() {
+  long getPackedRunBytes() {
+    return runs.getPackedSizeBytes();
+  }
+
+  private long getRunListSizeBytes() {
     return runs.isEmpty() ? 0 : UNPACKED_RUNS_BYTES + runs.getPackedSizeBytes();
   }
 

@@ -319,6 +319,47 @@ class StateCapacityTest {
   }
 
   @Test
+  void keepsItsWalWhenRunListsGrowBesideSealedTailsAndAFullThird() {
+    var scenario = new Scenario(2, 1, 16 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "moved", Collections.nCopies(5_000, 0));
+    List<ReferenceLog> coordinators = createCoordinators(scenario, 520_000);
+    cluster.getObjects().setUnavailable(true);
+    appendBacklog(cluster, partitions, 1);
+    cluster.submitCommand(
+        new TopicCommand.ReassignPartitions(
+            partitions.stream().collect(Collectors.toMap(ReferenceLog::getPartitionId, _ -> 1))));
+    cluster.runUntil(
+        "broker 1 serves the moved partitions",
+        () ->
+            partitions.stream()
+                .map(ReferenceLog::getPartitionId)
+                .allMatch(id -> cluster.getBroker(1).findActivePartition(id) != null));
+    cluster.getBroker(1).killProcess(false);
+    cluster.runUntil(
+        "every partition is served",
+        () -> areServed(cluster, coordinators) && areServed(cluster, partitions));
+
+    appendBacklog(cluster, partitions, 30);
+
+    assertRotationsFinishUnderCommits(cluster, coordinators.getFirst());
+  }
+
+  @Test
+  void acceptsRunListsBeyondAnEighthWhileThePartitionStateLeavesRoom() {
+    var scenario = new Scenario(1, 1, 16 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(7_500, 0));
+    cluster.getReferences().clear();
+    cluster.getObjects().setUnavailable(true);
+
+    appendBacklog(cluster, partitions, 11);
+
+    long partitionId = partitions.getLast().getPartitionId();
+    assertEquals(11, cluster.getBroker(0).findActivePartition(partitionId).getHighWatermark());
+  }
+
+  @Test
   void uploadsBeforeTheFlushIntervalWhenTheRunListsAreFull() {
     var scenario = new Scenario(1, 1, 4 << 20, Map.of("flush.interval.ms", "30000"));
     SimulatedCluster cluster = scenario.cluster;

@@ -7,7 +7,8 @@ package io.tidelog.log.api;
  * therefore grow only until all state takes 7/24 of the ring, which leaves the reserves of the
  * groups. Each keeps a small share whatever the rest uses, because handoffs can fill that third.
  *
- * @param totalBytes includes the groups, and the fixed size of each partition
+ * @param totalBytes includes the groups, the fixed size of each partition, and the backlog's state
+ *     beyond its own share of the ring
  */
 public record StateUsage(
     long ringBytes,
