@@ -71,6 +71,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J36 | See the proof in [J36.md](J36.md) | `findings/limits/restart_beside_dead_controller.py` |
 | core-7 | Reduced: see [core-7.md](core-7.md) | `LeaderlessHandoffTest.servesEveryPartitionWithoutALeader` |
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
+| rotation-2 | Partly fixed: see [rotation-2.md](rotation-2.md) | `findings/rotation/run-lists-stop-sole-survivor` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
 | J5, closing-1 | Fixed as reported: see [J5.md](J5.md) and [closing-1.md](closing-1.md) | `BrokerDepartureTest.releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators`, which has always passed |
@@ -86,7 +87,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J10 | Partly fixed: see [J10.md](J10.md) | `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only |
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
 | adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
-| outages-4 | Fixed for Java; see the proof in [outages-4.md](outages-4.md) | `findings/outages/clients_repeat_transaction.py` |
+| outages-4, followup-7 | Fixed for later Java clients; see the proofs in [outages-4.md](outages-4.md) and [followup-7.md](followup-7.md) | `findings/outages/clients_repeat_transaction.py` |
 | acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
 | positions-2 | See the proof in [positions-2.md](positions-2.md) | `findings/positions/assignment_stalls_after_kill.py` |
 | followup-3, assignors-4 | Fixed as reported. For static members the fix was undone: see [followup-3.md](followup-3.md) | `ClassicProtocolsTest.admitsAMemberWithTheSecondProtocolOfALoadedStaticMember` |

@@ -10,6 +10,7 @@ import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
@@ -96,6 +97,10 @@ final class CommandAdmissionTest {
     assertEquals(
         Status.OK, submitCommand(new TopicCommand.UpdateEntries(loss, List.of())).status());
     assertEquals(1, new PartitionLosses().getLossCount(loss, PartitionIds.of(1, 0)));
+    assertEquals(
+        Status.OK,
+        submitCommand(new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(0), List.of()))
+            .status());
   }
 
   static Stream<Arguments> listConflicts() {

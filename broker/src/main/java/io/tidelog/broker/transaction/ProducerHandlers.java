@@ -167,6 +167,12 @@ final class ProducerHandlers {
             ? toErrorCode(failure, request.getVersion() >= 2)
             : toTransactionErrorCode(request, failure);
     if (errorCode == Errors.TRANSACTION_ABORTABLE.code()
+        && request.client().isJavaClient()
+        && String.valueOf(request.context().clientId()).contains("-StreamThread-")) {
+      // Kafka Streams ends after any other error. After this one, a new producer aborts.
+      return toErrorCode(Errors.PRODUCER_FENCED.exception(), request.getVersion() >= 2);
+    }
+    if (errorCode == Errors.TRANSACTION_ABORTABLE.code()
         && request.getVersion() < FIRST_ABORTABLE_END_TXN_VERSION
         && request.client().isJavaClient()) {
       // An unknown error is fatal for this client. After this one, it aborts with InitProducerId.

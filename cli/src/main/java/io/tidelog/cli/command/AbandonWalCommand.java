@@ -73,7 +73,7 @@ public final class AbandonWalCommand implements Runnable {
         return;
       }
       Wal wal = selectWal(candidates, walEpoch);
-      printLostOffsets(admin, wal.walEpoch());
+      printLostOffsets(admin, wal.walEpoch(), wal.isLost());
       boolean hasRunningHolder =
           wal.phase() == Wal.Phase.RETIRED
               || (wal.holderBrokerId() != Broker.NO_BROKER && wal.endPosition() >= 0);
@@ -156,14 +156,18 @@ public final class AbandonWalCommand implements Runnable {
                             candidates.stream().map(status -> status.wal().walEpoch()).toList())));
   }
 
-  private static void printLostOffsets(ClusterAdmin admin, long walEpoch) {
+  private static void printLostOffsets(ClusterAdmin admin, long walEpoch, boolean abandoned) {
     List<Partition> partitions = admin.listWalPartitions(walEpoch);
     ClusterView view = admin.fetchView();
     for (Partition partition : partitions) {
       Topic topic = view.findTopic(partition.partitionId());
       for (Tail tail : partition.tails()) {
         if (topic != null && tail.walEpoch() == walEpoch) {
-          for (String loss : describeLosses(topic, tail, partition.lostRanges())) {
+          List<String> losses =
+              abandoned && hasExpiredLoss(partition, tail)
+                  ? List.of("only expired offsets; it continues at offset " + tail.startOffset())
+                  : describeLosses(topic, tail, partition.lostRanges());
+          for (String loss : losses) {
             System.out.printf(
                 "%s-%d loses %s.%n",
                 topic.name(), PartitionIds.getPartitionIndex(partition.partitionId()), loss);
@@ -171,6 +175,15 @@ public final class AbandonWalCommand implements Runnable {
         }
       }
     }
+  }
+
+  /** A lost range is removed once the log start offset has passed it. */
+  static boolean hasExpiredLoss(Partition partition, Tail tail) {
+    return tail.endOffset() == Tail.OPEN_END
+        && tail.startOffset() >= Wal.LOST_OFFSET_COUNT
+        && partition.logStartOffset() >= tail.startOffset()
+        && partition.lostRanges().stream()
+            .noneMatch(range -> range.leaderEpoch() == tail.leaderEpoch());
   }
 
   static List<String> describeLosses(Topic topic, Tail tail, List<LostRange> lostRanges) {

@@ -1,9 +1,12 @@
 package io.tidelog.cli.command;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
@@ -35,5 +38,20 @@ class AbandonWalCommandTest {
             new Topic(1, new UUID(1, 1), "events", 1, Map.of()),
             new Tail(3, 1, 1073741825, Tail.OPEN_END, List.of(), List.of()),
             List.of(new LostRange(2, 0, 1), new LostRange(3, 1, 1073741825))));
+  }
+
+  @Test
+  void recognizesARangeThatRetentionHasRemoved() {
+    long startOffset = 1073741825;
+    var tail = new Tail(3, 1, startOffset, Tail.OPEN_END, List.of(), List.of());
+
+    assertTrue(hasExpiredLoss(tail, startOffset, List.of()));
+    assertFalse(hasExpiredLoss(tail, 0, List.of()));
+    assertFalse(hasExpiredLoss(tail, startOffset, List.of(LostRange.of(tail))));
+  }
+
+  private static boolean hasExpiredLoss(Tail tail, long logStartOffset, List<LostRange> ranges) {
+    return AbandonWalCommand.hasExpiredLoss(
+        new Partition(1, 3, 1, null, logStartOffset, List.of(tail), ranges), tail);
   }
 }

@@ -12,8 +12,12 @@ import java.util.stream.Stream;
 public final class SuccessorAddresses {
   private List<Address> addresses;
 
+  /** The size of the last adopted list. Later addresses are those of removed controllers. */
+  private int controllerCount;
+
   public SuccessorAddresses(List<Address> configuredAddresses) {
     addresses = configuredAddresses;
+    controllerCount = configuredAddresses.size();
   }
 
   /** Returns the address for each node id. The list never becomes shorter. */
@@ -27,13 +31,20 @@ public final class SuccessorAddresses {
    * keeps its own list.
    */
   public void recordList(List<Address> reportedAddresses) {
-    int commonCount = Math.min(reportedAddresses.size(), addresses.size());
-    if (IntStream.range(0, commonCount)
+    if (matchesMostAddresses(reportedAddresses, addresses.size())
+        || matchesMostAddresses(reportedAddresses, controllerCount)) {
+      controllerCount = reportedAddresses.size();
+      addresses =
+          Stream.concat(reportedAddresses.stream(), addresses.stream().skip(controllerCount))
+              .toList();
+    }
+  }
+
+  private boolean matchesMostAddresses(List<Address> reportedAddresses, int knownCount) {
+    int commonCount = Math.min(reportedAddresses.size(), knownCount);
+    return IntStream.range(0, commonCount)
             .filter(index -> reportedAddresses.get(index).equals(addresses.get(index)))
             .count()
-        > commonCount / 2) {
-      addresses =
-          Stream.concat(reportedAddresses.stream(), addresses.stream().skip(commonCount)).toList();
-    }
+        > commonCount / 2;
   }
 }

@@ -28,6 +28,15 @@ class SuccessorAddressesTest {
     assertEquals(createAddresses(expected), successors.getAddresses());
   }
 
+  @ParameterizedTest
+  @CsvSource({"axy, axy", "xyz, abc", "xbc, xbc"})
+  void followsAQuorumThatShrinksAndGrows(String reported, String expected) {
+    var successors = new SuccessorAddresses(createAddresses("abc"));
+    successors.recordList(createAddresses("a"));
+    successors.recordList(createAddresses(reported));
+    assertEquals(createAddresses(expected), successors.getAddresses());
+  }
+
   private static List<Address> createAddresses(String hosts) {
     return hosts.chars().mapToObj(host -> new Address(Character.toString(host), 1)).toList();
   }

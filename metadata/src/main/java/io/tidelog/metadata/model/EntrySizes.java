@@ -6,7 +6,9 @@ import java.util.Map;
 public final class EntrySizes {
   public static final int MAX_TOTAL_BYTES = 4 << 20;
 
-  /** The rest is reserved for the short entries of {@link PartitionLosses}, about 200 of them. */
+  /**
+   * The rest is reserved for the feature level and about 200 entries of {@link PartitionLosses}.
+   */
   public static final int MAX_UNRESERVED_BYTES = MAX_TOTAL_BYTES - (4 << 10);
 
   private EntrySizes() {}

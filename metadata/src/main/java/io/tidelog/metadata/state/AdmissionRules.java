@@ -3,6 +3,7 @@ package io.tidelog.metadata.state;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 
 import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.PartitionLosses;
@@ -130,7 +131,9 @@ public final class AdmissionRules {
     requireCondition(
         sizeBytes <= EntrySizes.MAX_UNRESERVED_BYTES
             || sizeBytes <= EntrySizes.sumSizes(entries, "")
-            || PartitionLosses.isLossUpdate(update.updates()),
+            || PartitionLosses.isLossUpdate(update.updates())
+            || (update.updates().size() == 1
+                && update.updates().containsKey(ActiveFeatureLevel.ENTRY_KEY)),
         Status.INVALID,
         "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
         sizeBytes,

@@ -50,7 +50,10 @@ import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -425,7 +428,11 @@ class AbandonWalTest {
         }
       }
       fixture.moveTopic(Topic.TRANSACTION_STATE, 1);
-      assertEquals(Errors.INVALID_PRODUCER_ID_MAPPING, commitAsEarlierJavaClient(fixture));
+      assertEquals(
+          Errors.INVALID_PRODUCER_ID_MAPPING, commitAsEarlierJavaClient(fixture, "producer"));
+      assertEquals(
+          Errors.PRODUCER_FENCED,
+          commitAsEarlierJavaClient(fixture, "app-StreamThread-1-producer"));
       assertThrows(TransactionAbortableException.class, producer::commitTransaction);
 
       producer.abortTransaction();
@@ -439,7 +446,8 @@ class AbandonWalTest {
   }
 
   /** Sends version 3 of EndTxn, for which TRANSACTION_ABORTABLE is fatal, to broker 1. */
-  private static Errors commitAsEarlierJavaClient(FailoverFixture fixture) throws Exception {
+  private static Errors commitAsEarlierJavaClient(FailoverFixture fixture, String clientId)
+      throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", fixture.cluster.getBootstrap()));
         var client = new WireClient(fixture.cluster.getKafkaAddress(1))) {
       var transaction = admin.describeTransactions(List.of("open")).description("open").get();
@@ -459,7 +467,11 @@ class AbandonWalTest {
       TestCluster.waitUntil(
           "EndTxn has no retriable error",
           () -> {
-            EndTxnResponseData response = client.callBroker(commit, 3);
+            var header = new RequestHeader(ApiKeys.END_TXN, (short) 3, clientId, 0);
+            client.sendBytes(WireClient.encodeRequest(header, commit));
+            var response =
+                (EndTxnResponseData)
+                    AbstractResponse.parseResponse(client.receiveFrame(), header).data();
             error.set(Errors.forCode(response.errorCode()));
             return !(error.get().exception() instanceof RetriableException);
           });
