@@ -81,6 +81,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J6 | See the proof in [J6.md](J6.md), for a cause that the long runs have not confirmed | `LibrdkafkaCommitRetryTest` |
 | clients-8 | Moves are fixed; see [clients-8.md](clients-8.md) | `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` |
 | J9 | Partly fixed: see [J9.md](J9.md) | `findings/limits/power_loss_stalls_producer.py`, for librdkafka only |
+| comparison-3, comparison-4 | Fixed as reported: see [comparison-4.md](comparison-4.md) | `DuplicateTimestampTest.answersAnUnknownClientsRetryAfterAMoveDuringAnOutage` |
 | storage-6 | The loss is fixed; see [storage-6.md](storage-6.md) | `SequenceWrapTest` |
 | J19 | See [J19.md](J19.md) | `StalledProducerThreadTest.keepsTheProducerUsableAfterABatchWasOvertaken` |
 | J20 | Tried without success: see [J20.md](J20.md) | `findings/limits/timeout_after_purge_is_fatal.py` |

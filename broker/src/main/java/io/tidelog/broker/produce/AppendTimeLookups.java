@@ -7,10 +7,13 @@ import io.tidelog.common.Completions;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
+import io.tidelog.log.api.BatchRange;
+import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -60,11 +63,13 @@ final class AppendTimeLookups {
   }
 
   private final Log log;
+  private final HotReader hotReader;
   private final Queue<RequestLookup> waitingLookups = new ArrayDeque<>();
   private int activeCount;
 
   AppendTimeLookups(Log log) {
     this.log = log;
+    hotReader = log.createHotReader();
   }
 
   /**
@@ -126,10 +131,31 @@ final class AppendTimeLookups {
     activeCount++;
     log.getScheduler()
         .onCompletion(
-            Completions.cancelWith(
-                lookup.completion, partition.readCold(endOffset - 1, endOffset, 1)),
+            Completions.cancelWith(lookup.completion, readBatch(partition, endOffset)),
             read -> applyRead(lookup, entry, read),
             _ -> finishRead(lookup));
+  }
+
+  /** Reads the batch before {@code endOffset}. A cached one needs no object store. */
+  private CompletableFuture<ReadResult> readBatch(ReadablePartition partition, long endOffset) {
+    long offset = endOffset - 1;
+    var range = new BatchRange();
+    if (hotReader.locateBatches(partition, offset, endOffset, 1, true, range)
+        && range.getSizeBytes() > 0) {
+      ByteBuf copy = Unpooled.wrappedBuffer(new byte[range.getSizeBytes()]).clear();
+      boolean cached =
+          hotReader.readBatches(
+              partition,
+              offset,
+              range,
+              (segment, index, sizeBytes) ->
+                  copy.writeBytes(segment.getBuffer(), index, sizeBytes));
+      hotReader.unpinSegments();
+      if (cached) {
+        return CompletableFuture.completedFuture(new ReadResult(copy, endOffset, List.of()));
+      }
+    }
+    return partition.readCold(offset, endOffset, 1);
   }
 
   private void applyRead(RequestLookup lookup, ProduceEntry entry, ReadResult read) {
@@ -166,9 +192,9 @@ final class AppendTimeLookups {
             lookup,
             batches,
             () ->
-                BatchValidator.computeChecksumWithoutTimestamps(duplicate, 0)
-                    == BatchValidator.computeChecksumWithoutTimestamps(
-                        batches, batches.readerIndex()),
+                Arrays.equals(
+                    BatchValidator.computeDigestWithoutTimestamps(duplicate, 0),
+                    BatchValidator.computeDigestWithoutTimestamps(batches, batches.readerIndex())),
             equal -> {
               entry.contentComparison =
                   equal ? ContentComparison.EQUAL : ContentComparison.DIFFERENT;

@@ -16,6 +16,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -120,18 +122,21 @@ final class BatchValidator {
     return (int) recordsChecksum.getValue();
   }
 
-  /** Returns the CRC of a valid batch's offset deltas, keys, values and headers. May block. */
-  static int computeChecksumWithoutTimestamps(ByteBuf buffer, int index) {
+  /**
+   * Returns the SHA-256 of a valid batch's offset deltas, keys, values and headers. A CRC would be
+   * equal for all values that end with their own. May block.
+   */
+  static byte[] computeDigestWithoutTimestamps(ByteBuf buffer, int index) {
     ByteBuffer records =
         buffer.nioBuffer(
             index + HEADER_SIZE_BYTES,
             RecordBatches.getSizeBytes(buffer, index) - HEADER_SIZE_BYTES);
-    var fieldsChecksum = new CRC32C();
     byte[] chunk = new byte[COPY_BUFFER_BYTES];
     try (var stream =
         new DataInputStream(
             new BufferedInputStream(
                 new Decompressor().openStream(getCompressionType(buffer, index), records)))) {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
       for (int count = buffer.getInt(index + RecordBatches.RECORD_COUNT_OFFSET);
           count > 0;
           count--) {
@@ -144,10 +149,12 @@ final class BatchValidator {
         for (; remainingBytes > 0; remainingBytes -= chunk.length) {
           int sizeBytes = Math.min(remainingBytes, chunk.length);
           stream.readFully(chunk, 0, sizeBytes);
-          fieldsChecksum.update(chunk, 0, sizeBytes);
+          digest.update(chunk, 0, sizeBytes);
         }
       }
-      return (int) fieldsChecksum.getValue();
+      return digest.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
@@ -43,16 +44,7 @@ class DuplicateTimestampTest {
     try (var client = FIXTURE.createTopic("moved", 1, CONFIGS)) {
       storedTimeMs = sendBatch(client, "moved", 0);
     }
-    var view = FIXTURE.failover.admin.fetchView();
-    long walEpoch = FIXTURE.failover.getWal(0).wal().walEpoch();
-    TestCluster.waitUntil(
-        "broker 0 has uploaded the batch",
-        () ->
-            FIXTURE.failover.admin.listWalPartitions(walEpoch).stream()
-                .anyMatch(
-                    partition ->
-                        view.findTopic(partition.partitionId()).name().equals("moved")
-                            && partition.tails().getFirst().startOffset() > 0));
+    waitForUpload("moved");
     FIXTURE.failover.setObjectStoreAvailable(false);
     try (var client = FIXTURE.moveTopic("moved", 1)) {
       // An unknown client's retry with new timestamps needs the stored batch for its comparison.
@@ -69,6 +61,47 @@ class DuplicateTimestampTest {
     } finally {
       FIXTURE.failover.setObjectStoreAvailable(true);
     }
+  }
+
+  @Test
+  void answersARetryFromTheCacheDuringAnOutage() {
+    try (var client = FIXTURE.createTopic("cached", 1, CONFIGS)) {
+      long storedTimeMs = sendBatch(client, "cached", 0);
+      waitForUpload("cached");
+      FIXTURE.failover.setObjectStoreAvailable(false);
+
+      assertEquals(storedTimeMs, sendBatch(client, "cached", 0));
+    } finally {
+      FIXTURE.failover.setObjectStoreAvailable(true);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "comparison-4", deterministic = false)
+  void answersAnUnknownClientsRetryAfterAMoveDuringAnOutage() {
+    try (var client = FIXTURE.createTopic("unknown", 1, CONFIGS)) {
+      var _ = sendBatch(client, "unknown", 0);
+    }
+    waitForUpload("unknown");
+    FIXTURE.failover.setObjectStoreAvailable(false);
+    try (var client = FIXTURE.moveTopic("unknown", 1)) {
+      assertEquals(-1, sendBatch(client, "unknown", 0));
+    } finally {
+      FIXTURE.failover.setObjectStoreAvailable(true);
+    }
+  }
+
+  private static void waitForUpload(String topicName) {
+    var view = FIXTURE.failover.admin.fetchView();
+    long walEpoch = FIXTURE.failover.getWal(0).wal().walEpoch();
+    TestCluster.waitUntil(
+        "broker 0 has uploaded the batch",
+        () ->
+            FIXTURE.failover.admin.listWalPartitions(walEpoch).stream()
+                .anyMatch(
+                    partition ->
+                        view.findTopic(partition.partitionId()).name().equals(topicName)
+                            && partition.tails().getFirst().startOffset() > 0));
   }
 
   /** A lookup that takes over 1 s yields no time. */
