@@ -4,6 +4,6 @@
 
 **Cause.** `SuccessorAddresses` compared a new list with the removed controllers' addresses too.
 
-**Fix.** It also adopts a list that mostly matches the last adopted one.
+**Fix.** It also adopts a list that mostly matches the last adopted one. DescribeQuorum, which also listed the removed controllers, takes the list on which all responding ones agree.
 
 **Tests.** `SuccessorAddressesTest.followsAQuorumThatShrinksAndGrows` and `findings/followup/quorum_shrinks_then_grows.py`.

@@ -62,9 +62,9 @@ public final class DescribeQuorumHandler implements ApiHandler {
   /** Repeats the query if the controllers report other addresses than the configured ones. */
   private CompletableFuture<DescribeQuorumResponseData> describeReportedControllers(
       List<LeaderTerm> responses) {
-    var successors = new SuccessorAddresses(controllerAddresses);
-    responses.forEach(response -> successors.recordList(response.controllerAddresses()));
-    List<Address> addresses = successors.getAddresses();
+    List<Address> addresses =
+        SuccessorAddresses.selectCurrentAddresses(
+            controllerAddresses, responses.stream().map(LeaderTerm::controllerAddresses).toList());
     return addresses.equals(controllerAddresses)
         ? CompletableFuture.completedFuture(buildResponse(addresses, responses))
         : Futures.mapConcurrently(addresses, this::queryLeaderTerm)

@@ -20,6 +20,28 @@ public final class SuccessorAddresses {
     controllerCount = configuredAddresses.size();
   }
 
+  /**
+   * Returns the controllers' current addresses. {@code reportedLists} has the response from each
+   * configured address, or an empty list without one. A list on which all agree counts if it has
+   * their addresses.
+   */
+  public static List<Address> selectCurrentAddresses(
+      List<Address> configuredAddresses, List<List<Address>> reportedLists) {
+    List<List<Address>> distinctLists =
+        reportedLists.stream().filter(list -> !list.isEmpty()).distinct().toList();
+    if (distinctLists.size() == 1
+        && IntStream.range(0, reportedLists.size())
+            .filter(index -> !reportedLists.get(index).isEmpty())
+            .allMatch(
+                index ->
+                    distinctLists.getFirst().indexOf(configuredAddresses.get(index)) == index)) {
+      return distinctLists.getFirst();
+    }
+    var successors = new SuccessorAddresses(configuredAddresses);
+    reportedLists.forEach(successors::recordList);
+    return successors.getAddresses();
+  }
+
   /** Returns the address for each node id. The list never becomes shorter. */
   public List<Address> getAddresses() {
     return addresses;

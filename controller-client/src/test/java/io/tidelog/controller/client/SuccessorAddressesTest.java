@@ -37,6 +37,23 @@ class SuccessorAddressesTest {
     assertEquals(createAddresses(expected), successors.getAddresses());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a, '', a",
+    "axy, '', axy",
+    "xyz, '', abc",
+    "a, abc, abc",
+    "abc, abx, abx",
+    "'', '', abc"
+  })
+  void selectsTheListOfAllRespondingControllers(String first, String second, String expected) {
+    assertEquals(
+        createAddresses(expected),
+        SuccessorAddresses.selectCurrentAddresses(
+            createAddresses("abc"),
+            List.of(createAddresses(first), createAddresses(second), List.of())));
+  }
+
   private static List<Address> createAddresses(String hosts) {
     return hosts.chars().mapToObj(host -> new Address(Character.toString(host), 1)).toList();
   }
