@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
@@ -34,6 +36,13 @@ import org.jspecify.annotations.Nullable;
 final class ProducerHandlers {
   private static final int FIRST_ABORTABLE_END_TXN_VERSION = 4;
   private static final int FIRST_NEW_EPOCH_END_TXN_VERSION = 5;
+
+  /**
+   * Matches "NAME VERSION" of librdkafka from 2.0, which completes an abort with InitProducerId
+   * after INVALID_PRODUCER_ID_MAPPING. In earlier versions, that error fails the abort.
+   */
+  private static final Pattern EPOCH_BUMPING_LIBRDKAFKA_VERSION =
+      Pattern.compile("(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?[2-9]\\.(?!.*rdkafka).*");
 
   private final TransactionCoordinator coordinator;
   private final LogAccess logAccess;
@@ -178,6 +187,14 @@ final class ProducerHandlers {
       // This client also aborts a transaction whose AddPartitionsToTxn was refused or lost.
       return Errors.INVALID_PRODUCER_ID_MAPPING.code();
     }
+    if (failure == null
+        && !data.committed()
+        && request.getVersion() < FIRST_NEW_EPOCH_END_TXN_VERSION
+        && canBumpEpochInAbort(request.client().getInformation())) {
+      // The abort is durable. In the same epoch, this client would reuse the sequences of its
+      // unacknowledged batches. See journal/invariants-2.md.
+      return Errors.INVALID_PRODUCER_ID_MAPPING.code();
+    }
     boolean deferred =
         errorCode == Errors.INVALID_TXN_STATE.code()
             && data.committed()
@@ -187,6 +204,12 @@ final class ProducerHandlers {
                 .client()
                 .tryDeferCommit(new ProducerIdentity(data.producerId(), data.producerEpoch()));
     return deferred ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code() : errorCode;
+  }
+
+  private static boolean canBumpEpochInAbort(ClientInformation client) {
+    return EPOCH_BUMPING_LIBRDKAFKA_VERSION
+        .matcher(client.softwareName() + " " + client.softwareVersion())
+        .matches();
   }
 
   /**

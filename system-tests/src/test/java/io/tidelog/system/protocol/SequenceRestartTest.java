@@ -280,6 +280,63 @@ class SequenceRestartTest {
     assertError(expected, sendTransactionalOnce(client, batch));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 2.0.2, false, INVALID_PRODUCER_ID_MAPPING",
+    "confluent-kafka-go, v2.3.0, false, INVALID_PRODUCER_ID_MAPPING",
+    "confluent-kafka-python, 1.7.0-rdkafka-2.0.2, false, INVALID_PRODUCER_ID_MAPPING",
+    "confluent-kafka-python, 2.0.2-rdkafka-1.9.2, false, NONE",
+    "node-rdkafka, 2.14.0, false, NONE",
+    "librdkafka, 1.9.2, false, NONE",
+    "other, 2.0.2, false, NONE",
+    "librdkafka, 2.0.2, true, NONE"
+  })
+  void requiresANewEpochOnlyAfterAbortsOfClientsThatCanRequestOne(
+      String softwareName, String softwareVersion, boolean commit, Errors expected) {
+    InitProducerIdResponseData producer = endThreeBatches(commit);
+    try (WireClient coordinator = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0)) {
+      sendSoftwareVersion(coordinator, softwareName, softwareVersion);
+
+      assertError(expected, endTransaction(coordinator, producer, commit));
+    }
+  }
+
+  /** Follows librdkafka 2, which aborts without the response to its stored batch at sequence 2. */
+  @Test
+  void acknowledgesNoSuccessorOfAnUnstoredBatchAfterAnAbort() {
+    InitProducerIdResponseData producer = appendThreeBatches();
+    int sequence = 2;
+    try (WireClient coordinator = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0)) {
+      sendSoftwareVersion(coordinator, "librdkafka", "2.0.2");
+      if (endTransaction(coordinator, producer, false)
+          == Errors.INVALID_PRODUCER_ID_MAPPING.code()) {
+        var request =
+            new InitProducerIdRequestData()
+                .setTransactionalId(topic)
+                .setTransactionTimeoutMs(600_000)
+                .setProducerId(producer.producerId())
+                .setProducerEpoch(producer.producerEpoch());
+        producer = callWithRetries(coordinator, request, InitProducerIdResponseData::errorCode);
+        sequence = 0;
+      }
+    }
+    waitForMarker();
+    try (WireClient formerOwner = client) {
+      client = FIXTURE.moveTopic(topic, 0);
+      assertError(
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          sendTransactionalOnce(formerOwner, createTransactionalBatch(producer, sequence)));
+    }
+    sendSoftwareVersion(client, "librdkafka", "2.0.2");
+
+    assertError(
+        Errors.NOT_ENOUGH_REPLICAS,
+        sendTransactionalOnce(client, createTransactionalBatch(producer, sequence + 1)));
+    assertAppended(4, sendTransactionalBatch(producer, sequence));
+    assertAppended(5, sendTransactionalBatch(producer, sequence + 1));
+  }
+
+  /** librdkafka before 2.0 keeps its epoch after an abort. */
   @Test
   @ExpectedFailure(bug = "invariants-2")
   void withholdsSuccessAfterAReusedSequenceThatMissedTheOwner() {
@@ -314,8 +371,22 @@ class SequenceRestartTest {
     assertError(expected, endTransaction(client, producer, false));
   }
 
-  /** Leaves {@code client} connected to broker 1, which owns the partition. */
   private InitProducerIdResponseData endThreeBatches(boolean commit) {
+    InitProducerIdResponseData producer = appendThreeBatches();
+    try (WireClient coordinator = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0)) {
+      assertError(Errors.NONE, endTransaction(coordinator, producer, commit));
+    }
+    waitForMarker();
+    return producer;
+  }
+
+  private void waitForMarker() {
+    TestCluster.waitUntil(
+        "the marker is written", () -> ProtocolFixture.listOffset(client, topic, -1).offset() == 4);
+  }
+
+  /** Leaves {@code client} connected to broker 1, which owns the partition. */
+  private InitProducerIdResponseData appendThreeBatches() {
     client = FIXTURE.createTopic(topic, 1);
     var lookup =
         new FindCoordinatorRequestData().setKeyType(CoordinatorType.TRANSACTION.id()).setKey(topic);
@@ -333,10 +404,6 @@ class SequenceRestartTest {
       for (int sequence = 0; sequence < 3; sequence++) {
         assertAppended(sequence, sendTransactionalBatch(producer, sequence));
       }
-      assertError(Errors.NONE, endTransaction(coordinator, producer, commit));
-      TestCluster.waitUntil(
-          "the marker is written",
-          () -> ProtocolFixture.listOffset(client, topic, -1).offset() == 4);
       return producer;
     }
   }
@@ -360,15 +427,19 @@ class SequenceRestartTest {
     return Batches.getOnlyResult(response).errorCode();
   }
 
+  private static MemoryRecords createTransactionalBatch(
+      InitProducerIdResponseData producer, int sequence) {
+    return MemoryRecords.withTransactionalRecords(
+        Compression.NONE,
+        producer.producerId(),
+        producer.producerEpoch(),
+        sequence,
+        new SimpleRecord(1000, new byte[1]));
+  }
+
   private PartitionProduceResponse sendTransactionalBatch(
       InitProducerIdResponseData producer, int sequence) {
-    MemoryRecords batch =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            sequence,
-            new SimpleRecord(1000, new byte[1]));
+    MemoryRecords batch = createTransactionalBatch(producer, sequence);
     var request = Batches.createProduceRequest(topic, batch).setTransactionalId(topic);
     var result = new AtomicReference<PartitionProduceResponse>();
     TestCluster.waitUntil(
@@ -479,10 +550,15 @@ class SequenceRestartTest {
   }
 
   private void sendSoftwareName(String softwareName) {
-    client.callBroker(
+    sendSoftwareVersion(client, softwareName, "1");
+  }
+
+  private static void sendSoftwareVersion(
+      WireClient broker, String softwareName, String softwareVersion) {
+    broker.callBroker(
         new ApiVersionsRequestData()
             .setClientSoftwareName(softwareName)
-            .setClientSoftwareVersion("1"),
+            .setClientSoftwareVersion(softwareVersion),
         3);
   }
 
