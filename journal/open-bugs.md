@@ -13,7 +13,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J3 | See [J3.md](J3.md) | `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce` |
 | adapters-1 | Tried without success: see [adapters-1.md](adapters-1.md) | `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove` |
 | J15 | See [J15.md](J15.md) | `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord` |
-| invariants-2 | Fixed as reported: see [invariants-2.md](invariants-2.md) | `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner` |
+| invariants-2, refusals-1 | Fixed from librdkafka 2.0 on: see [invariants-2.md](invariants-2.md) | `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner` |
 | audit-5 | See the proof in [audit-5.md](audit-5.md) | `findings/audit/close_commits_undelivered_records.py` |
 | pipelines-1, pipelines-4 | Partly fixed: see [pipelines-1.md](pipelines-1.md) | `SequenceRestartTest.refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset` |
 | J34 | See [J34.md](J34.md) | `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` |

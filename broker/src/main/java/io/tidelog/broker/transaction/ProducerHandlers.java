@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
@@ -37,12 +38,15 @@ final class ProducerHandlers {
   private static final int FIRST_ABORTABLE_END_TXN_VERSION = 4;
   private static final int FIRST_NEW_EPOCH_END_TXN_VERSION = 5;
 
+  /** Captures librdkafka's major version in "NAME VERSION". */
+  private static final Pattern LIBRDKAFKA_VERSION =
+      Pattern.compile("(?:.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?(\\d)\\.(?!.*rdkafka).*");
+
   /**
-   * Matches "NAME VERSION" of librdkafka from 2.0, which completes an abort with InitProducerId
-   * after INVALID_PRODUCER_ID_MAPPING. In earlier versions, that error fails the abort.
+   * From this version on, librdkafka completes an abort with InitProducerId after
+   * INVALID_PRODUCER_ID_MAPPING. Earlier ones require the abort again and again.
    */
-  private static final Pattern EPOCH_BUMPING_LIBRDKAFKA_VERSION =
-      Pattern.compile("(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?[2-9]\\.(?!.*rdkafka).*");
+  private static final int FIRST_EPOCH_BUMPING_MAJOR_VERSION = 2;
 
   private final TransactionCoordinator coordinator;
   private final LogAccess logAccess;
@@ -170,6 +174,9 @@ final class ProducerHandlers {
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
+    if (!data.committed() && !canBumpEpochInAbort(request.client().getInformation()).orElse(true)) {
+      return toErrorCode(failure, request.getVersion() >= 2);
+    }
     // A commit may be the retry of one that succeeded, so its error must not imply an abort.
     short errorCode =
         data.committed()
@@ -196,7 +203,7 @@ final class ProducerHandlers {
     if (failure == null
         && !data.committed()
         && request.getVersion() < FIRST_NEW_EPOCH_END_TXN_VERSION
-        && canBumpEpochInAbort(request.client().getInformation())) {
+        && canBumpEpochInAbort(request.client().getInformation()).orElse(false)) {
       // The abort is durable. In the same epoch, this client would reuse the sequences of its
       // unacknowledged batches. See journal/invariants-2.md.
       return Errors.INVALID_PRODUCER_ID_MAPPING.code();
@@ -212,10 +219,13 @@ final class ProducerHandlers {
     return deferred ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code() : errorCode;
   }
 
-  private static boolean canBumpEpochInAbort(ClientInformation client) {
-    return EPOCH_BUMPING_LIBRDKAFKA_VERSION
-        .matcher(client.softwareName() + " " + client.softwareVersion())
-        .matches();
+  /** Returns nothing for another client, or a wrapper that hides the library's version. */
+  private static Optional<Boolean> canBumpEpochInAbort(ClientInformation client) {
+    var matcher =
+        LIBRDKAFKA_VERSION.matcher(client.softwareName() + " " + client.softwareVersion());
+    return matcher.matches()
+        ? Optional.of(Integer.parseInt(matcher.group(1)) >= FIRST_EPOCH_BUMPING_MAJOR_VERSION)
+        : Optional.empty();
   }
 
   /**

@@ -301,6 +301,16 @@ class SequenceRestartTest {
     }
   }
 
+  @Test
+  void sendsLibrdkafka1NoErrorAfterWhichItRepeatsTheAbortForever() {
+    InitProducerIdResponseData producer = endThreeBatches(true);
+    try (WireClient coordinator = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0)) {
+      sendSoftwareVersion(coordinator, "librdkafka", "1.9.2");
+
+      assertError(Errors.INVALID_TXN_STATE, endTransaction(coordinator, producer, false));
+    }
+  }
+
   /** Follows librdkafka 2, which aborts without the response to its stored batch at sequence 2. */
   @Test
   void acknowledgesNoSuccessorOfAnUnstoredBatchAfterAnAbort() {
