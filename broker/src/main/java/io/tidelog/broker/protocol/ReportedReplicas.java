@@ -58,7 +58,8 @@ public final class ReportedReplicas {
                     .thenComparing(broker -> broker.brokerId() < key.leaderId)
                     .thenComparingInt(Broker::brokerId))
             .toList();
-    List<Broker> zoneBrokers = spansZones ? selectBrokerPerZone(candidates) : List.of();
+    List<Broker> zoneBrokers =
+        spansZones ? selectBrokerPerZone(candidates, key.leaderId) : List.of();
     Stream<Integer> registeredIds =
         Stream.concat(
                 zoneBrokers.size() <= key.replicationFactor ? zoneBrokers.stream() : Stream.empty(),
@@ -81,10 +82,10 @@ public final class ReportedReplicas {
         all.stream().filter(id -> !running.contains(id)).toList());
   }
 
-  private static List<Broker> selectBrokerPerZone(List<Broker> candidates) {
+  private static List<Broker> selectBrokerPerZone(List<Broker> candidates, int leaderId) {
     Map<String, Broker> brokersByZone = new LinkedHashMap<>();
     candidates.stream()
-        .filter(ClusterNodes::isListed)
+        .filter(broker -> broker.brokerId() == leaderId || ClusterNodes.isListed(broker))
         .forEachOrdered(broker -> brokersByZone.putIfAbsent(broker.zone(), broker));
     return List.copyOf(brokersByZone.values());
   }

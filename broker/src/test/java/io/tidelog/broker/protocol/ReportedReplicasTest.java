@@ -51,6 +51,11 @@ class ReportedReplicasTest {
   }
 
   @Test
+  void listsAnEvacuatedLeaderFirst() {
+    assertEquals(EVACUATED_BROKER_ID, getReplicaIds(true, EVACUATED_BROKER_ID, 3).getFirst());
+  }
+
+  @Test
   void prefersTheZoneOfTheLeaderUnlessTheReplicasSpanAllZones() {
     assertEquals(List.of(0, 3, 6), getReplicaIds(false, 0, 3));
     assertEquals(List.of(0, 3), getReplicaIds(true, 0, 2));

@@ -78,7 +78,12 @@ final class CorrectedShard extends GroupCoordinatorShard {
     timer.setWrapper(
         operation -> {
           String groupId = AssignmentLimit.getCurrentGroupId();
-          return () -> runOperation(groupId, operation::generateRecords);
+          return () ->
+              runOperation(
+                  groupId,
+                  () ->
+                      DepartedMembers.recordExpiries(
+                          loadedTimers, findClassicGroup(groupId), operation::generateRecords));
         });
   }
 
@@ -109,9 +114,9 @@ final class CorrectedShard extends GroupCoordinatorShard {
     if (request.memberEpoch() == 0
         && groups.groupIds().contains(request.groupId())
         && groups.group(request.groupId()) instanceof ClassicGroup group
-        && !isConvertible(group)) {
+        && (!isConvertible(group) || DepartedMembers.hasLoadedDeparture(loadedTimers, group))) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-          "The classic group is selecting its protocol.");
+          "The classic group is selecting its protocol or removing a member.");
     }
     return runOperation(request.groupId(), () -> super.consumerGroupHeartbeat(context, request));
   }

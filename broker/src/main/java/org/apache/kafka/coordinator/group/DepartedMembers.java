@@ -41,6 +41,20 @@ final class DepartedMembers {
     return result;
   }
 
+  /** Runs the {@code operation} of a timer, which may remove any member. */
+  static <T> CoordinatorResult<T, CoordinatorRecord> recordExpiries(
+      LoadedTimers timers,
+      @Nullable ClassicGroup group,
+      Supplier<CoordinatorResult<T, CoordinatorRecord>> operation) {
+    List<MemberIdentity> members =
+        group == null
+            ? List.of()
+            : group.allMemberIds().stream()
+                .map(id -> new MemberIdentity().setMemberId(id))
+                .toList();
+    return recordDepartures(timers, group, members, operation);
+  }
+
   private static String resolveMemberId(ClassicGroup group, MemberIdentity member) {
     String instanceId = member.groupInstanceId();
     return instanceId != null && group.hasStaticMember(instanceId)
@@ -54,10 +68,7 @@ final class DepartedMembers {
    */
   static void releaseInstanceIds(LoadedTimers timers, ClassicGroup group) {
     for (ClassicGroupMember member : List.copyOf(group.allMembers())) {
-      if (member.isStaticMember()
-          && timers.getStoredElapsedMs(
-                  GroupMetadataManager.classicGroupHeartbeatKey(group.groupId(), member.memberId()))
-              >= member.sessionTimeoutMs()) {
+      if (member.isStaticMember() && isStoredAsExpired(timers, group, member)) {
         group.remove(member.memberId());
         group.add(
             new ClassicGroupMember(
@@ -72,5 +83,16 @@ final class DepartedMembers {
                 member.assignment()));
       }
     }
+  }
+
+  /** A conversion to a consumer group would give such a member a new session. */
+  static boolean hasLoadedDeparture(LoadedTimers timers, ClassicGroup group) {
+    return group.allMembers().stream().anyMatch(member -> isStoredAsExpired(timers, group, member));
+  }
+
+  private static boolean isStoredAsExpired(
+      LoadedTimers timers, ClassicGroup group, ClassicGroupMember member) {
+    String key = GroupMetadataManager.classicGroupHeartbeatKey(group.groupId(), member.memberId());
+    return timers.getStoredElapsedMs(key) >= member.sessionTimeoutMs();
   }
 }

@@ -1,8 +1,11 @@
 package org.apache.kafka.coordinator.group;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,31 @@ class DepartedMembersTest {
 
     assertEquals(Errors.UNKNOWN_MEMBER_ID, getJoinError(memberId, "b"));
     assertEquals(Errors.FENCED_INSTANCE_ID, getJoinError("former", "a"));
+  }
+
+  @Test
+  void doesNotFenceTheSuccessorOfAnExpiredMember() {
+    client.loadGroup("a", "b");
+    assertEquals(Errors.NONE, client.syncGroup("b", 1, "range"));
+    String memberId = client.joinGroup("", "b", "range").resultNow().memberId();
+    fixture.runTimer(GroupMetadataManager.classicGroupHeartbeatKey(ShardFixture.GROUP, memberId));
+
+    moveCoordinator();
+
+    assertEquals(Errors.UNKNOWN_MEMBER_ID, getJoinError("successor", "b"));
+  }
+
+  @Test
+  void convertsAGroupOnlyAfterItsDepartedMemberHasExpired() {
+    client.loadGroup("a", "b");
+    client.removeMember("b");
+    moveCoordinator();
+
+    assertThrows(
+        CoordinatorLoadInProgressException.class,
+        () -> fixture.sendHeartbeat(Group.GroupType.CONSUMER, 0));
+    fixture.runTimer(GroupMetadataManager.classicGroupHeartbeatKey(ShardFixture.GROUP, "b"));
+    assertDoesNotThrow(() -> fixture.sendHeartbeat(Group.GroupType.CONSUMER, 0));
   }
 
   @Test
