@@ -420,7 +420,7 @@ class MigrationGuideTest {
     assertEquals(expectedExitCode, run.getProcess().exitValue(), run::toString);
   }
 
-  private static List<String> findBlocks(String guide, String language) {
+  static List<String> findBlocks(String guide, String language) {
     return Pattern.compile("(?ms)^```" + language + "\n(.*?)^```")
         .matcher(guide)
         .results()
