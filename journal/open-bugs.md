@@ -95,6 +95,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | levels-1 | Fixed as reported: see [levels-1.md](levels-1.md) | `GroupCoordinatorTest.expiresASilentMemberAtTheInitialFeatureLevel` |
 | acceptance-5 | Partly fixed: see [acceptance-5.md](acceptance-5.md) | `findings/acceptance/admin_crashes_after_move.py --partitions` |
 | drivers-3 | Tried without success: see [drivers-3.md](drivers-3.md) | `findings/drivers/lookups-after-move.py` |
+| epochs-2 | Not tried: see [epochs-2.md](epochs-2.md) | `findings/epochs/resumed_abort_returns_early.py` |
+| epochs-3 | Not tried: see [epochs-3.md](epochs-3.md) | None in CI, which lacks that release |
 | successors-3 | Not tried: see [successors-3.md](successors-3.md) | None in CI, which lacks these releases |
 | J28 | The fix was undone: see [rejoin-1.md](rejoin-1.md) | `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart` |
 | J11 | Partly fixed: see [J11.md](J11.md) | `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, with a model of the client |

@@ -103,7 +103,7 @@ final class TransactionCoordinator {
 
   CompletableFuture<ProducerIdentity> initializeProducer(
       String transactionalId, ProducerIdentity expected, int timeoutMs) {
-    if (timeoutMs <= 0 || timeoutMs > maxTimeoutMs) {
+    if (timeoutMs <= 0 || (timeoutMs > maxTimeoutMs && expected.equals(ProducerIdentity.NONE))) {
       return CompletableFuture.failedFuture(Errors.INVALID_TRANSACTION_TIMEOUT.exception());
     }
     return logAccess
@@ -112,7 +112,10 @@ final class TransactionCoordinator {
             _ ->
                 applyTransition(
                     transactionalId,
-                    current -> rules.initializeProducer(current, expected, timeoutMs)))
+                    current -> {
+                      TransactionTransitions.checkTimeout(current, timeoutMs, maxTimeoutMs);
+                      return rules.initializeProducer(current, expected, timeoutMs);
+                    }))
         .thenCompose(
             record ->
                 record.state().isPrepared()

@@ -68,6 +68,13 @@ final class TransactionTransitions {
         timeoutMs);
   }
 
+  /** A running producer that requests a new epoch keeps its timeout after the limit was lowered. */
+  static void checkTimeout(@Nullable TransactionRecord current, int timeoutMs, long maxTimeoutMs) {
+    if (timeoutMs > maxTimeoutMs && (current == null || current.timeoutMs() != timeoutMs)) {
+      throw Errors.INVALID_TRANSACTION_TIMEOUT.exception();
+    }
+  }
+
   TransactionRecord addPartitions(
       @Nullable TransactionRecord record, ProducerIdentity producer, List<Long> partitionIds) {
     TransactionRecord current = verifyProducer(record, producer);

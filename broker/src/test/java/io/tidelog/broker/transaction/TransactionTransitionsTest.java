@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,19 @@ class TransactionTransitionsTest {
   private final TransactionRecord empty =
       rules.initializeProducer(null, ProducerIdentity.NONE, 1000);
   private final TransactionRecord ongoing = rules.addPartitions(empty, FIRST, List.of(9L, 3L));
+
+  @Test
+  void acceptsOnlyTheStoredTimeoutAboveTheLimit() {
+    TransactionRecord current = rules.initializeProducer(null, ProducerIdentity.NONE, 60_000);
+
+    TransactionTransitions.checkTimeout(current, 60_000, 1000);
+    assertThrows(
+        InvalidTxnTimeoutException.class,
+        () -> TransactionTransitions.checkTimeout(current, 60_001, 1000));
+    assertThrows(
+        InvalidTxnTimeoutException.class,
+        () -> TransactionTransitions.checkTimeout(null, 60_000, 1000));
+  }
 
   @Test
   void refusesACommitOnlyAfterALossInAPartitionThatHadJoined() {

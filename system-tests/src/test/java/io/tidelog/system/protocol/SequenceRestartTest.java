@@ -346,7 +346,7 @@ class SequenceRestartTest {
     assertAppended(5, sendTransactionalBatch(producer, sequence + 1));
   }
 
-  /** librdkafka before 2.0 keeps its epoch after an abort. */
+  /** librdkafka keeps its epoch after an abort unless it reports a version from 2.0 on. */
   @Test
   @ExpectedFailure(bug = "invariants-2")
   void withholdsSuccessAfterAReusedSequenceThatMissedTheOwner() {
