@@ -71,7 +71,8 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | J36 | See the proof in [J36.md](J36.md) | `findings/limits/restart_beside_dead_controller.py` |
 | core-7 | Reduced: see [core-7.md](core-7.md) | `LeaderlessHandoffTest.servesEveryPartitionWithoutALeader` |
 | J51 | See the proof in [J51.md](J51.md) | `findings/limits/full_wal_blocks_producer.py`, `ProducerBudgetTest.admitsAnyNumberOfRecentProducers` |
-| rotation-2 | Partly fixed: see [rotation-2.md](rotation-2.md) | `findings/rotation/run-lists-stop-sole-survivor` |
+| rotation-2, digests-1, digests-2, digests-3 | Tried without success: see [rotation-2.md](rotation-2.md) and [digests-1.md](digests-1.md) | `findings/rotation/run-lists-stop-sole-survivor` |
+| digests-4, digests-5 | Not tried: see [digests-4.md](digests-4.md) and [digests-5.md](digests-5.md) | `findings/digests/second_controller_remains.py`, `findings/digests/describe_grown_quorum.py` |
 | fleet-11 | Partly fixed: see [fleet-11.md](fleet-11.md) | `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` |
 | record-2 | See [record-2.md](record-2.md) | `BrokerDepartureTest.keepsAJavaProducerWhoseOnlyBootstrapBrokerFreezes` |
 | J5, closing-1 | Fixed as reported: see [J5.md](J5.md) and [closing-1.md](closing-1.md) | `BrokerDepartureTest.releasesLibrdkafkaFromAKilledBrokerWithBothCoordinators`, which has always passed |
