@@ -116,6 +116,18 @@ class MigrationScriptsTest {
     assertTidelogPosition(102);
   }
 
+  @Test
+  void keepsASwitchedPositionThatKafkaNoLongerHas() throws IOException {
+    runScript(0, "reset-copy events");
+    runScript(0, "check-copy events");
+    runScript(0, "add-missing-offsets readers events");
+    setClusterState("kafka", 0, "");
+    setClusterState("tidelog", 401, "events,0,401");
+
+    runScript(1, "add-missing-offsets readers events").assertErrorContains("switched already");
+    assertTidelogPosition(401);
+  }
+
   private void assertTidelogPosition(long expectedOffset) throws IOException {
     assertEquals(
         "events,0," + expectedOffset,

@@ -6,6 +6,8 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -154,6 +156,13 @@ final class CorrectedShard extends GroupCoordinatorShard {
       commitTransactionalOffset(
           AuthorizableRequestContext context, TxnOffsetCommitRequestData request) {
     return runOperation(request.groupId(), () -> super.commitTransactionalOffset(context, request));
+  }
+
+  /** The session timer that this schedules needs the operation's group id to record an expiry. */
+  @Override
+  public CoordinatorResult<HeartbeatResponseData, CoordinatorRecord> classicGroupHeartbeat(
+      AuthorizableRequestContext context, HeartbeatRequestData request) {
+    return runOperation(request.groupId(), () -> super.classicGroupHeartbeat(context, request));
   }
 
   /** The leader's request stores the metadata of all members, with their assignments. */

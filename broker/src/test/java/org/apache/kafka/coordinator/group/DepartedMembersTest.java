@@ -6,9 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DepartedMembersTest {
   private final ShardFixture fixture = new ShardFixture();
@@ -26,11 +30,21 @@ class DepartedMembersTest {
     assertEquals(Errors.FENCED_INSTANCE_ID, getJoinError("former", "a"));
   }
 
-  @Test
-  void doesNotFenceTheSuccessorOfAnExpiredMember() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotFenceTheSuccessorOfAnExpiredMember(boolean sendsHeartbeat) {
     client.loadGroup("a", "b");
     assertEquals(Errors.NONE, client.syncGroup("b", 1, "range"));
     String memberId = client.joinGroup("", "b", "range").resultNow().memberId();
+    if (sendsHeartbeat) {
+      fixture.storeRecords(
+          fixture.shard.classicGroupHeartbeat(
+              ShardFixture.createContext(ApiKeys.HEARTBEAT),
+              new HeartbeatRequestData()
+                  .setGroupId(ShardFixture.GROUP)
+                  .setMemberId(memberId)
+                  .setGenerationId(1)));
+    }
     fixture.runTimer(GroupMetadataManager.classicGroupHeartbeatKey(ShardFixture.GROUP, memberId));
 
     moveCoordinator();
