@@ -90,6 +90,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | adapters-8 | Tried without success: see [adapters-8.md](adapters-8.md) | `RetryTrackerTest.acceptsNewBatchesAgainIfTheClientSendsThemBetweenItsRetries`, with a model of the client |
 | adapters-5 | `end_offsets()` is fixed: see [adapters-5.md](adapters-5.md) | `BrokerDepartureTest.reconnectsTheKafkaPythonAdminClientToARestartedBroker` |
 | outages-4, followup-7 | Fixed for later Java clients; see the proofs in [outages-4.md](outages-4.md) and [followup-7.md](followup-7.md) | `findings/outages/clients_repeat_transaction.py` |
+| lastrun-1 | Not tried: see [lastrun-1.md](lastrun-1.md) | `findings/lastrun/outage_fences_static_member.py` |
 | acceptance-3 | See the proof in [acceptance-3.md](acceptance-3.md) | `findings/acceptance/close_hangs_after_outage.py` |
 | positions-2 | See the proof in [positions-2.md](positions-2.md) | `findings/positions/assignment_stalls_after_kill.py` |
 | followup-3, assignors-4 | Fixed as reported. For static members the fix was undone: see [followup-3.md](followup-3.md) | `ClassicProtocolsTest.admitsAMemberWithTheSecondProtocolOfALoadedStaticMember` |
