@@ -32,5 +32,8 @@ With the fixes of transactions, compaction and elections:
 
 The withheld time explains the differences, and no cost shows in the runs without it.
 
-With all fixes, at `b7d0ff80`, the comparison gave 23.7, 21.0 and 19.9 CPU s/GB, against 23.1, 20.9 and 20.8 for `8f42828f`.
+At `b7d0ff80`, the comparison gave 23.7, 21.0 and 19.9 CPU s/GB, against 23.1, 20.9 and 20.8 for `8f42828f`.
 The acknowledgement p99 was 40.2, 22.1 and 20.7 ms, against 56.6, 25.0 and 23.2. The host withheld 129, 74 and 2 s, against 183, 95 and 21. No cost shows.
+
+With all fixes, at `a3194798`, it gave 20.6, 20.1 and 19.7 CPU s/GB, against 20.9, 18.6 and 19.4. The acknowledgement p99 was 21.1, 20.0 and 20.6 ms, against 23.0, 18.9 and 18.9.
+The medians are 4% and 1.7 ms higher, and inside the range of `8f42828f`. The host withheld 27, 15 and 2 s, against 56, 7 and 5.
