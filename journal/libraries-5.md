@@ -14,4 +14,6 @@ It still gets new racks, since a retry can share it.
 **Cost.** The first refresh at each broker is still delayed, so 120 brokers can add 12 s in all. Each refresh also still reconnects, so the script's slowest call took 6.6 s.
 Of three runs, one at a load average of 80 failed with 48 duplicates and a call of 27.6 s.
 
+**Still open.** No call fails now, but the script often does, most recently with 7 duplicates and a call of 19 s. That matches [interop-10](interop-10.md), whose expected failure it shares.
+
 **Test.** `GrowingTopicListsTest`.

@@ -38,7 +38,7 @@ for downloads. Those in `findings/limits` and `findings/console` are new. A bug 
 | interop-6 | No response can help: see [interop-6.md](interop-6.md) | That of adapters-1; its own script needs Go |
 | interop-7 | Partly fixed: see [interop-7.md](interop-7.md) | `SequenceRestartTest.acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted` |
 | interop-8 | Tried without success: see [interop-8.md](interop-8.md) | `findings/interop/kafkajs-unacknowledged-sends.py` |
-| interop-10 | Tried without success: see [interop-10.md](interop-10.md) | `findings/interop/kafkajs-duplicates-at-new-topics.py` |
+| interop-10, libraries-5 | Tried without success: see [interop-10.md](interop-10.md) and [libraries-5.md](libraries-5.md) | `findings/interop/kafkajs-duplicates-at-new-topics.py` |
 | coordinators-15 | See [coordinators-15.md](coordinators-15.md) | `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator` |
 | J31 | See [J31.md](J31.md) | `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches` |
 | J38 | Fixed for batches and for two damaged markers; see the proof in [J38.md](J38.md) | `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
