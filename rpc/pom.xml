@@ -10,7 +10,7 @@
   <description>Framed, authenticated node-to-node RPC</description>
 
   <dependencies>
-    <!-- Netty uses BoringSSL if it loads, and otherwise the JDK's TLS; see journal/tls.md. -->
+    <!-- Netty uses BoringSSL if it loads, and otherwise the JDK's TLS; see journal/decisions/tls.md. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-classes</artifactId>

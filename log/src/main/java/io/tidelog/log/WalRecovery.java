@@ -34,7 +34,7 @@ final class WalRecovery {
       long endPosition, Collection<WalTail> tails, long stateReadBytes, long dataReadBytes) {}
 
   // On a busy broker a read takes tens of milliseconds, so the number of round trips matters more
-  // than the bytes. See journal/takeover-time.md.
+  // than the bytes. See journal/decisions/takeover-time.md.
   private static final int READ_PARALLELISM = 16;
   private static final int STATE_READ_AHEAD_COUNT = 3;
 

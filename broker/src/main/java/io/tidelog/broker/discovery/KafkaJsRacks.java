@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The replacement also fails the requests in flight. That stops a consumer, and makes an
 /// idempotent producer reuse its sequences, so both get the real values. See
-/// `journal/clients-7.md`.
+/// `journal/bugs/clients-7-kafkajs-loses-records-without-key.md`.
 final class KafkaJsRacks {
   private static final short API_VERSIONS_VERSION = 2;
   private static final short METADATA_VERSION = 6;

@@ -36,11 +36,12 @@ final class TopicMetadataCache {
   /**
    * A Java client doubles its refresh interval, up to 1 s, with each response that raises no leader
    * epoch, but not if a response lacks one. {@code omitsOfflineEpochs} therefore makes it find a
-   * new leader within 100 ms. See journal/takeover-time.md.
+   * new leader within 100 ms. See journal/decisions/takeover-time.md.
    *
    * <p>A librdkafka consumer with {@code client.rack} rejoins its group, and loses its uncommitted
    * positions, when the racks of a partition's replicas change. {@code spansZones} prevents that if
-   * the replication factor is at least the number of zones. See journal/drivers-1.md.
+   * the replication factor is at least the number of zones. See
+   * journal/bugs/drivers-1-librdkafka-group-client-rack-skips-records.md.
    */
   record Format(short version, boolean omitsOfflineEpochs, boolean spansZones) {}
 

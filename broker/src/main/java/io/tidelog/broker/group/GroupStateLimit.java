@@ -23,7 +23,7 @@ final class GroupStateLimit implements GroupBudget {
   private static final RateLimitedLogger LOG =
       new RateLimitedLogger(LoggerFactory.getLogger(GroupStateLimit.class));
 
-  /** With the reserves, this moves within 5 s. See journal/group-state-limits.md. */
+  /** With the reserves, this moves within 5 s. See journal/decisions/group-state-limits.md. */
   private static final long MAX_PARTITION_BYTES = 48 << 20;
 
   private static final int SMALL_GROWTH_BYTES = 16 << 10;

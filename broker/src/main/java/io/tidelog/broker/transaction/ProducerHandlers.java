@@ -170,7 +170,8 @@ final class ProducerHandlers {
   /**
    * The Java producer commits only a transaction in which it has sent something, but its EndTxn can
    * precede those records. It sends them before it retries, so a commit without an ongoing
-   * transaction first gets a retriable error. See {@code journal/J15.md}.
+   * transaction first gets a retriable error. See {@code
+   * journal/bugs/J15-java-committransaction-precede-last-send.md}.
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
@@ -205,7 +206,8 @@ final class ProducerHandlers {
         && request.getVersion() < FIRST_NEW_EPOCH_END_TXN_VERSION
         && canBumpEpochInAbort(request.client().getInformation()).orElse(false)) {
       // The abort is durable. In the same epoch, this client would reuse the sequences of its
-      // unacknowledged batches. See journal/invariants-2.md.
+      // unacknowledged batches. See
+      // journal/bugs/invariants-2-librdkafka-inferred-success-batch-reused-sequences.md.
       return Errors.INVALID_PRODUCER_ID_MAPPING.code();
     }
     boolean deferred =

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the JVM compile the data path before a broker that joins a busy fleet gets partitions. Two
  * scratch brokers in this process serve synthetic clients, and hand their partitions back and
- * forth. See journal/broker-warm-up.md. Thread-safe.
+ * forth. See journal/decisions/broker-warm-up.md. Thread-safe.
  */
 public final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

@@ -10,7 +10,10 @@ import java.util.List;
 /** The JVM options of each role. */
 public final class JvmOptions {
 
-  /** G1's pauses would delay more than 1% of the acknowledgements. See journal/data-path.md. */
+  /**
+   * G1's pauses would delay more than 1% of the acknowledgements. See
+   * journal/decisions/data-path.md.
+   */
   private static final List<String> BROKER_COLLECTOR_OPTIONS =
       List.of("-XX:+UseZGC", "-XX:-ZProactive");
 

@@ -39,7 +39,7 @@ public final class LocalCluster {
 
   /**
    * A JVM that starts keeps over two cores busy, so `scale` launches only some at a time. All at
-   * once, they starve the nodes that serve clients. See journal/resizing.md.
+   * once, they starve the nodes that serve clients. See journal/decisions/resizing.md.
    */
   private static final int CORES_PER_LAUNCH = 5;
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * The JVM's ahead-of-time caches of loaded and linked classes, beside tidelog.jar. Each collector
  * needs its own, because ZGC has no compressed object pointers. A JVM that finds a cache
- * incompatible starts without it. See journal/startup-time.md.
+ * incompatible starts without it. See journal/decisions/startup-time.md.
  */
 public enum StartupCache {
   /** Also serves the serial collector of short commands. */

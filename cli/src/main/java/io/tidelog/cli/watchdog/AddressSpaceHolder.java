@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A child process that shares the broker's address space. Linux frees the memory of an exiting
  * process before it closes its sockets, which hides a crash from controllers and clients for 50 to
- * 200 ms per GiB. With this child, the memory is freed afterwards. See journal/takeover-time.md.
+ * 200 ms per GiB. With this child, the memory is freed afterwards. See
+ * journal/decisions/takeover-time.md.
  *
  * <p>The child runs no Java code. It blocks in one read of a socket whose peer only the broker has,
  * and exits when that peer is closed. No promise depends on it.

@@ -6,7 +6,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A broker's child process, which resets the broker's incoming connections while it is frozen.
  * Clients then react as they do to a crash, and the broker can still resume. No promise depends on
- * this process. See journal/frozen-broker-clients.md.
+ * this process. See journal/decisions/frozen-broker-clients.md.
  */
 public final class Watchdog {
   static final int HEARTBEAT_INTERVAL_MS = 100;

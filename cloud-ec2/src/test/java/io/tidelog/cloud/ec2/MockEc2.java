@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 /**
  * The volume actions of the EC2 Query API, on loopback. A creation, attachment, detachment or
  * deletion is in progress until DescribeVolumes has shown that once, and a listing has one volume
- * per page. journal/volume-back-ends.md has the source of each error code.
+ * per page. journal/decisions/volume-back-ends.md has the source of each error code.
  */
 final class MockEc2 implements AutoCloseable {
   /** A volume, with the parameters of its CreateVolume request. */

@@ -43,7 +43,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 /**
  * Sends GET and PUT requests, signed by the SDK, from one event loop. The SDK's own clients cost
  * milliseconds of CPU per request until the JIT has compiled them, and write 8 KiB at a time
- * (journal/cold-reads.md). Thread-safe.
+ * (journal/decisions/cold-reads.md). Thread-safe.
  */
 final class TransferClient implements AutoCloseable {
   private static final int BLOCKING_THREAD_COUNT = 2;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One controller's replicated state, in which no committed entry takes effect before it is on the
  * mirror: a pair of volumes from which {@link MirrorRestore} rebuilds the state after the loss of
- * all controller disks. journal/controller-mirror.md explains the rules. Confined to the scheduler.
+ * all controller disks. journal/decisions/controller-mirror.md explains the rules. Confined to the
+ * scheduler.
  */
 public final class MirroredLog implements AutoCloseable {
   /** Also the interval between a leader's heartbeats. */

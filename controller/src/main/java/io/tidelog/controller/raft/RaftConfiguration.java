@@ -17,7 +17,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** Ratis's settings. journal/controller-consensus.md explains the choices. */
+/** Ratis's settings. journal/decisions/controller-consensus.md explains the choices. */
 final class RaftConfiguration {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   static final int MAX_ENTRY_SIZE_BYTES = ConsensusLog.MAX_ENTRY_SIZE_BYTES + 1024;

@@ -21,7 +21,7 @@ import org.slf4j.event.Level;
 
 /**
  * Takes load from a broker whose symptom persists, and returns it in steps once the symptom has
- * ended. See journal/degraded-brokers.md. Confined to the supervisor's scheduler.
+ * ended. See journal/decisions/degraded-brokers.md. Confined to the supervisor's scheduler.
  */
 final class DegradationManager {
   private static final Logger LOG = LoggerFactory.getLogger(DegradationManager.class);

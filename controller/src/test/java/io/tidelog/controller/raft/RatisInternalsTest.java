@@ -53,7 +53,7 @@ class RatisInternalsTest {
     assertEquals(
         new TreeMap<>(AUDITED_CHECKSUMS),
         checksums,
-        "Review RatisInternals, FollowerAppender and StorageSync against the changed classes, using journal/controller-consensus.md");
+        "Review RatisInternals, FollowerAppender and StorageSync against the changed classes, using journal/decisions/controller-consensus.md");
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The event loops of the volume service, enough for each busy connection to have its own. A task
  * runs on the loop that scheduled it, so a write is received, stored and answered without waking
- * another thread (journal/volume-service.md). One lock serializes the tasks of all loops.
+ * another thread (journal/decisions/volume-service.md). One lock serializes the tasks of all loops.
  */
 final class ConnectionLoops implements Scheduler, AutoCloseable {
   private record Loop(EventLoop eventLoop, Scheduler scheduler) {}

@@ -10,7 +10,8 @@ import org.apache.kafka.common.protocol.Errors;
 /// sent to a former leader or which was refused. Appending it would lose or reorder that one, and a
 /// sequence error can be fatal for librdkafka. So it gets a retriable error until it has been first
 /// in three consecutive rounds of attempts at one leader, since clients retry from their oldest
-/// batch. `model/sequences.pml` checks the rule, and `journal/producer-sequences.md` derives it.
+/// batch. `model/sequences.pml` checks the rule, and `journal/decisions/producer-sequences.md`
+/// derives it.
 ///
 /// Call [#recordAttempt] for every batch in the order of arrival, also if it is then refused, and
 /// [#recordOutcome] in the order of the responses. Confined to the connection's thread.

@@ -17,7 +17,7 @@ import java.util.Map;
 final class WalTransitions {
   /**
    * This many slow WALs, or a tenth of the fleet, are replaced at a time. A stall of most volumes
-   * has a common cause, and replacing them all outlasts it. See journal/resizing.md.
+   * has a common cause, and replacing them all outlasts it. See journal/decisions/resizing.md.
    */
   private static final int MIN_REPLACEMENT_LIMIT = 3;
 

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the sizes of Kafka's coordinator state. The heap sizes are for references of 8 bytes,
- * as with ZGC, and include the entries of {@link GroupSizes}. See journal/guards-7.md for
- * measurements.
+ * as with ZGC, and include the entries of {@link GroupSizes}. See
+ * journal/bugs/guards-7-small-groups-filled-heap-below-offsets.md for measurements.
  */
 public final class SizeEstimates {
   /** A group without members and offsets. */

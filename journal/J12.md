@@ -1,24 +1,0 @@
-# J12: a consumer that discards a prefetched error can cross a lost range silently
-
-**Found by** reading the code. **Partly fixed.**
-
-**Cause.** After `OFFSET_OUT_OF_RANGE`, a rewind to the log start makes the range readable on that connection, so that a consumer with
-`auto.offset.reset=earliest` does not loop. An application's own seek discards a prefetched error, and counted as such a reset.
-
-**Fixed.** For Java and librdkafka, a rewind counts only after a ListOffsets request on the same connection, which their resets always
-send. A seek to a known offset therefore gets the error again.
-
-**Open, because no broker can fix it.** A Fetch carries no reset policy. A consumer with `none` whose application calls
-`seekToBeginning` after each prefetched error sends exactly the requests of a consumer with `earliest`. A broker that ever lets the
-second pass the range also lets the first pass, and one that never does breaks `earliest`. For other libraries, whose resets may use
-another connection or a timestamp, the same holds for any rewind. The consumer receives every surviving record, but no error. Since
-the fix of [recovery-4](recovery-4.md), this applies to topics without compaction too.
-
-**Rejected.** Answering the first lookup with the start of the range, or the first rewind with another error, reaches the
-application. But a consumer with `latest` then jumps to the end of the log instead of replaying, which skips intact records.
-Requiring two replays doubles every reset's cost, and fails at the second discarded error.
-
-**Cost.** None.
-
-**Tests.** `AbandonWalTest.replaysACompactedTopicOnceAndStartsAfterALostBeginning` covers the seek to an offset.
-`LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` is expected to fail.

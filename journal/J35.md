@@ -1,21 +1,0 @@
-# J35: the loss of all controller disks and one mirror volume discards every WAL
-
-## Finding
-
-A documented limit, outside the failure model.
-
-## Cause
-
-An entry takes effect once either volume has it, so the surviving volume may lack the last decisions. It looks the same
-whether or not it does, and a WAL that was trimmed or handed off since no longer matches the restored state. Confirming on
-both volumes would break the promise that one slow volume delays nothing. Merging WALs without the controllers' state would
-be a second recovery protocol (`controller-backup.md`).
-
-## Fix
-
-**The loss stays open.** The restore refuses without `--accept-data-loss`. Its silent parts are fixed: see `operator-13.md`,
-`operator-14.md` and `recovery-6.md`. The report also says that later topics and settings may be missing.
-
-## Test
-
-`StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume` is expected to fail.

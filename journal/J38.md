@@ -1,36 +1,0 @@
-# J38: a WAL's fields change under a valid checksum
-
-**Found by** the WAL recovery fuzzer: 26 of its 312 cases with a recomputed frame checksum served wrong content.
-
-**Cause.** Only a flush verified each batch's own checksum and offsets. Reads from a WAL, timestamp searches and the
-recovery's scan trusted the frame.
-
-**Fix.** They verify the magic byte and the checksum of each batch, and a read also that its offsets are consecutive.
-None of those 312 cases now serves wrong content. The cost is one CRC32C over each batch that is not located through the hot
-cache's index; it was not measured. An invalid batch in the scanned frames now keeps the WAL's partitions offline, as an invalid frame does.
-
-**Tests.** `WalRecoveryFuzzTest.servesNoChangedBatchUnderAValidFrameChecksum` and `recoversEverythingOrReportsSeveralDamagedBlocks`.
-
-## Both markers
-
-**Cause.** Recovery took two invalid markers for a WAL that had not written one, so a damaged last frame looked like a torn write.
-
-**Fix.** One marker write is in flight at a time, so once the first is complete, a crash leaves a valid block. If two reads find none,
-`MarkerLossCheck` looks for proof of that first marker: a confirmed data frame, described data, or a wrapped state ring. With one, the WAL is corrupt.
-The format and the writer are unchanged. The takeover of a WAL without a marker reads 8 KiB and one state segment (4 MiB) more.
-A WAL with two damaged markers now stays offline even if its frames are intact.
-
-**Tests.** `WalRecoveryFuzzTest.losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` failed at seed 2 without the fix.
-`MarkerLossCheckTest` also covers a torn first marker, a reused volume and format version 1.
-
-## Still open
-
-No reader can detect these, since each volume is also the result of a run without damage.
-
-| Damage | The other run | Expected failure in `WalRecoveryFuzzTest` |
-|---|---|---|
-| A field changes under a valid checksum: in a state frame (4 of 62 cases), or the partition id or offset of a batch that no state record describes yet | A broker writes that value | `servesNoWrongContentUnderAValidChecksum`, for any block, the state frames and the last data frames. Only the state frames fail with the present seeds |
-| The newest marker and a frame that only it covers. The recovery then ends before acknowledged records | A power loss tears that frame, and a marker that covers only earlier frames | `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
-| Both markers and one of a WAL's first frames, before any frame records a confirmation | A power loss tears the first marker and that frame | None |
-
-A second marker write before each acknowledgement would cover the second row, at one more sequential write per commit. It was not built.

@@ -1,24 +1,0 @@
-# J40: a lasting forward step of most clocks, and a slow broker's INVALID_TIMESTAMP
-
-**Found by** the fault test's clock faults and by reading. Both were documented as limits.
-
-## A broker over an hour behind rejected records: fixed
-
-It validated timestamps by its own clock until its first agreement, and by the earlier of two clocks afterwards. It now
-[registers only with the cluster's time](coordinators-17.md), and accepts a timestamp that is valid for any time within the
-[bounds](coordinators-3.md).
-
-**Tests.** `ClockAgreementTest.synchronizesABrokerBeforeItRegistersWhileTheOthersAreUnreachable` and
-`RequestValidatorTest.acceptsATimestampThatIsValidForAnyTimeWithinTheBounds`.
-
-## Most clocks stay ahead for over 5 to 10 minutes: open
-
-Expiry then follows them, and deletes records and offsets early by the step.
-
-No rule over the nodes' clocks prevents this and keeps retention. Take two runs: in one, all clocks are right and step 8 days ahead;
-in the other, all are 8 days behind and are corrected. Every node reads the same values in both. In the second, records with
-right producer timestamps are due, and a cluster that ignored the step would keep them, and miss their erasure, for 8 more days.
-Likewise, a restart of all nodes after the step reads the same as 8 days without power. Telling them apart needs a trusted time
-source or an operator's confirmation, which would be a new feature.
-
-**Test.** `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks`, which is expected to fail.

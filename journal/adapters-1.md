@@ -1,24 +1,0 @@
-# adapters-1: KafkaJS and Sarama consumers skip the first records of a partition
-
-It stays open.
-
-**Found by** the independent test of stock clients. During `tidelog scale`, a default KafkaJS consumer skipped the first record of 6 and 15 of 299 partitions.
-Sarama skipped 37 after a kill.
-
-**Cause.** KafkaJS keeps a position without a commit only in its `OffsetManager`, which each join replaces. It then looks up the latest offset again.
-It joins after a leader error in a Fetch (`recoverFromFetch`), and after `NOT_COORDINATOR` (`isRebalancing`). Sarama's source was not read.
-
-**Failed attempt.** The broker closed the connection instead of answering such a Fetch with `NOT_LEADER_OR_FOLLOWER`, after which KafkaJS refreshes its metadata
-without a join. It also removes that broker from its pool. In the finder's script it lost all of them, crashed with "No broker available", joined again and skipped 15 records.
-The change was dropped.
-
-**Other remedies,** rejected from the client's source:
-
-| Remedy | Obstacle |
-|---|---|
-| Name the new leader as the preferred read replica | KafkaJS keeps it for 5 minutes, even if Metadata no longer lists that broker, and has no fetcher for a broker that it does not know. It would stall |
-| Any way to avoid the join after a leader error | A coordinator's move, a failure or another member still causes one |
-| Answer the second ListOffsets with the first one's offset | The request names no group, and other clients would get a wrong end offset |
-| Answer OffsetFetch with the earlier position | The coordinator does not know it, or whether the client starts at the earliest offset. It would report a commit that nobody made |
-
-**Test,** expected to fail: `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`.

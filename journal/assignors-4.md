@@ -1,7 +1,0 @@
-# assignors-4: after a move and a conversion, a group refuses a member with its second assignor
-
-**Found by** the independent check of the fix of [followup-3](followup-3.md). The previous release fails too.
-
-**Cause.** The conversion to a KIP-848 group copies the single protocol of a loaded member. The refusal lasts until that member rejoins.
-
-**Not fixed,** and no change was tried. It shares the cause and the expected-to-fail test of the rest of followup-3. Its script is `findings/assignors/conversion_hides_assignors.py`.

@@ -1,0 +1,21 @@
+# J31: a send succeeds with offset -1
+
+**State:** open.
+**Expected-to-fail test:** `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches`
+
+**Found by** the [independent check](../reports/independent-check.md), in four librdkafka sends. Each record was stored once.
+
+| Cause | State |
+|---|---|
+| A change of owner kept 64 batches for all producers of a partition together, so late Java retries on a busy partition found no offset | Fixed within a budget: it also keeps the batches of the owner's last 2 s, up to 4,096 |
+| librdkafka acknowledges a queued batch when its successor succeeds | Open. It sends no further request for that batch, so no response can carry the offset |
+| A retry is older than the last five batches, without a change of owner | Open. The protocol does not say which responses a client has read, so the partition would need the offset of every batch |
+
+Answering all of librdkafka's batches with `DUPLICATE_SEQUENCE_NUMBER`, as for a [resumed producer](../decisions/producer-sequences.md), would
+suppress its inference. That was not tried: every successful Produce would count as an error in clients and proxies.
+
+**Cost.** Up to 16 MiB of heap per broker for 15 minutes after a change of owner, enforced once a second, and up to three more passes
+over the producers of a partition with 64 or more batches at its first append.
+
+**Tests.** `DuplicateEvidenceTest.keepsOffsetsOfAllRecentProducersAcrossMovesWithinTheBudget`.
+`returnsOffsetOfRetryBeforeTheLastFiveBatches` is expected to fail.

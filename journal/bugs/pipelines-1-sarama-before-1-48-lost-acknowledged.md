@@ -1,0 +1,42 @@
+# pipelines-1: Sarama before 1.48 lost acknowledged records after a move
+
+**State:** open. Partly fixed.
+**Expected-to-fail test:** `SequenceRestartTest.refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset`
+
+**Found by** the independent test of clients and connectors. One move lost 15 to 39% of an idempotent `AsyncProducer`'s records, and the loss did not end. Kafka lost 2%.
+
+**Cause.** Those versions send the records that they buffered during a retry with sequence 0, and keep old sequences in a new epoch. The partition took them for retries.
+`RetryTracker` made each sequence error retriable, which started another retry.
+
+**Fix.** `SaramaSequenceGuard` takes a changed batch at sequence 0 as evidence of that defect. It then answers the producer's apparent duplicates and gaps with a
+sequence error, which Sarama reports without a retry.
+
+| Versions 1.38.1, 1.45.2 and 1.46.3, one run | Acknowledged | Lost | Stored twice | Failed |
+|---|---|---|---|---|
+| One move of 12 partitions | 74,667 | 0 | 0 | 36 |
+| Five kills | 302,086 | 0 | 4 | 13,671 |
+
+Version 1.62.0 had no failure in either run.
+
+A reused sequence above 0 is found by [a comparison with the stored batch](invariants-3-idempotent-kafkajs-producer-lost-send-followed.md).
+
+**What remains.** With its own `ClientID` and a `Version` below 2.4, Sarama sends no name. Until its connection has shown a reuse, a reused sequence above 0
+whose offset the partition no longer has still passes for a retry. It cannot be refused for every client, since others resend a batch after a sequence error,
+and would store it twice. The four duplicates were not traced; these versions form new batches after a disconnect.
+
+**Tests.** `SequenceRestartTest.acknowledgesNoEarlierSequenceOnceSaramaHasReusedOne`, and an expected failure beside it.
+
+## A reused sequence above 0
+
+With Sarama 1.45.2 and the default `ClientID`, one of six runs of `sarama-moves.py` lost 1 of 38,478 acknowledged records ([report](../reports/retries.md)).
+
+**Cause, by reading.** That run has no trace. Each failed send raises the epoch and resets the sequences of all partitions. A queued record keeps its sequence,
+and `produceSet.add` gives it the new epoch. It is retried as a gap until new records have used that sequence, and then passes for a retry.
+The guard is inactive if the failed send went to another broker.
+
+**Fix.** `AppendTimeLookups` compares Sarama's apparent duplicates with the stored batches, and a difference activates the guard. It ignores timestamps,
+which Sarama renews after a disconnect. A duplicate whose offset is unknown gets a sequence error, as on Kafka.
+
+**Cost.** For all versions of Sarama, a retry of a stored batch takes one read, and gets a retriable error if that is unreadable. One whose offset is unknown fails although it is stored.
+
+**Tests.** `SequenceRestartTest.refusesSaramaSequenceFromAnEarlierEpoch` and `acknowledgesSaramaRetryWithNewTimestamps`.

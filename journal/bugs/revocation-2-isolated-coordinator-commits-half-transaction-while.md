@@ -1,0 +1,14 @@
+# revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits
+
+**State:** open. See the proof below.
+**Expected-to-fail test:** `findings/revocation/commit_while_command_waits.py`
+
+**Found by** the independent check of the fix of [losses-1](losses-1-isolated-coordinator-committed-half-transaction-after.md), which did not cause it.
+
+**Cause.** The coordinator's broker and its volume are cut off from the cluster, but not from the producer. Another volume, with records of the transaction, is lost.
+
+**No fix keeps the other promises.** Nothing reaches that broker or its volume, so it can neither learn of the loss nor be fenced. It sees exactly what it would see in an outage
+of the controllers, in which it must keep serving. A commit just before the operator's command has the same effect with any design: that is [J34](J34-lost-volume-loses-records-not-uploaded.md).
+The command cannot list such transactions either, because their records and markers were in the lost WAL.
+
+**Test.** `findings/revocation/commit_while_command_waits.py` is expected to fail.

@@ -1,7 +1,0 @@
-# closing-1: a librdkafka pipeline stalled after all brokers were killed
-
-**Found by** the final independent record of the core, once in four runs. One exactly-once member reported neither progress nor an error for 90 s after the restarts. Nothing was lost.
-
-**Cause.** Not established, because the run has no stack. The last broker had both coordinators, which matches the open part of [J5](J5.md).
-
-**Not fixed,** and no change was tried. [The report](../findings/closing.md) has the command.

@@ -1,9 +1,0 @@
-# followup-8: the reserve for losses made `finish-upgrade` fail
-
-**Found by** the independent check of the fix of [outages-3](outages-3.md), which caused it for entries within 4 KiB of their limit.
-
-**Cause.** Only losses could use the reserve, and the feature level is an entry too.
-
-**Fix.** `AdmissionRules` lets it use the reserve.
-
-**Tests.** `CommandAdmissionTest.acceptsTheLossOfAWalAfterOtherEntriesHaveReachedTheirLimit` and `findings/followup/full_entries_block_upgrade.py`.

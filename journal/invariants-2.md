@@ -1,36 +1,0 @@
-# invariants-2: librdkafka inferred the success of a batch with reused sequences
-
-**Found by** the independent test of invariants. After an abort as in [invariants-1](invariants-1.md), a batch that matched no stored one
-was reported as delivered without an offset, and its transaction committed without it.
-
-**Cause.** `RetryTracker` made its sequence error retriable. The next batch had the expected sequence, and librdkafka takes a success as an acknowledgement of all queued earlier batches.
-
-**Fix.** Such a batch has the status `REUSED_SEQUENCE` too. Its error is chosen last, so neither `RetryTracker` nor a retired WAL's `REQUEST_TIMED_OUT` replaces it.
-The cost is that of invariants-1.
-
-**Second path,** found by reading, and not seen with a real client. The batch can get a retriable error before the partition checks it, from a former owner or a failed verification,
-or its refusal can be lost. If its successor is then acknowledged before the retry, librdkafka infers the same success. The successor must start exactly at the expected sequence.
-Its request equals the first one of a correct transaction, so the partition cannot refuse it.
-
-**Fix of the second path.** Once an abort from librdkafka 2.0 or later is durable, the coordinator answers `INVALID_PRODUCER_ID_MAPPING`, also to its retries.
-The client completes `abort_transaction()` with InitProducerId, and restarts its sequences in the new epoch. That request has its old identity, so a replaced instance stays fenced.
-
-**Cost.** Each such abort takes one more request, state record and epoch. Like any InitProducerId, it waits for the markers, and up to 250 ms for a slow controller.
-The median abort of 2.14.1 took 12.8 ms instead of 11.7 ms, in one run each on a loaded machine. No format changes.
-
-`aborts_during_kills.py` lost no record in any of these single runs. The timeouts were not traced; [frameworks-5](frameworks-5.md) has a known cause.
-
-| Client and fault | Errors without the new epoch | With it |
-|---|---|---|
-| 2.14.1, kills | 9 timeouts, 2 `UNKNOWN_PRODUCER_ID` | 5 timeouts |
-| 2.0.2, kills | 8 timeouts, 2 `UNKNOWN_PRODUCER_ID`, 4 `_STATE` | 7 timeouts |
-| 2.14.1, drains | 16 timeouts | 27 timeouts |
-| 2.0.2, drains | 25 timeouts | 16 timeouts |
-
-**Still open** for librdkafka before 2.0, which is older than the oldest supported version, and for a wrapper whose ApiVersions request does not give the library's version.
-In the source of 1.9.2, `rd_kafka_txn_handle_EndTxn` fails the abort after this error without requesting an epoch, so such a client could never abort. These clients get a success response.
-
-**Tests.** Those of invariants-1, `CASE=implicit commit_after_abort_loses_records.py` and `aborts_during_kills.py`.
-In `SequenceRestartTest`, `acknowledgesNoSuccessorOfAnUnstoredBatchAfterAnAbort` and `requiresANewEpochOnlyAfterAbortsOfClientsThatCanRequestOne` cover the second path,
-and `withholdsSuccessAfterAReusedSequenceThatMissedTheOwner` is expected to fail for the remaining clients.
-`aborts_bump_epoch.py` checks aborts with records and offsets, and fencing. It fails without the fix, and passed with nine releases from 2.0.2 to 2.14.1.

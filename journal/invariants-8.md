@@ -1,3 +1,0 @@
-# invariants-8: a conversion during a second rebalance ended a classic member
-
-An independent test of the core found [followup-4](followup-4.md) too. That file has the cause, the fix and the tests.

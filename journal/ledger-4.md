@@ -1,3 +1,0 @@
-# ledger-4: KafkaJS delivered aborted records
-
-The independent test of the core found [frameworks-3](frameworks-3.md) separately.

@@ -1,17 +1,0 @@
-# membership-1: clients with old metadata list only some groups after a scale-out
-
-**Found by** the independent check of the fixes for groups. Existing admin clients of librdkafka and kafka-python listed 48 of 100 groups without an error, until their
-metadata refresh after about 5 minutes. It stays open.
-
-**Cause.** These clients ask only the brokers in their cached metadata, and the balancer moves coordinators to new brokers. The Java client fetches metadata before each listing.
-
-**Failed attempt.** For 5 minutes after a move, the source asked the target whether the client had ever sent it a listing, and answered `NOT_COORDINATOR` if none arrived within 1 s.
-In the finder's scenario, both clients then failed each of three listings in 14 s, because the error did not make them ask the new brokers.
-A client with fresh metadata that asks one broker after another, and whose result is correct today, also failed each time. The change was dropped.
-
-**Why no answer suits both.** kafka-python's `list_consumer_groups()` with only broker 0 in its cache sends the same request as `list_consumer_groups(broker_ids=[0])`. It chooses the brokers
-before any I/O. The first call needs all groups, and the second is documented to return those of broker 0, so adding the target's groups or failing breaks the second.
-
-**Not tried.** The balancer could keep coordinators off a new broker for 5 minutes. That would cover a plain scale-out with default clients, but not a drain or a takeover, which cannot wait.
-
-**Test**, expected to fail: `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove`.

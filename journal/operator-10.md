@@ -1,3 +1,0 @@
-# operator-10: a broker's new volume waited for the volume service that was down
-
-The independent test of the operator's tools found this. It is [fleet-5](fleet-5.md), which has the symptom, the cause, the fix and the tests.

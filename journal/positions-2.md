@@ -1,9 +1,0 @@
-# positions-2: a librdkafka consumer never starts its partitions after its coordinator is killed
-
-**Found by** the independent check of the fixes of [acceptance-1](acceptance-1.md), [acceptance-4](acceptance-4.md) and [acceptance-5](acceptance-5.md). Kafka 4.4 does the same.
-
-**Cause.** The client's assignment changes while an OffsetFetch is in flight. If that request then fails with a transport error, the client does not repeat it. [The report](../findings/positions.md) has the details.
-
-**Not fixed.** The broker is dead, so the client acts on no response, and none can help. The committed offsets stay intact.
-
-**Test.** `findings/positions/assignment_stalls_after_kill.py` is expected to fail.

@@ -1,9 +1,0 @@
-# successors-1: a move fenced a static member that had restarted after its expiry
-
-**Found by** the independent check of the fixes of [invariants-6](invariants-6.md) and [drivers-4](drivers-4.md). No fix caused it.
-
-**Cause.** `DepartedMembers` recorded only the members that a request removed.
-
-**Fix.** It also records those that a group's timer removes.
-
-**Tests.** `DepartedMembersTest.doesNotFenceTheSuccessorOfAnExpiredMember` and `findings/successors/move_fences_successor_of_expired_member.py`.
