@@ -23,7 +23,7 @@ public final class FeatureLevel {
 
   /** Returns the highest level that this release understands. */
   public static int getSupportedLevel() {
-    return 1;
+    return 2;
   }
 
   static int getRequiredLevel(AnnotatedElement element) {

@@ -80,7 +80,11 @@ class UpgradeTest {
     // Only the upgrade from 0.1.0 has no rollback, and so needs no finish-upgrade.
     try (var admin = cluster.createClusterAdmin()) {
       assertEquals(
-          fixture.endsWith("format-1") ? FeatureLevel.getSupportedLevel() : FeatureLevel.INITIAL,
+          switch (fixture.getFileName().toString()) {
+case "format-1" -> FeatureLevel.getSupportedLevel();
+case "format-2" -> FeatureLevel.INITIAL;
+default -> 1;
+},
           ActiveFeatureLevel.getLevel(admin.fetchView().entries()));
     }
   }
