@@ -81,10 +81,10 @@ class UpgradeTest {
     try (var admin = cluster.createClusterAdmin()) {
       assertEquals(
           switch (fixture.getFileName().toString()) {
-case "format-1" -> FeatureLevel.getSupportedLevel();
-case "format-2" -> FeatureLevel.INITIAL;
-default -> 1;
-},
+            case "format-1" -> FeatureLevel.getSupportedLevel();
+            case "format-2" -> FeatureLevel.INITIAL;
+            default -> 1;
+          },
           ActiveFeatureLevel.getLevel(admin.fetchView().entries()));
     }
   }
