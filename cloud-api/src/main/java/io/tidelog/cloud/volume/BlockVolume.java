@@ -2,6 +2,7 @@ package io.tidelog.cloud.volume;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.VolumeException.Kind;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -57,6 +58,26 @@ public interface BlockVolume extends AutoCloseable {
    * be lost. A volume that was never reserved accepts the writes of all attached hosts.
    */
   CompletableFuture<ReservationOutcome> reserveVolume(long epoch);
+
+  /**
+   * Starts the volume's only writer. It calls this before its first write, and then reads the fence
+   * block, because a stream detects only later fences. After a failure, the call may be repeated.
+   *
+   * <p>The result is empty if the storage has no streams or the volume is already in use. The
+   * writer then orders its writes and fence reads itself.
+   */
+  default CompletableFuture<Optional<CommitStream>> openCommitStream() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /**
+   * Returns whether the storage may have lost completed writes: it has restarted, possibly with an
+   * old disk, since the volume's creation and {@link #openCommitStream}. A false result covers only
+   * the reads that completed before this call. Storage that replicates never reverts.
+   */
+  default CompletableFuture<Boolean> mayHaveReverted() {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /** Stops submitting I/O, without waiting for the operations in flight. */
   @Override

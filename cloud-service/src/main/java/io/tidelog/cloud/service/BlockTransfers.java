@@ -6,17 +6,24 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.common.codec.CodecException;
 import io.tidelog.rpc.MessageCodec;
 import io.tidelog.rpc.RpcMethod;
+import java.util.ArrayList;
 import java.util.List;
 
-/// The RPC method for reads and writes. Each commit makes three calls, so they have a fixed layout
+/// The RPC method for reads and writes. Each commit calls it, so they have a fixed layout
 /// instead of the reflective codec. A request is, big-endian:
 ///
 ///     size  field
 ///        8  handleId
 ///        8  position
-///        4  sizeBytes  of a read; -1 for a write, whose data is the attachment
+///        4  sizeBytes  of a read; -1 for a write and -2 for a commit, whose data is the attachment
 ///      2+n  volumeId
 ///      2+n  hostId
+///
+/// A commit continues with:
+///
+///        8  streamId
+///        8  sequence
+///        1  the number of marker variants, each of which follows as 2+n bytes
 ///
 /// The body of a response is empty if it is `Completed`, or `DataRead` with the data as the
 /// attachment. Any other response has the usual encoding.
@@ -25,17 +32,22 @@ public final class BlockTransfers {
       new RpcMethod<>("volume.transfer.v1", new RequestCodec(), new ResponseCodec());
 
   private static final int WRITE_SIZE = -1;
+  private static final int COMMIT_SIZE = -2;
   private static final MessageCodec<VolumeResponse> OTHER_RESPONSES =
       MessageCodec.of(VolumeResponse.class);
 
   private BlockTransfers() {}
 
   static RpcMethod<VolumeRequest, VolumeResponse> selectMethod(VolumeRequest request) {
-    return request instanceof VolumeRequest.SubmitCommand submit
-            && (submit.command() instanceof DeviceCommand.Write
-                || (submit.command() instanceof DeviceCommand.Read read && read.sizeBytes() > 0))
-        ? METHOD
-        : VolumeRequest.METHOD;
+    if (!(request instanceof VolumeRequest.SubmitCommand submit)) {
+      return VolumeRequest.METHOD;
+    }
+    return switch (submit.command()) {
+      case DeviceCommand.Write _, DeviceCommand.Commit _ -> METHOD;
+      case DeviceCommand.Read read when read.sizeBytes() > 0 -> METHOD;
+      case DeviceCommand.OpenStream _, DeviceCommand.CheckRestart _ -> VolumeRequest.STREAM_METHOD;
+      default -> VolumeRequest.METHOD;
+    };
   }
 
   private static final class RequestCodec implements MessageCodec<VolumeRequest> {
@@ -46,12 +58,23 @@ public final class BlockTransfers {
       if (request.command() instanceof DeviceCommand.Write write) {
         body.writeLong(write.position()).writeInt(WRITE_SIZE);
         attachments.add(write.data());
+      } else if (request.command() instanceof DeviceCommand.Commit commit) {
+        body.writeLong(commit.position()).writeInt(COMMIT_SIZE);
+        attachments.add(commit.data());
       } else {
         var read = (DeviceCommand.Read) request.command();
         body.writeLong(read.position()).writeInt(read.sizeBytes());
       }
       writeString(body, request.volumeId());
       writeString(body, request.hostId());
+      if (request.command() instanceof DeviceCommand.Commit commit) {
+        body.writeLong(commit.streamId())
+            .writeLong(commit.sequence())
+            .writeByte(commit.markerVariants().size());
+        for (byte[] variant : commit.markerVariants()) {
+          body.writeShort(variant.length).writeBytes(variant);
+        }
+      }
     }
 
     @Override
@@ -64,12 +87,27 @@ public final class BlockTransfers {
             readString(body),
             readString(body),
             handleId,
-            sizeBytes == WRITE_SIZE
-                ? new DeviceCommand.Write(position, attachmentBytes.retainedSlice())
-                : new DeviceCommand.Read(position, sizeBytes));
+            switch (sizeBytes) {
+              case WRITE_SIZE -> new DeviceCommand.Write(position, attachmentBytes.retainedSlice());
+              case COMMIT_SIZE -> readCommit(body, position, attachmentBytes);
+              default -> new DeviceCommand.Read(position, sizeBytes);
+            });
       } catch (IndexOutOfBoundsException e) {
         throw new CodecException("A volume request is truncated", e);
       }
+    }
+
+    private static DeviceCommand readCommit(ByteBuf body, long position, ByteBuf data) {
+      long streamId = body.readLong();
+      long sequence = body.readLong();
+      int variantCount = body.readUnsignedByte();
+      var variants = new ArrayList<byte[]>(variantCount);
+      while (variants.size() < variantCount) {
+        var variant = new byte[body.readUnsignedShort()];
+        body.readBytes(variant);
+        variants.add(variant);
+      }
+      return new DeviceCommand.Commit(streamId, sequence, position, data.retainedSlice(), variants);
     }
 
     private static void writeString(ByteBuf body, String text) {

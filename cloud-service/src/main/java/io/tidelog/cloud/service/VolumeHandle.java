@@ -2,11 +2,15 @@ package io.tidelog.cloud.service;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.CommitStream;
 import io.tidelog.cloud.volume.ReservableVolume;
 import io.tidelog.cloud.volume.ReservationReport;
 import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.rpc.RpcException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** An open volume. Turns each operation into one request. */
 final class VolumeHandle implements ReservableVolume {
@@ -87,10 +91,49 @@ final class VolumeHandle implements ReservableVolume {
   }
 
   @Override
+  public CompletableFuture<Optional<CommitStream>> openCommitStream() {
+    return createStreamChannel(new VolumeResponse.StreamOpened(null))
+        .callService(
+            createRequest(new DeviceCommand.OpenStream()),
+            VolumeResponse.StreamOpened.class,
+            opened -> Optional.ofNullable(opened.streamId()).map(this::createStream));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHaveReverted() {
+    return createStreamChannel(new VolumeResponse.RestartChecked(true))
+        .callService(
+            createRequest(new DeviceCommand.CheckRestart()),
+            VolumeResponse.RestartChecked.class,
+            VolumeResponse.RestartChecked::restarted);
+  }
+
+  @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
       lockReleaser.run();
     }
+  }
+
+  private CommitStream createStream(long streamId) {
+    var nextSequence = new AtomicLong();
+    return (position, data, markerVariants) ->
+        channel.callService(
+            createRequest(
+                new DeviceCommand.Commit(
+                    streamId, nextSequence.getAndIncrement(), position, data, markerVariants)));
+  }
+
+  /** Returns a channel on which a service of 0.3.0, which has no streams, gives that response. */
+  private VolumeChannel createStreamChannel(VolumeResponse previousReleaseResponse) {
+    return request ->
+        channel
+            .sendRequest(request)
+            .exceptionallyCompose(
+                error ->
+                    RpcException.isUnknownMethod(error)
+                        ? CompletableFuture.completedFuture(previousReleaseResponse)
+                        : CompletableFuture.failedFuture(error));
   }
 
   private VolumeRequest createRequest(DeviceCommand command) {

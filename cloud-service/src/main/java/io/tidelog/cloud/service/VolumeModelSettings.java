@@ -100,6 +100,11 @@ public final class VolumeModelSettings {
           100,
           10_000_000,
           "The I/O rate limit of one host on one service node.");
+  public static final Setting<Boolean> COMMIT_STREAMS =
+      Setting.ofBoolean(
+          "volume.commit.streams",
+          true,
+          "Whether the service commits a frame, its marker and the fence check in one request. With false, it models a plain cloud disk, on which a commit takes three.");
   public static final Setting<Boolean> RESERVATIONS_ENFORCED =
       Setting.ofBoolean(
           "volume.reservations.enforced",

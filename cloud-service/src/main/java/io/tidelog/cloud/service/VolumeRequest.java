@@ -8,6 +8,12 @@ public sealed interface VolumeRequest {
   RpcMethod<VolumeRequest, VolumeResponse> METHOD =
       new RpcMethod<>("volume.request.v1", VolumeRequest.class, VolumeResponse.class);
 
+  /**
+   * Carries OpenStream and CheckRestart, for which a service of 0.3.0 reports an unknown method.
+   */
+  RpcMethod<VolumeRequest, VolumeResponse> STREAM_METHOD =
+      new RpcMethod<>("volume.stream.v1", VolumeRequest.class, VolumeResponse.class);
+
   /** A call of the rate-limited management API. */
   sealed interface ManagementCall extends VolumeRequest {}
 
@@ -41,6 +47,8 @@ public sealed interface VolumeRequest {
   default void releaseData() {
     if (this instanceof SubmitCommand(_, _, _, DeviceCommand.Write write)) {
       write.data().release();
+    } else if (this instanceof SubmitCommand(_, _, _, DeviceCommand.Commit commit)) {
+      commit.data().release();
     }
   }
 }

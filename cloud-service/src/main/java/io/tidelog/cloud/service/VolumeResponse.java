@@ -6,6 +6,7 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link VolumeRequest}. */
 public sealed interface VolumeResponse {
@@ -29,6 +30,13 @@ public sealed interface VolumeResponse {
 
   @Tag(7)
   record Reported(ReservationReport report) implements VolumeResponse {}
+
+  /** {@code streamId} is null if the volume gets no commit stream. */
+  @Tag(8)
+  record StreamOpened(@Nullable Long streamId) implements VolumeResponse {}
+
+  @Tag(9)
+  record RestartChecked(boolean restarted) implements VolumeResponse {}
 
   /** Releases the data of a read that will not be delivered. */
   default void releaseData() {

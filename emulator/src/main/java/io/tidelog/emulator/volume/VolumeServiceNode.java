@@ -83,10 +83,16 @@ public final class VolumeServiceNode {
           } else if (request
               instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Read read)) {
             countTransfer.accept("read", read.sizeBytes());
+          } else if (request
+              instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Commit commit)) {
+            boolean checksOnlyFence =
+                !commit.data().isReadable() && commit.markerVariants().isEmpty();
+            countTransfer.accept(checksOnlyFence ? "read" : "write", commit.getSizeBytes());
           }
           return callLocked(() -> service.handleRequest(request));
         };
     server.addHandler(VolumeRequest.METHOD, handler);
+    server.addHandler(VolumeRequest.STREAM_METHOD, handler);
     server.addHandler(BlockTransfers.METHOD, handler);
     server.addHandler(
         VolumeServiceAdmin.SET_FAULT,

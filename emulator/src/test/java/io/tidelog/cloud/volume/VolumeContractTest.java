@@ -317,6 +317,115 @@ public abstract class VolumeContractTest {
     assertTrue(storedCount > 0 && storedCount < blockCount, "storedCount=" + storedCount);
   }
 
+  protected CommitStream openStream() {
+    return awaitResult(owner.openCommitStream()).orElseThrow();
+  }
+
+  /** Commits block {@code 3 + number}, and a marker that has the number and its block's index. */
+  protected static CompletableFuture<Void> commitBlock(CommitStream stream, int number) {
+    return stream.commitWrite(
+        (3L + number) * BLOCK_SIZE_BYTES,
+        createBlocks(1, number),
+        List.of(new byte[] {(byte) number, 0}, new byte[] {(byte) number, 1}));
+  }
+
+  protected int readMarkerNumber() {
+    ByteBuf blocks = awaitResult(standby.readBlocks(0, 2 * BLOCK_SIZE_BYTES));
+    int number = Math.max(blocks.getByte(0), blocks.getByte(BLOCK_SIZE_BYTES));
+    blocks.release();
+    return number;
+  }
+
+  protected CompletableFuture<Void> writeFence() {
+    return standby.writeBlocks(2L * BLOCK_SIZE_BYTES, createBlocks(1, 0));
+  }
+
+  @Test
+  void commitsDataAndAlternatesMarkerBlocks() {
+    setUpVolume();
+    CommitStream stream = openStream();
+    for (int number = 1; number <= 3; number++) {
+      awaitResult(commitBlock(stream, number));
+      awaitResult(stream.commitWrite(0, Unpooled.EMPTY_BUFFER, List.of()));
+    }
+    assertContent(createBlocks(1, 3), standby, 6L * BLOCK_SIZE_BYTES);
+    assertContent(
+        Unpooled.wrappedBuffer(new byte[2 * BLOCK_SIZE_BYTES])
+            .setByte(0, 3)
+            .setByte(BLOCK_SIZE_BYTES, 2)
+            .setByte(BLOCK_SIZE_BYTES + 1, 1),
+        standby,
+        0);
+  }
+
+  @Test
+  void endsTheStreamAtAFenceAndDiscardsItsWaitingWrites() {
+    setUpVolume("volume.reservations.enforced", "false");
+    CommitStream stream = openStream();
+    awaitResult(commitBlock(stream, 1));
+    setFault(VolumeFault.LATE_WRITE, "owner", 1);
+    var lateCommit = commitBlock(stream, 2);
+    awaitRoundTrips();
+
+    awaitResult(writeFence());
+    setFault(VolumeFault.LATE_WRITE, "owner", 0);
+
+    assertFails(Kind.RESERVATION_CONFLICT, lateCommit);
+    assertFails(Kind.RESERVATION_CONFLICT, stream.commitWrite(0, Unpooled.EMPTY_BUFFER, List.of()));
+    assertContent(
+        Unpooled.wrappedBuffer(new byte[BLOCK_SIZE_BYTES]), standby, 5L * BLOCK_SIZE_BYTES);
+    assertEquals(1, readMarkerNumber());
+  }
+
+  @Test
+  void opensNoStreamWhileAFenceIsBeingWritten() {
+    setUpVolume("volume.reservations.enforced", "false");
+    setFault(VolumeFault.LATE_WRITE, "standby", 1);
+    var fence = writeFence();
+    awaitRoundTrips();
+
+    assertTrue(awaitResult(owner.openCommitStream()).isEmpty());
+    setFault(VolumeFault.LATE_WRITE, "standby", 0);
+    awaitResult(fence);
+  }
+
+  @Test
+  void opensAStreamAgainOnlyBeforeItsFirstRequest() {
+    setUpVolume();
+    openStream();
+    assertTrue(awaitResult(standby.openCommitStream()).isEmpty());
+    awaitResult(commitBlock(openStream(), 1));
+    assertTrue(awaitResult(owner.openCommitStream()).isEmpty());
+  }
+
+  @Test
+  void storesNoMarkerAfterAFailedWriteOfTheStream() {
+    setUpVolume();
+    CommitStream stream = openStream();
+    awaitResult(commitBlock(stream, 1));
+    setFault(VolumeFault.DISK_FULL, volumeId, 1);
+    assertFails(Kind.UNAVAILABLE, commitBlock(stream, 2));
+    setFault(VolumeFault.DISK_FULL, volumeId, 0);
+
+    assertFails(Kind.UNAVAILABLE, commitBlock(stream, 3));
+    assertEquals(1, readMarkerNumber());
+  }
+
+  @Test
+  void endsTheStreamAtAPreempt() {
+    setUpVolume();
+    CommitStream stream = openStream();
+    awaitResult(standby.preemptReservation(2, 1));
+    assertFails(Kind.RESERVATION_CONFLICT, commitBlock(stream, 1));
+  }
+
+  @Test
+  void modelsACloudDiskWithoutStreams() {
+    setUpVolume("volume.commit.streams", "false");
+    assertTrue(awaitResult(owner.openCommitStream()).isEmpty());
+    assertFalse(awaitResult(standby.mayHaveReverted()));
+  }
+
   @Test
   void reportsDestroyedVolumeAsNotFound() {
     setUpVolume();

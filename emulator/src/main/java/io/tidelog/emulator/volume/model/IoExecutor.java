@@ -39,22 +39,38 @@ final class IoExecutor {
 
   /** Takes over the data. {@code reply} runs once the write can no longer change the volume. */
   void executeWrite(Target target, DeviceCommand.Write write, Consumer<VolumeResponse> reply) {
+    Consumer<VolumeResponse> delayedReply = delayReply(target, write.data().readableBytes(), reply);
+    runAfterWriteFaults(target, () -> storeWrite(target, write, delayedReply));
+  }
+
+  /** Charges one request, and returns a reply that waits for the rest of its modeled duration. */
+  Consumer<VolumeResponse> delayReply(
+      Target target, int sizeBytes, Consumer<VolumeResponse> reply) {
     long timeNs = scheduler.getTimeNs();
-    long deadlineNs =
-        timeNs + latencyModel.reserveDurationNs(target, write.data().readableBytes(), timeNs);
-    Runnable start =
-        () ->
-            faults.runUnlessHeld(
-                VolumeFault.LATE_WRITE,
-                target,
-                () ->
-                    replyAtDeadline(
-                        storeData(target, write),
-                        deadlineNs,
-                        response -> {
-                          write.data().release();
-                          reply.accept(response);
-                        }));
+    long deadlineNs = timeNs + latencyModel.reserveDurationNs(target, sizeBytes, timeNs);
+    return response -> {
+      long remainingNs = deadlineNs - scheduler.getTimeNs();
+      if (remainingNs > 0) {
+        scheduler.scheduleNs(remainingNs, () -> reply.accept(response));
+      } else {
+        reply.accept(response);
+      }
+    };
+  }
+
+  /** Takes over the data, and stores it without a modeled delay. */
+  void storeWrite(Target target, DeviceCommand.Write write, Consumer<VolumeResponse> reply) {
+    replyOnCompletion(
+        storeData(target, write),
+        response -> {
+          write.data().release();
+          reply.accept(response);
+        });
+  }
+
+  /** Runs {@code action} after the injected faults that delay a write. */
+  void runAfterWriteFaults(Target target, Runnable action) {
+    Runnable start = () -> faults.runUnlessHeld(VolumeFault.LATE_WRITE, target, action);
     if (faults.drawFault(VolumeFault.REORDERED_WRITE, target)) {
       scheduler.scheduleNs(random.nextLong(MAX_REORDERING_DELAY_NS), start);
     } else {
@@ -70,11 +86,10 @@ final class IoExecutor {
           if (faults.drawFault(VolumeFault.READ_ERROR, target)) {
             reply.accept(VolumeService.createFaultResponse(VolumeFault.READ_ERROR));
           } else {
-            replyAtDeadline(
+            replyOnCompletion(
                 storage
                     .readBlocks(target.volumeId(), read.position(), read.sizeBytes())
                     .thenApply(VolumeResponse.DataRead::new),
-                scheduler.getTimeNs(),
                 reply);
           }
         });
@@ -106,20 +121,11 @@ final class IoExecutor {
         .thenApply(_ -> VolumeService.createFaultResponse(VolumeFault.TORN_WRITE));
   }
 
-  private void replyAtDeadline(
-      CompletableFuture<? extends VolumeResponse> result,
-      long deadlineNs,
-      Consumer<VolumeResponse> reply) {
+  private void replyOnCompletion(
+      CompletableFuture<? extends VolumeResponse> result, Consumer<VolumeResponse> reply) {
     scheduler.onCompletion(
         result,
-        response -> {
-          long remainingNs = deadlineNs - scheduler.getTimeNs();
-          if (remainingNs > 0) {
-            scheduler.scheduleNs(remainingNs, () -> reply.accept(response));
-          } else {
-            reply.accept(response);
-          }
-        },
+        reply,
         error ->
             reply.accept(
                 new VolumeResponse.Failed(

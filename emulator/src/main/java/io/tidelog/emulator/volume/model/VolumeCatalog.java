@@ -44,7 +44,7 @@ final class VolumeCatalog {
     maxVolumesPerHost = settings.getValue(VolumeModelSettings.MAX_VOLUMES_PER_HOST);
     detachUnregisters = settings.getValue(VolumeModelSettings.DETACH_UNREGISTERS);
     existingVolumes.forEach(
-        state -> devices.put(state.volumeId(), new VolumeDevice(state, storage)));
+        state -> devices.put(state.volumeId(), new VolumeDevice(state, storage, true)));
   }
 
   boolean hasVolume(String volumeId) {
@@ -87,7 +87,7 @@ final class VolumeCatalog {
             Map.of(),
             Reservation.NONE);
     storage.saveState(state);
-    devices.put(state.volumeId(), new VolumeDevice(state, storage));
+    devices.put(state.volumeId(), new VolumeDevice(state, storage, false));
     return state.volumeId();
   }
 
@@ -134,7 +134,7 @@ final class VolumeCatalog {
       return false;
     }
     storage.deleteVolume(volumeId);
-    devices.remove(volumeId);
+    devices.remove(volumeId).endStream(Kind.NOT_FOUND, "A deletion", () -> {});
     latencyModel.removeVolume(volumeId);
     return true;
   }

@@ -1,5 +1,6 @@
 package io.tidelog.emulator.volume.model;
 
+import io.tidelog.cloud.service.VolumeResponse;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
@@ -8,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One volume: its durable state and the writes that it has admitted. Confined to the scheduler. */
 final class VolumeDevice {
@@ -17,7 +20,14 @@ final class VolumeDevice {
   private final Set<AdmittedWrite> admittedWrites = new LinkedHashSet<>();
   private VolumeState state;
 
-  VolumeDevice(VolumeState state, VolumeStorage storage) {
+  /** Whether this process has loaded the volume from its disk, and no writer has started since. */
+  private boolean restarted;
+
+  private boolean hasAdmittedWrite;
+  private @Nullable StreamSequencer stream;
+
+  VolumeDevice(VolumeState state, VolumeStorage storage, boolean restarted) {
+    this.restarted = restarted;
     this.state = state;
     this.storage = storage;
   }
@@ -55,9 +65,49 @@ final class VolumeDevice {
     BlockVolume.verifyRange(position, sizeBytes, state.capacityBytes());
   }
 
-  /** The caller runs the result once the write has ended. */
-  Runnable admitWrite(String hostId) {
+  boolean hasRestarted() {
+    return restarted;
+  }
 
+  void startWriter() {
+    restarted = false;
+  }
+
+  /**
+   * Returns the id of the volume's only stream, or null if the volume is in use. A write that was
+   * admitted earlier may be a fence that the writer's next read does not find yet.
+   */
+  @Nullable Long openStream(FaultInjector.Target opener, Supplier<StreamSequencer> streamFactory) {
+    if (stream == null && !hasAdmittedWrite) {
+      stream = streamFactory.get();
+    }
+    return stream != null && stream.isUnusedBy(opener) ? stream.getStreamId() : null;
+  }
+
+  StreamSequencer getStream(long streamId) {
+    if (stream == null || stream.getStreamId() != streamId) {
+      throw new VolumeException(
+          Kind.UNAVAILABLE,
+          "A restart of the service has ended the commit stream of volumeId=" + state.volumeId());
+    }
+    return stream;
+  }
+
+  /** Ends the stream, if any, and runs {@code action} once it can no longer change the volume. */
+  void endStream(Kind kind, String cause, Runnable action) {
+    if (stream == null) {
+      action.run();
+    } else {
+      stream.endStream(
+          new VolumeResponse.Failed(
+              kind, cause + " has ended the commit stream of volumeId=" + state.volumeId()));
+      stream.drainWrites(action);
+    }
+  }
+
+  /** Admits a write outside the stream. The caller runs the result once the write has ended. */
+  Runnable admitWrite(String hostId) {
+    hasAdmittedWrite = true;
     var write = new AdmittedWrite(hostId, new CompletableFuture<>());
     admittedWrites.add(write);
     return () -> {

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /**
  * The behavior of one volume service node, confined to its scheduler. The real node runs it on
  * files and the simulation on memory. Like a cloud disk it knows nothing of epochs, and checks
- * access once, when it admits a write.
+ * access once, when it admits a write. Unlike one, it has commit streams.
  */
 public final class VolumeService {
   /** A step that may be refused with a {@link VolumeException}, or fail on the storage. */
@@ -32,11 +32,13 @@ public final class VolumeService {
   }
 
   private final Scheduler scheduler;
+  private final RandomGenerator random;
   private final LatencyModel latencyModel;
   private final FaultInjector faults;
   private final VolumeCatalog catalog;
   private final ManagementApi managementApi;
   private final IoExecutor ioExecutor;
+  private final boolean hasCommitStreams;
   private final boolean reservationsEnforced;
   private final boolean preemptDrainsWrites;
   private final boolean unknownVictimConflicts;
@@ -48,11 +50,13 @@ public final class VolumeService {
       VolumeStorage storage,
       List<VolumeState> existingVolumes) {
     this.scheduler = scheduler;
+    this.random = random;
     latencyModel = new LatencyModel(settings, random);
     faults = new FaultInjector(random);
     catalog = new VolumeCatalog(settings, random, storage, latencyModel, existingVolumes);
     managementApi = new ManagementApi(settings, scheduler, random, catalog);
     ioExecutor = new IoExecutor(scheduler, random, storage, faults, latencyModel);
+    hasCommitStreams = settings.getValue(VolumeModelSettings.COMMIT_STREAMS);
     reservationsEnforced = settings.getValue(VolumeModelSettings.RESERVATIONS_ENFORCED);
     preemptDrainsWrites = settings.getValue(VolumeModelSettings.PREEMPT_DRAINS_WRITES);
     unknownVictimConflicts = settings.getValue(VolumeModelSettings.UNKNOWN_VICTIM_CONFLICTS);
@@ -160,14 +164,30 @@ public final class VolumeService {
           reservation.verifyWriteAccess(hostId);
         }
         Runnable endWrite = device.admitWrite(hostId);
-        ioExecutor.executeWrite(
-            target,
-            write,
-            response -> {
-              reply.accept(response);
-              endWrite.run();
-            });
+        device.endStream(
+            Kind.RESERVATION_CONFLICT,
+            "Another write",
+            () ->
+                ioExecutor.executeWrite(
+                    target,
+                    write,
+                    response -> {
+                      reply.accept(response);
+                      endWrite.run();
+                    }));
       }
+      case DeviceCommand.OpenStream _ -> {
+        device.startWriter();
+        reply.accept(
+            new VolumeResponse.StreamOpened(
+                hasCommitStreams
+                    ? device.openStream(
+                        target, () -> new StreamSequencer(random.nextLong(), target, ioExecutor))
+                    : null));
+      }
+      case DeviceCommand.Commit commit -> executeCommit(device, hostId, commit, reply);
+      case DeviceCommand.CheckRestart _ ->
+          reply.accept(new VolumeResponse.RestartChecked(device.hasRestarted()));
       case DeviceCommand.Read read -> {
         device.verifyRange(read.position(), read.sizeBytes());
         ioExecutor.executeRead(target, read, reply);
@@ -183,6 +203,26 @@ public final class VolumeService {
               device,
               reservation.preemptReservation(hostId, key, victimKey, unknownVictimConflicts),
               reply);
+    }
+  }
+
+  private void executeCommit(
+      VolumeDevice device,
+      String hostId,
+      DeviceCommand.Commit commit,
+      Consumer<VolumeResponse> reply) {
+    StreamSequencer stream = device.getStream(commit.streamId());
+    try {
+      if (commit.data().isReadable()) {
+        device.verifyRange(commit.position(), commit.data().readableBytes());
+      }
+      if (reservationsEnforced) {
+        device.getState().reservation().verifyWriteAccess(hostId);
+      }
+      stream.executeCommit(commit, reply);
+    } catch (VolumeException e) {
+      stream.endStream(new VolumeResponse.Failed(e.getKind(), String.valueOf(e.getMessage())));
+      throw e;
     }
   }
 
