@@ -188,7 +188,7 @@ public final class MetadataHandler implements EncodingHandler {
             client.isJavaClient() && takeoverWindow.isOpen(view, System.nanoTime()),
             client.isLibrdkafkaClient() && version >= FIRST_RACK_AWARE_LIBRDKAFKA_VERSION);
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
-    cache.setView(view);
+    TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(view);
     limitCacheSize(format);
     List<Broker> brokers = ClusterNodes.listBrokers(view);
     if (brokers.isEmpty()) {
@@ -205,13 +205,13 @@ public final class MetadataHandler implements EncodingHandler {
     client.recordMetadataResponse();
     Supplier<Stream<TopicEntry>> topics;
     if (body.isAllTopics()) {
-      topics = encodeVisibleTopics(context, body, view, cache);
+      topics = encodeVisibleTopics(context, body, view, cache, snapshot);
     } else {
       topics =
           body.data().topics().stream()
                   .map(topic -> hasTopicId(topic) ? topic.setName(null) : topic)
                   .distinct()
-                  .map(topic -> encodeTopic(context, topic, view, cache, creations))
+                  .map(topic -> encodeTopic(context, topic, view, cache, snapshot, creations))
                   .toList()
               ::stream;
     }
@@ -233,7 +233,7 @@ public final class MetadataHandler implements EncodingHandler {
                     client.getListenerName(),
                     throttleTimeMs),
                 topics == null
-                    ? cache.getAllTopics(view)
+                    ? cache.getAllTopics(snapshot)
                     : cache.encodeArray(
                         topics.get().map(topic -> addOperations(context, body, topic)).toList()),
                 encodeSuffix(context, body, rebootstrap)));
@@ -292,7 +292,11 @@ public final class MetadataHandler implements EncodingHandler {
    * retains the result, which has one bit for each topic.
    */
   private @Nullable Supplier<Stream<TopicEntry>> encodeVisibleTopics(
-      RequestContext context, MetadataRequest body, ClusterView view, TopicMetadataCache cache) {
+      RequestContext context,
+      MetadataRequest body,
+      ClusterView view,
+      TopicMetadataCache cache,
+      TopicMetadataCache.Snapshot snapshot) {
     Collection<Topic> allTopics = view.topicsByName().values();
     var visibleIndexes = new BitSet(allTopics.size());
     int index = 0;
@@ -308,7 +312,7 @@ public final class MetadataHandler implements EncodingHandler {
     return () ->
         visibleIndexes.stream()
             .mapToObj(List.copyOf(allTopics)::get)
-            .map(topic -> new TopicEntry(cache.getTopic(topic), topic.name()));
+            .map(topic -> new TopicEntry(cache.getTopic(snapshot, topic), topic.name()));
   }
 
   private TopicEntry encodeTopic(
@@ -316,6 +320,7 @@ public final class MetadataHandler implements EncodingHandler {
       MetadataRequestTopic requested,
       ClusterView view,
       TopicMetadataCache cache,
+      TopicMetadataCache.Snapshot snapshot,
       Map<String, CompletableFuture<Errors>> creations) {
     if (hasTopicId(requested) || requested.name() == null) {
       Uuid topicId = requested.topicId();
@@ -325,7 +330,7 @@ public final class MetadataHandler implements EncodingHandler {
       }
       return access.authorizeOperation(
               context, AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
-          ? new TopicEntry(cache.getTopic(topic), topic.name())
+          ? new TopicEntry(cache.getTopic(snapshot, topic), topic.name())
           : new TopicEntry(
               cache.encodeError(null, topicId, Errors.TOPIC_AUTHORIZATION_FAILED), null);
     }
@@ -337,7 +342,7 @@ public final class MetadataHandler implements EncodingHandler {
     Topic topic = view.topicsByName().get(name);
     return new TopicEntry(
         topic != null
-            ? cache.getTopic(topic)
+            ? cache.getTopic(snapshot, topic)
             : cache.encodeError(name, Uuid.ZERO_UUID, getAbsenceError(name, creations.get(name))),
         name);
   }

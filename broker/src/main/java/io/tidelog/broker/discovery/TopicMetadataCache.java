@@ -47,59 +47,89 @@ final class TopicMetadataCache {
 
   private record EncodedTopic(TopicView source, byte[] bytes) {}
 
+  /** What the encoding of every topic takes from the brokers and WALs of a view. */
+  private record Fleet(
+      Map<Long, Integer> leadersByWal,
+      Map<Integer, Boolean> runningByBrokerId,
+      List<Integer> listedBrokerIds) {
+    static Fleet fromView(ClusterView view) {
+      return new Fleet(
+          getLeadersByWal(view),
+          view.brokers().values().stream()
+              .collect(Collectors.toMap(Broker::brokerId, Broker::isRunning)),
+          ClusterNodes.listBrokers(view).stream().map(Broker::brokerId).toList());
+    }
+  }
+
+  /**
+   * The view of one response. Its topics name only the brokers of that view, even if the cache has
+   * a later one by the time that the response is encoded.
+   */
+  static final class Snapshot {
+    private final ClusterView view;
+    private final Fleet fleet;
+    private final ReportedReplicas replicas;
+
+    private Snapshot(ClusterView view, Fleet fleet, ReportedReplicas replicas) {
+      this.view = view;
+      this.fleet = fleet;
+      this.replicas = replicas;
+    }
+  }
+
   private final Format format;
   private final Map<Integer, EncodedTopic> topicsByNumber = new HashMap<>();
-  private ClusterView view = ClusterView.EMPTY;
-  private Map<Long, Integer> leadersByWal = Map.of();
-  private Map<Integer, Boolean> runningByBrokerId = Map.of();
-  private List<Integer> listedBrokerIds = List.of();
-  private ReportedReplicas reportedReplicas = new ReportedReplicas(view);
+  private Snapshot latest =
+      new Snapshot(
+          ClusterView.EMPTY,
+          Fleet.fromView(ClusterView.EMPTY),
+          new ReportedReplicas(ClusterView.EMPTY));
   private @Nullable ByteBuf allTopics;
 
   TopicMetadataCache(Format format) {
     this.format = format;
   }
 
-  /**
-   * Drops what {@code newView} makes obsolete. Ignores a view that is older than the current one.
-   */
-  synchronized void setView(ClusterView newView) {
-    if (newView.version() < view.version()) {
-      return;
+  /** Also drops what {@code view} makes obsolete, unless the cache has a later view. */
+  synchronized Snapshot takeSnapshot(ClusterView view) {
+    Fleet fleet = latest.fleet;
+    ReportedReplicas replicas = latest.replicas;
+    if (view.wals() != latest.view.wals() || view.brokers() != latest.view.brokers()) {
+      Fleet newFleet = Fleet.fromView(view);
+      fleet = newFleet.equals(fleet) ? fleet : newFleet;
+      replicas = new ReportedReplicas(view, format.spansZones());
     }
-    if (newView.wals() != view.wals() || newView.brokers() != view.brokers()) {
-      Map<Long, Integer> newLeaders = getLeadersByWal(newView);
-      Map<Integer, Boolean> newRunning =
-          newView.brokers().values().stream()
-              .collect(Collectors.toMap(Broker::brokerId, Broker::isRunning));
-      List<Integer> newListedIds =
-          ClusterNodes.listBrokers(newView).stream().map(Broker::brokerId).toList();
-      reportedReplicas = new ReportedReplicas(newView, format.spansZones());
-      if (!newLeaders.equals(leadersByWal)
-          || !newRunning.equals(runningByBrokerId)
-          || !newListedIds.equals(listedBrokerIds)) {
-        listedBrokerIds = newListedIds;
-        runningByBrokerId = newRunning;
-        leadersByWal = newLeaders;
-        clearCache();
-      }
+    var snapshot = new Snapshot(view, fleet, replicas);
+    if (view.version() < latest.view.version()) {
+      return snapshot;
     }
-    if (newView.topicsByNumber() != view.topicsByNumber()) {
+    if (fleet != latest.fleet) {
+      clearCache();
+    }
+    if (view.topicsByNumber() != latest.view.topicsByNumber()) {
       topicsByNumber
           .entrySet()
           .removeIf(
-              entry -> entry.getValue().source() != newView.topicsByNumber().get(entry.getKey()));
+              entry -> entry.getValue().source() != view.topicsByNumber().get(entry.getKey()));
       releaseAllTopics();
     }
-    view = newView;
+    latest = snapshot;
+    return snapshot;
   }
 
   /** Returns the encoding of a topic, which a later view than the caller's may have deleted. */
-  synchronized byte[] getTopic(Topic topic) {
-    TopicView source = view.topicsByNumber().get(topic.topicNumber());
-    return source == null
-        ? encodeError(topic.name(), Uuid.ZERO_UUID, Errors.UNKNOWN_TOPIC_OR_PARTITION)
-        : topicsByNumber.computeIfAbsent(topic.topicNumber(), _ -> encodeTopic(source)).bytes();
+  synchronized byte[] getTopic(Snapshot snapshot, Topic topic) {
+    boolean usesCache = snapshot.fleet == latest.fleet;
+    TopicView source =
+        (usesCache ? latest : snapshot).view.topicsByNumber().get(topic.topicNumber());
+    if (source == null) {
+      return encodeError(topic.name(), Uuid.ZERO_UUID, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+    return usesCache
+        ? topicsByNumber
+            .computeIfAbsent(topic.topicNumber(), _ -> encodeTopic(latest, source))
+            .bytes()
+        : encodeTopic(snapshot, source).bytes();
   }
 
   synchronized long getSizeBytes() {
@@ -112,24 +142,27 @@ final class TopicMetadataCache {
   }
 
   /** Returns the array of all topics, which concurrent responses share. The caller releases it. */
-  synchronized ByteBuf getAllTopics(ClusterView authorizedView) {
-    if (authorizedView.topicsByName() != view.topicsByName()) {
-      // The current view may have a topic that the caller has not authorized.
+  synchronized ByteBuf getAllTopics(Snapshot snapshot) {
+    if (snapshot.fleet != latest.fleet
+        || snapshot.view.topicsByName() != latest.view.topicsByName()) {
+      // The latest view may have other brokers, or a topic that the caller has not authorized.
       return encodeArray(
-          authorizedView.topicsByName().values().stream().map(this::getTopic).toList());
+          snapshot.view.topicsByName().values().stream()
+              .map(topic -> getTopic(snapshot, topic))
+              .toList());
     }
     if (allTopics == null) {
       allTopics =
           encodeArray(
-              view.topicsByNumber().values().stream()
-                  .map(source -> getTopic(source.topic()))
+              latest.view.topicsByNumber().values().stream()
+                  .map(source -> getTopic(latest, source.topic()))
                   .toList());
     }
     return allTopics.retainedDuplicate();
   }
 
   synchronized int getAllTopicsSizeBytes() {
-    ByteBuf encoded = getAllTopics(view);
+    ByteBuf encoded = getAllTopics(latest);
     int sizeBytes = encoded.readableBytes();
     encoded.release();
     return sizeBytes;
@@ -158,7 +191,7 @@ final class TopicMetadataCache {
     }
   }
 
-  private EncodedTopic encodeTopic(TopicView source) {
+  private EncodedTopic encodeTopic(Snapshot snapshot, TopicView source) {
     Topic topic = source.topic();
     var message =
         new MetadataResponseTopic()
@@ -166,9 +199,10 @@ final class TopicMetadataCache {
             .setIsInternal(topic.isInternal())
             .setTopicId(TopicLookup.toKafkaId(topic.topicId()));
     for (Partition partition : source.partitions()) {
-      int leaderId = leadersByWal.getOrDefault(partition.walEpoch(), Broker.NO_BROKER);
+      int leaderId =
+          snapshot.fleet.leadersByWal().getOrDefault(partition.walEpoch(), Broker.NO_BROKER);
       int index = PartitionIds.getPartitionIndex(partition.partitionId());
-      ReportedReplicas.Replicas replicas = reportedReplicas.getReplicas(leaderId, topic, index);
+      ReportedReplicas.Replicas replicas = snapshot.replicas.getReplicas(leaderId, topic, index);
       message
           .partitions()
           .add(

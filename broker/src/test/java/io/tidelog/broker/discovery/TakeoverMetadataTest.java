@@ -41,13 +41,14 @@ class TakeoverMetadataTest {
     var cache =
         new TopicMetadataCache(
             new TopicMetadataCache.Format(VERSION, omitsOfflineEpochs, /* spansZones= */ false));
-    cache.setView(createView(7));
+    TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(createView(7));
     var data = new MetadataResponseData();
     data.topics()
         .add(
             new MetadataResponseTopic(
                 new ByteBufferAccessor(
-                    ByteBuffer.wrap(cache.getTopic(createView(7).topicsByName().get("telemetry")))),
+                    ByteBuffer.wrap(
+                        cache.getTopic(snapshot, createView(7).topicsByName().get("telemetry")))),
                 VERSION));
 
     try (var metadata =

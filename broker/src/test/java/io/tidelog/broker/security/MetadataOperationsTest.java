@@ -19,13 +19,16 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -40,9 +43,10 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Metadata responses that include each topic's authorized operations. */
+/** Metadata responses that wait for memory before they are encoded. */
 class MetadataOperationsTest {
   private static final short VERSION = 12;
   private static final int PARTITION_COUNT = 40_000;
@@ -50,7 +54,7 @@ class MetadataOperationsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void copiesNoTopicBeforeTheResponseHasItsMemory(boolean allTopics) {
-    ClusterView view = createView();
+    ClusterView view = createView(1, 0);
     var access = new AccessControl(new Settings(Map.of()), () -> view);
     var handler =
         new MetadataHandler(
@@ -79,6 +83,39 @@ class MetadataOperationsTest {
         topic.topicAuthorizedOperations());
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void namesOnlyListedLeadersAfterAnotherResponseHadALaterView(
+      boolean allTopics, boolean includesOperations) {
+    ClusterView oldView = createView(1, 0);
+    var view = new AtomicReference<>(oldView);
+    var handler =
+        new MetadataHandler(
+            view::get,
+            new AccessControl(new Settings(Map.of()), view::get),
+            new ApiRegistry.AutomaticTopicCreator(() -> false, null),
+            new UnresponsiveBrokerDetector(0, oldView, _ -> {}));
+    KafkaRequest request = createRequest(allTopics);
+    request
+        .getBody(MetadataRequest.class)
+        .data()
+        .setIncludeTopicAuthorizedOperations(includesOperations);
+    List<ResponseBody> responses = new ArrayList<>();
+    for (ClusterView next : List.of(oldView, createView(2, 7), oldView)) {
+      view.set(next);
+      responses.add(handler.handleRequest(request, request.client()).join());
+    }
+
+    List<Integer> leaderIds = new ArrayList<>();
+    for (ResponseBody response : responses) {
+      ByteBuf encoded = response.encoder().apply(0);
+      var data = new MetadataResponseData(new ByteBufferAccessor(encoded.nioBuffer()), VERSION);
+      encoded.release();
+      leaderIds.add(data.topics().find("telemetry").partitions().getFirst().leaderId());
+    }
+    assertEquals(List.of(0, 7, 0), leaderIds);
+  }
+
   private static KafkaRequest createRequest(boolean allTopics) {
     var data =
         new MetadataRequestData()
@@ -101,18 +138,21 @@ class MetadataOperationsTest {
         context, new MetadataRequest(data, VERSION), Runnable::run, ClientStates.createClient());
   }
 
-  private static ClusterView createView() {
+  /** Returns a view whose only broker leads all partitions. */
+  private static ClusterView createView(long version, int brokerId) {
     var state = new ClusterState();
     var address = new Address("127.0.0.1", 1);
     state.applyCommand(
-        1, new BrokerCommand.RegisterBroker(0, new UUID(0, 1), "host", address, address, "", 0));
+        1,
+        new BrokerCommand.RegisterBroker(
+            brokerId, new UUID(0, 1), "host", address, address, "", 0));
     return ClusterView.EMPTY.applyUpdate(
         new ClusterUpdate(
-            1,
+            version,
             true,
             "cluster",
             List.<Broker>copyOf(state.getFleet().getBrokers()),
-            List.of(),
+            List.of(new Wal(7, "volume", 1 << 30, Wal.Phase.OPEN, brokerId, 7, Wal.UNKNOWN_END)),
             List.of(new Topic(1, new UUID(1, 2), "telemetry", PARTITION_COUNT, Map.of())),
             List.of(),
             IntStream.range(0, PARTITION_COUNT)
