@@ -1,7 +1,7 @@
 package io.tidelog.broker.control;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ApiHandler;
-import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -13,15 +13,13 @@ import org.apache.kafka.common.protocol.Errors;
  * complete list. It does report a disconnect.
  */
 public final class KafkaGoListings {
-  private static final short API_VERSIONS_VERSION = 0;
-  private static final short LIST_GROUPS_VERSION = 2;
 
   private KafkaGoListings() {}
 
   /** {@code handler} answers ListGroups, and includes every check that can refuse it. */
   public static ApiHandler wrapHandler(ApiHandler handler) {
     return request ->
-        !isFromKafkaGo(request)
+        !request.hasTrait(ClientTrait.IGNORES_LIST_GROUPS_ERRORS)
             ? handler.handleRequest(request)
             : CompletableFuture.completedFuture(request)
                 .thenCompose(handler::handleRequest)
@@ -37,11 +35,5 @@ public final class KafkaGoListings {
                       }
                       return response;
                     });
-  }
-
-  /** It names no software, and its client id is empty by default. */
-  private static boolean isFromKafkaGo(KafkaRequest request) {
-    return request.getVersion() == LIST_GROUPS_VERSION
-        && request.client().getApiVersionsVersion() == API_VERSIONS_VERSION;
   }
 }

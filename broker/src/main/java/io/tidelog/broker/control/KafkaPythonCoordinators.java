@@ -1,7 +1,7 @@
 package io.tidelog.broker.control;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ApiRegistry;
-import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,8 +19,7 @@ import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
  * coordinator's node id whose connection has ever closed.
  */
 public final class KafkaPythonCoordinators {
-  private static final String CLIENT_ID_PREFIX = "kafka-python-producer-";
-  private static final short MAX_REQUEST_VERSION = 2;
+
   private static final int MIN_ALIAS_ID = 1 << 30;
   private static final Set<Errors> COORDINATOR_ERRORS =
       Set.of(
@@ -44,15 +43,9 @@ public final class KafkaPythonCoordinators {
         apiKey,
         handler ->
             request ->
-                isAffectedProducer(request)
+                request.hasTrait(ClientTrait.HANGS_AFTER_COORDINATOR_CHANGE)
                     ? handler.handleRequest(request).thenApply(adapter)
                     : handler.handleRequest(request));
-  }
-
-  /** It names its software only on its first connection, so the client id identifies it. */
-  private static boolean isAffectedProducer(KafkaRequest request) {
-    return request.getVersion() <= MAX_REQUEST_VERSION
-        && String.valueOf(request.context().clientId()).startsWith(CLIENT_ID_PREFIX);
   }
 
   /** The client uses the id only as the key of its connection, so it opens a new one. */

@@ -1,5 +1,6 @@
 package io.tidelog.broker.control;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ApiHandler;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -10,14 +11,13 @@ import org.apache.kafka.common.protocol.Errors;
  * outdated ones of the other brokers. It does not retry REASSIGNMENT_IN_PROGRESS.
  */
 public final class PlatformaticListings {
-  private static final short LIST_GROUPS_VERSION = 5;
 
   private PlatformaticListings() {}
 
   /** {@code handler} answers ListGroups, and includes the guard. */
   public static ApiHandler wrapHandler(ApiHandler handler) {
     return request ->
-        request.getVersion() == LIST_GROUPS_VERSION && request.client().mayBePlatformaticClient()
+        request.hasTrait(ClientTrait.MERGES_STALE_GROUP_LISTINGS)
             ? handler
                 .handleRequest(request)
                 .exceptionallyCompose(

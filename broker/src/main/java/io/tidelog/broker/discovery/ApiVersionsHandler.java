@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -46,11 +45,10 @@ public final class ApiVersionsHandler implements EncodingHandler {
     if (error != Errors.NONE) {
       return CompletableFuture.failedFuture(error.exception());
     }
-    client.setApiVersionsVersion(request.getVersion());
-    client.recordClientId(request.context().clientId());
-    client.setInformation(
-        new ClientInformation(
-            body.data().clientSoftwareName(), body.data().clientSoftwareVersion()));
+    client.recordHandshake(
+        request.getVersion(),
+        body.data().clientSoftwareName(),
+        body.data().clientSoftwareVersion());
     handshakeListener.accept(request);
     return CompletableFuture.completedFuture(
         ResponseBody.fromMessage(createResponse(), request.getVersion()));

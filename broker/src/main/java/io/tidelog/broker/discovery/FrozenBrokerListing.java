@@ -1,10 +1,12 @@
 package io.tidelog.broker.discovery;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.List;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * Releases librdkafka before 2.10 from a frozen broker. It keeps its requests in flight to a broker
@@ -12,8 +14,6 @@ import org.apache.kafka.common.requests.MetadataRequest;
  * therefore listed with another notation of its own host.
  */
 final class FrozenBrokerListing {
-  /** librdkafka 2.10 sends version 13. */
-  private static final short LAST_AFFECTED_VERSION = 12;
 
   private FrozenBrokerListing() {}
 
@@ -22,11 +22,11 @@ final class FrozenBrokerListing {
    */
   static List<Broker> listBrokers(
       ClientState client,
+      RequestHeader header,
       MetadataRequest request,
       ClusterView view,
       UnresponsiveBrokerDetector detector) {
-    return client.isLibrdkafkaClient()
-            && request.version() <= LAST_AFFECTED_VERSION
+    return client.getProfile().hasTrait(ClientTrait.KEEPS_UNLISTED_BROKERS, header)
             && !request.isAllTopics()
             && detector.affectsProducersOf(request.topics())
         ? detector.listUnresponsiveBrokers(System.nanoTime()).stream()

@@ -3,6 +3,7 @@ package io.tidelog.broker.discovery;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.util.NetUtil;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.Address;
@@ -37,29 +38,14 @@ import org.jspecify.annotations.Nullable;
 /// idempotent producer reuse its sequences, so both get the real values. See
 /// `journal/bugs/clients-7-kafkajs-loses-records-without-key.md`.
 final class KafkaJsRacks {
-  private static final short API_VERSIONS_VERSION = 2;
-  private static final short METADATA_VERSION = 6;
-  private static final short PRODUCE_VERSION = 7;
+
   private static final long REFRESH_DELAY_MS = 100;
-  private static final int MAX_SASL_REQUEST_COUNT = 3;
   private static final int IPV6_GROUP_DIGIT_COUNT = 4;
 
   /** The host and the rack that one Metadata response reports for each broker. */
   record NodeFormat(UnaryOperator<String> formatHost, Function<Broker, @Nullable String> getRack) {}
 
   private KafkaJsRacks() {}
-
-  /**
-   * Returns whether the connection belongs to a KafkaJS producer without idempotence. KafkaJS sends
-   * no software name, but no Kafka release has its combination of versions. It sends ApiVersions
-   * only to its seed.
-   */
-  private static boolean isKafkaJsProducer(ClientState client, short metadataVersion) {
-    short apiVersionsVersion = client.getApiVersionsVersion();
-    return metadataVersion == METADATA_VERSION
-        && client.getNonIdempotentProduceVersion() == PRODUCE_VERSION
-        && (apiVersionsVersion < 0 || apiVersionsVersion == API_VERSIONS_VERSION);
-  }
 
   /**
    * Delays a producer's refresh, so that its other refused calls share it. A call that fails later
@@ -73,11 +59,7 @@ final class KafkaJsRacks {
       RequestHeader header,
       MetadataRequest request,
       GrowingTopicLists topicLists) {
-    boolean newConnection =
-        header.apiVersion() == METADATA_VERSION
-            && client.getApiVersionsVersion() < 0
-            && header.correlationId() <= MAX_SASL_REQUEST_COUNT;
-    return (newConnection || isKafkaJsProducer(client, header.apiVersion()))
+    return client.getProfile().hasTrait(ClientTrait.NEEDS_SHARED_REFRESH, header)
             && (request.isAllTopics()
                 || !topicLists.recordList(client.getTenant(), request.topics(), System.nanoTime()))
         ? new CompletableFuture<Boolean>()
@@ -87,7 +69,7 @@ final class KafkaJsRacks {
 
   static NodeFormat selectFormat(
       ClientState client, RequestContext context, MetadataRequest request, ClusterView view) {
-    if (!isKafkaJsProducer(client, request.version()) || request.isAllTopics()) {
+    if (!client.hasTrait(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY) || request.isAllTopics()) {
       return new NodeFormat(host -> host, Broker::getRack);
     }
     // A certificate for an IPv4 address does not match its IPv6 notation. With the real hosts,

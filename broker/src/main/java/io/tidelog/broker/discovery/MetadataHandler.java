@@ -3,6 +3,7 @@ package io.tidelog.broker.discovery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiRegistry;
@@ -52,9 +53,6 @@ public final class MetadataHandler implements EncodingHandler {
   private static final long CREATION_TIMEOUT_MS = 1000;
   private static final long MAX_CACHE_BYTES = HeapShare.getBytes(16);
   private static final long SIZE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** The Metadata version of librdkafka 2.2, the first release that compares racks (KIP-881). */
-  private static final short FIRST_RACK_AWARE_LIBRDKAFKA_VERSION = 9;
 
   /**
    * Further topics of a request are reported as unknown, and are created when the client retries.
@@ -108,7 +106,8 @@ public final class MetadataHandler implements EncodingHandler {
                 .thenCompose(
                     _ ->
                         leaderProbes.probeLeaders(
-                            client.isFranzGoClient() && !body.isAllTopics()
+                            client.hasTrait(ClientTrait.REFRESHES_ONCE_AFTER_DISCONNECT)
+                                    && !body.isAllTopics()
                                 ? body.topics()
                                 : List.of()))
                 .thenCompose(_ -> awaitView(client))
@@ -126,12 +125,12 @@ public final class MetadataHandler implements EncodingHandler {
    * a leader, and need the response before the takeover has ended to leave a frozen broker.
    */
   private CompletableFuture<ClusterView> awaitView(ClientState client) {
-    if (!client.isJavaClient() && !client.isLibrdkafkaClient()) {
+    if (!client.hasTrait(ClientTrait.RETRIES_WITHOUT_LEADER)) {
       return takeoverDelay.awaitLeaders();
     }
     ClusterView view = viewSupplier.get();
     CompletableFuture<Void> probes = detector.awaitProbes(view);
-    return client.isJavaClient() && !probes.isDone()
+    return client.hasTrait(ClientTrait.REBOOTSTRAPS) && !probes.isDone()
         ? probes.thenCompose(_ -> awaitView(client))
         : CompletableFuture.completedFuture(view);
   }
@@ -185,8 +184,9 @@ public final class MetadataHandler implements EncodingHandler {
     var format =
         new TopicMetadataCache.Format(
             version,
-            client.isJavaClient() && takeoverWindow.isOpen(view, System.nanoTime()),
-            client.isLibrdkafkaClient() && version >= FIRST_RACK_AWARE_LIBRDKAFKA_VERSION);
+            client.hasTrait(ClientTrait.REBOOTSTRAPS)
+                && takeoverWindow.isOpen(view, System.nanoTime()),
+            client.getProfile().hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE, context.header));
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(view);
     limitCacheSize(format);
@@ -196,7 +196,8 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
     KafkaJsRacks.NodeFormat nodeFormat = KafkaJsRacks.selectFormat(client, context, body, view);
-    List<Broker> frozenBrokers = FrozenBrokerListing.listBrokers(client, body, view, detector);
+    List<Broker> frozenBrokers =
+        FrozenBrokerListing.listBrokers(client, context.header, body, view, detector);
     boolean rebootstrap =
         version >= FIRST_ERROR_VERSION
             && client.consumeRebootstrapRequest()

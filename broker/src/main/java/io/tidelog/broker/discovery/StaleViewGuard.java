@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;
@@ -57,7 +58,7 @@ public final class StaleViewGuard implements EncodingHandler {
     // The client's handshake may have been refused, and any answer would then set its version.
     if (request.getVersion() == 0
         && request.body().apiKey() != ApiKeys.API_VERSIONS
-        && client.getApiVersionsVersion() < 0
+        && client.hasTrait(ClientTrait.MAY_PROBE_BROKER_VERSION)
         && fenceCheck.hasRefusedSince(nowNs - VERSION_PROBE_DURATION_NS)) {
       return refuseRequest(
           request, "version 0 needs ApiVersions first, directly after an isolation");

@@ -3,6 +3,7 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
@@ -196,7 +197,8 @@ final class ColdReadScheduler {
         EmptyBatchSkipper.readRecords(
             startOffset,
             endOffset,
-            request.isFromKafkaGo(connection.getClient(), entry),
+            request.hasTrait(
+                ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, connection.getClient(), entry),
             worker,
             offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
         reservation,

@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.LostRangeTracker;
@@ -80,7 +81,9 @@ final class FetchEvaluator {
     }
     // KafkaJS does not advance past empty batches, and so would never reach a range behind them.
     long position =
-        entry.reachedLostRange && request.isFromKafkaJs(connection.getClient(), entry)
+        entry.reachedLostRange
+                && request.hasTrait(
+                    ClientTrait.ADVANCES_ONLY_BY_RECORDS, connection.getClient(), entry)
             ? entry.firstLostOffset
             : Math.max(entry.fetchOffset, entry.withheldEndOffset);
     LostRange lostRange = findNextLostRange(entry, position, partition.getLostRanges());
@@ -153,7 +156,7 @@ final class FetchEvaluator {
     ClientState client = connection.getClient();
     LostRangeTracker tracker = client.getLostRanges();
     // Other libraries may reset to the timestamp of their last record.
-    boolean resetsToLogStart = client.isJavaClient() || client.isLibrdkafkaClient();
+    boolean resetsToLogStart = client.hasTrait(ClientTrait.RESETS_TO_LOG_START);
     tracker.recordFetch(
         entry.partitionId,
         position,

@@ -3,6 +3,7 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -126,7 +127,7 @@ final class FetchPlan {
     ReadResult coldResult = entry.coldRead == null ? null : entry.coldRead.getResult();
     // After a response with only empty batches, kafka-go continues at offset 1.
     if (coldResult != null
-        && request.isFromKafkaGo(connection.getClient(), entry)
+        && request.hasTrait(ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, connection.getClient(), entry)
         && !EmptyBatchSkipper.hasRecords(coldResult.batches())) {
       entry.withheldEndOffset = coldResult.nextOffset();
       entry.discardColdRead();

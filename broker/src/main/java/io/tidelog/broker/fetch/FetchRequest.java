@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.protocol.WireReader;
 
@@ -21,10 +22,6 @@ final class FetchRequest {
   static final int FINAL_EPOCH = -1;
 
   private static final short LAST_REPLICA_ID_VERSION = 14;
-  private static final short KAFKA_GO_VERSION = 10;
-  private static final short BROD_VERSION = 10;
-  private static final short BROD_BEFORE_4_4_VERSION = 7;
-  private static final short KAFKAJS_VERSION = 11;
   private static final byte READ_COMMITTED = 1;
 
   short version;
@@ -37,11 +34,8 @@ final class FetchRequest {
   /** Whether the broker lacks evidence that it still owns its partitions. */
   boolean mayBeFenced;
 
-  /**
-   * Whether the connection belongs to a consumer of {@code @platformatic/kafka}. It sends no
-   * ApiVersions there, repeats the topic for each partition, and sets the last fetched epoch.
-   */
-  boolean fromPlatformatic;
+  /** Whether the client would keep its metadata after NOT_LEADER_OR_FOLLOWER. */
+  boolean needsRedirect;
 
   int sessionId;
   int sessionEpoch;
@@ -63,31 +57,13 @@ final class FetchRequest {
     sessionEpoch = version >= FIRST_SESSION_VERSION ? reader.readInt() : FINAL_EPOCH;
   }
 
-  /** KafkaJS fetches without ApiVersions, a session or a leader epoch. */
-  boolean isFromKafkaJs(ClientState client, FetchEntry entry) {
-    return version == KAFKAJS_VERSION
-        && sessionEpoch == FINAL_EPOCH
+  /** Tests a trait that depends on the Fetch request. */
+  boolean hasTrait(ClientTrait trait, ClientState client, FetchEntry entry) {
+    return sessionEpoch == FINAL_EPOCH
         && entry.expectedLeaderEpoch < 0
-        && client.getApiVersionsVersion() < 0;
-  }
-
-  /** kafka-go's Reader sends ApiVersions 0, and fetches without a session or a leader epoch. */
-  boolean isFromKafkaGo(ClientState client, FetchEntry entry) {
-    return version == KAFKA_GO_VERSION
-        && sessionEpoch == FINAL_EPOCH
-        && entry.expectedLeaderEpoch < 0
-        && client.getApiVersionsVersion() == 0;
-  }
-
-  /**
-   * brod fetches without a session or a leader epoch, and with a log start offset of -1. kafka-go's
-   * Reader and Sarama send 0.
-   */
-  boolean isFromBrod(FetchEntry entry) {
-    return (version == BROD_VERSION || version == BROD_BEFORE_4_4_VERSION)
-        && !entry.requestHasLogStartOffset
-        && sessionEpoch == FINAL_EPOCH
-        && entry.expectedLeaderEpoch < 0;
+        && client
+            .getProfile()
+            .hasSessionlessFetchTrait(trait, version, entry.requestHasLogStartOffset);
   }
 
   /** Returns whether the request, and so its response, lists every partition. */

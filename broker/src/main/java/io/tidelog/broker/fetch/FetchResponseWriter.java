@@ -3,6 +3,7 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
@@ -117,7 +118,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   private void writeEntry(FetchEntry entry, ClientState client) {
     // After an error, this client repeats the whole request at one broker until it gives up. A read
     // replica that it does not know makes it refresh its metadata and regroup its partitions.
-    boolean redirected = request.fromPlatformatic && entry.error == Errors.NOT_LEADER_OR_FOLLOWER;
+    boolean redirected = request.needsRedirect && entry.error == Errors.NOT_LEADER_OR_FOLLOWER;
     ByteBuf buffer = writer.getBuffer();
     int errorIndex = buffer.writerIndex() + Integer.BYTES;
     buffer
@@ -157,7 +158,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     // After an empty response below the last stable offset, brod skips the fetch offset. This error
     // makes it repeat the request. The check follows writeHotRecords, which detects an eviction.
-    if (request.isFromBrod(entry) && entry.isMissingRecords(request)) {
+    if (request.hasTrait(ClientTrait.SKIPS_OFFSET_AFTER_EMPTY_RESPONSE, client, entry)
+        && entry.isMissingRecords(request)) {
       entry.error = Errors.REQUEST_TIMED_OUT;
       buffer.setShort(errorIndex, entry.error.code());
     }
@@ -206,7 +208,9 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
 
   private boolean needsReplacement(
       FetchEntry entry, ClientState client, List<AbortedTransaction> aborted) {
-    return !aborted.isEmpty() && request.readCommitted && request.isFromKafkaJs(client, entry);
+    return !aborted.isEmpty()
+        && request.readCommitted
+        && request.hasTrait(ClientTrait.DETECTS_MARKERS_BY_KEY, client, entry);
   }
 
   /**

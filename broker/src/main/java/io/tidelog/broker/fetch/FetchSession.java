@@ -266,11 +266,12 @@ final class FetchSession {
         version >= FetchRequest.FIRST_LEADER_EPOCH_VERSION ? reader.readInt() : NO_LEADER_EPOCH;
     entry.setFetchOffset(reader.readLong());
     int lastFetchedEpoch = reader.isFlexible() ? reader.readInt() : NO_LEADER_EPOCH;
-    request.fromPlatformatic |=
-        (repeatedTopic || lastFetchedEpoch >= 0)
-            && lastFetchedEpoch == entry.expectedLeaderEpoch
-            && version >= FetchRequest.FIRST_HINT_VERSION
-            && connection.getClient().getApiVersionsVersion() < 0;
+    request.needsRedirect |=
+        connection
+            .getClient()
+            .getProfile()
+            .needsFetchRedirect(
+                version, repeatedTopic, entry.expectedLeaderEpoch, lastFetchedEpoch);
     entry.requestHasLogStartOffset =
         version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION && reader.readLong() >= 0;
     entry.maxBytes = Math.max(0, reader.readInt());

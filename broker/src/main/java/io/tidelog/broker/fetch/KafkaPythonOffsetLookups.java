@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.partition.PartitionDirectory;
@@ -14,8 +15,6 @@ import org.apache.kafka.common.protocol.Errors;
  * disconnect, it refreshes the metadata and retries.
  */
 final class KafkaPythonOffsetLookups {
-  private static final String DEFAULT_CLIENT_ID_PREFIX = "kafka-python-2.";
-  private static final short MAX_REQUEST_VERSION = 5;
 
   private KafkaPythonOffsetLookups() {}
 
@@ -25,7 +24,8 @@ final class KafkaPythonOffsetLookups {
    */
   static void disconnectIfMoved(
       KafkaRequest request, PartitionDirectory directory, OffsetLookups.Query query, Errors error) {
-    if (error != Errors.NOT_LEADER_OR_FOLLOWER || !isAffectedClient(request)) {
+    if (error != Errors.NOT_LEADER_OR_FOLLOWER
+        || !request.hasTrait(ClientTrait.IGNORES_LIST_OFFSETS_ERRORS)) {
       return;
     }
     ClusterView view = directory.getLog().getView();
@@ -35,12 +35,5 @@ final class KafkaPythonOffsetLookups {
       throw new MalformedRequestException(
           "kafka-python would not refresh its metadata after error=" + error + " in ListOffsets");
     }
-  }
-
-  /** It sends ApiVersions only on its bootstrap connection, and then uses its highest version. */
-  private static boolean isAffectedClient(KafkaRequest request) {
-    return String.valueOf(request.context().clientId()).startsWith(DEFAULT_CLIENT_ID_PREFIX)
-        || (request.getVersion() == MAX_REQUEST_VERSION
-            && request.client().getApiVersionsVersion() < 0);
   }
 }

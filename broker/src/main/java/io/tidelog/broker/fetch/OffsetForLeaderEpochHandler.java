@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.partition.PartitionDirectory;
@@ -10,11 +11,9 @@ import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /**
@@ -22,13 +21,6 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
  * other past epoch is answered with the current end offset, and no history of epochs is needed.
  */
 public final class OffsetForLeaderEpochHandler implements ApiHandler {
-  /**
-   * Matches "NAME VERSION" of librdkafka 2.1 and 2.2. They ignore a new leader epoch until their
-   * validation has succeeded, and so would repeat it indefinitely after FENCED_LEADER_EPOCH. Their
-   * next Fetch gets that error, after which they adopt the epoch and validate again.
-   */
-  private static final Pattern STALE_EPOCH_CLIENT_VERSION =
-      Pattern.compile("(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?2\\.[12]\\.(?!.*rdkafka).*");
 
   private final PartitionDirectory directory;
 
@@ -38,11 +30,9 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
 
   @Override
   public CompletableFuture<OffsetForLeaderEpochResponseData> handleRequest(KafkaRequest request) {
-    ClientInformation client = request.client().getInformation();
-    boolean allowsOlderEpoch =
-        STALE_EPOCH_CLIENT_VERSION
-            .matcher(client.softwareName() + " " + client.softwareVersion())
-            .matches();
+    // Such a client would repeat the request indefinitely after FENCED_LEADER_EPOCH. Its next Fetch
+    // gets that error, after which it adopts the epoch and validates again.
+    boolean allowsOlderEpoch = request.hasTrait(ClientTrait.VALIDATES_WITH_STALE_LEADER_EPOCH);
     var response = new OffsetForLeaderEpochResponseData();
     List<OffsetLookups.Query> queries = new ArrayList<>();
     List<EpochEndOffset> results = new ArrayList<>();

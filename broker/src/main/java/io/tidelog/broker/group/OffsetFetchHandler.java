@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
@@ -10,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
@@ -20,7 +20,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
@@ -37,13 +36,6 @@ final class OffsetFetchHandler implements ApiHandler {
 
   /** RD_KAFKA_OFFSET_STORED: the committed offset has yet to be fetched. */
   private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
-
-  /**
-   * Matches "NAME VERSION" from 2.17 on. Another name's version must end with that of the library.
-   */
-  private static final Pattern CORRECTED_LIBRDKAFKA_VERSION =
-      Pattern.compile(
-          "(.*rdkafka-[3-9]|(.*rdkafka-|librdkafka |confluent-kafka-\\S+ )2\\.(1[7-9]|[2-9]\\d))\\.(?!.*rdkafka).*");
 
   private final GroupService service;
   private final LogAccess logAccess;
@@ -76,11 +68,10 @@ final class OffsetFetchHandler implements ApiHandler {
             (group, error) -> OffsetFetchResponse.groupError(group, error, request.getVersion()))
         .thenApply(
             results -> {
-              if (request.client().isLibrdkafkaClient()) {
-                boolean corrected = isCorrectedLibrdkafka(request.client().getInformation());
+              if (request.hasTrait(ClientTrait.RETRIES_ONLY_UNSTABLE_OFFSET_FETCH)) {
                 for (int position = 0; position < groups.size(); position++) {
                   markPartitionsForRetry(groups.get(position), results.get(position));
-                  if (!corrected) {
+                  if (request.hasTrait(ClientTrait.CRASHES_IN_ADMIN_COORDINATOR_LOOKUP)) {
                     preventAdminCrash(groups.get(position), results.get(position));
                   }
                   preventOffsetReset(results.get(position));
@@ -114,12 +105,6 @@ final class OffsetFetchHandler implements ApiHandler {
     if (requested.topics() == null && hasRetriableError(result)) {
       result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
-  }
-
-  private static boolean isCorrectedLibrdkafka(ClientInformation client) {
-    return CORRECTED_LIBRDKAFKA_VERSION
-        .matcher(client.softwareName() + " " + client.softwareVersion())
-        .matches();
   }
 
   private static boolean hasRetriableError(OffsetFetchResponseGroup result) {

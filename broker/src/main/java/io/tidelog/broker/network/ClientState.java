@@ -1,5 +1,9 @@
 package io.tidelog.broker.network;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.broker.compatibility.ClientProfile;
+import io.tidelog.broker.compatibility.ClientTrait;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -11,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestContext;
@@ -25,11 +28,6 @@ public final class ClientState {
   /** After this time the client's own request timeout has had the same effect as a notice. */
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
-  /** Bounds the time in which later requests match the software name and version. */
-  private static final int MAX_SOFTWARE_TEXT_LENGTH = 256;
-
-  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
-  private static final String SARAMA_NAME = "sarama";
   private static final Set<ApiKeys> SETUP_APIS =
       Set.of(
           ApiKeys.API_VERSIONS,
@@ -43,15 +41,13 @@ public final class ClientState {
   private final InetSocketAddress address;
   private final String listenerName;
   private final LostRangeTracker lostRanges = new LostRangeTracker();
+  private final AtomicReference<ClientProfile> profile =
+      new AtomicReference<>(ClientProfile.UNKNOWN);
   private final AtomicBoolean refreshPending = new AtomicBoolean();
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private final AtomicReference<@Nullable Object> deferredCommit = new AtomicReference<>();
-  private volatile ClientInformation information = ClientInformation.EMPTY;
-  private volatile boolean hasLibrdkafkaClientId;
-  private volatile boolean sarama;
-  private volatile short apiVersionsVersion = -1;
+
   private volatile boolean consumer;
-  private volatile short nonIdempotentProduceVersion = -1;
   private volatile boolean bootstrapConnection;
   private volatile boolean metadataAnswered;
   private volatile boolean idleCloseRequested;
@@ -115,9 +111,7 @@ public final class ClientState {
   }
 
   public RequestContext createContext(RequestHeader header) {
-    if (SARAMA_NAME.equals(header.clientId())) {
-      sarama = true;
-    }
+    ClientProfile current = profile.updateAndGet(previous -> previous.withRequestHeader(header));
     return new RequestContext(
         header,
         address.toString(),
@@ -126,73 +120,27 @@ public final class ClientState {
         principal,
         new ListenerName(listenerName),
         protocol,
-        information,
+        current.getInformation(),
         false);
   }
 
-  public ClientInformation getInformation() {
-    return information;
+  public ClientProfile getProfile() {
+    return requireNonNull(profile.get());
   }
 
-  public void setInformation(ClientInformation information) {
-    this.information =
-        new ClientInformation(
-            truncateText(information.softwareName()), truncateText(information.softwareVersion()));
-    if (SARAMA_NAME.equals(information.softwareName())) {
-      sarama = true;
-    }
+  /** Adopts the profile that arrived with a forwarded request. */
+  public void setProfile(ClientProfile profile) {
+    this.profile.set(profile);
   }
 
-  private static String truncateText(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_SOFTWARE_TEXT_LENGTH));
+  public boolean hasTrait(ClientTrait trait) {
+    return getProfile().hasTrait(trait);
   }
 
-  public void setApiVersionsVersion(short version) {
-    apiVersionsVersion = version;
-  }
-
-  /** Returns the version of the connection's ApiVersions request, or -1 if there was none. */
-  public short getApiVersionsVersion() {
-    return apiVersionsVersion;
-  }
-
-  public void recordClientId(@Nullable String clientId) {
-    hasLibrdkafkaClientId = clientId != null && clientId.equals("rdkafka");
-  }
-
-  public boolean isJavaClient() {
-    return information.softwareName().equals(JAVA_CLIENT_NAME);
-  }
-
-  /** Recognizes Sarama by its software name or its default {@code client.id}. */
-  public boolean isSaramaClient() {
-    return sarama;
-  }
-
-  /**
-   * {@code @platformatic/kafka} sends ApiVersions on only one connection. So do older clients,
-   * which the caller must exclude by the request's version.
-   */
-  public boolean mayBePlatformaticClient() {
-    return apiVersionsVersion < 0 || information.softwareName().equals("platformatic-kafka");
-  }
-
-  public boolean isFranzGoClient() {
-    return information.softwareName().equals("kgo");
-  }
-
-  /** Also recognizes a wrapper that keeps only the library's default {@code client.id}. */
-  public boolean isLibrdkafkaClient() {
-    return hasLibrdkafkaClientId || isLibrdkafkaClient(information);
-  }
-
-  /**
-   * Wrappers replace the software name. Most name librdkafka in their version, as it recommends.
-   */
-  private static boolean isLibrdkafkaClient(ClientInformation information) {
-    return information.softwareName().contains("rdkafka")
-        || information.softwareName().startsWith("confluent-kafka-")
-        || information.softwareVersion().contains("rdkafka");
+  /** Records a valid ApiVersions request. */
+  public void recordHandshake(short version, String softwareName, String softwareVersion) {
+    profile.updateAndGet(
+        previous -> previous.withHandshake(version, softwareName, softwareVersion));
   }
 
   void markAsBootstrapConnection() {
@@ -229,7 +177,7 @@ public final class ClientState {
    */
   boolean shouldCloseWhenIdle() {
     return idleCloseRequested
-        || (bootstrapConnection && metadataAnswered && isJavaClient())
+        || (bootstrapConnection && metadataAnswered && hasTrait(ClientTrait.REBOOTSTRAPS))
         || idleCloseCondition.getAsBoolean();
   }
 
@@ -238,12 +186,7 @@ public final class ClientState {
   }
 
   public void markAsNonIdempotentProducer(short produceVersion) {
-    nonIdempotentProduceVersion = produceVersion;
-  }
-
-  /** Returns the version of the first valid Produce request if it had no producer id, or -1. */
-  public short getNonIdempotentProduceVersion() {
-    return nonIdempotentProduceVersion;
+    profile.updateAndGet(previous -> previous.withNonIdempotentProduce(produceVersion));
   }
 
   /** Returns false if the connection's previous deferred commit had the same producer and epoch. */
@@ -262,7 +205,7 @@ public final class ClientState {
    */
   public void requestMetadataRefresh() {
     noticeTimeNs = System.nanoTime();
-    rebootstrapPending.set(!consumer && isJavaClient());
+    rebootstrapPending.set(!consumer && hasTrait(ClientTrait.REBOOTSTRAPS));
     refreshPending.set(true);
   }
 

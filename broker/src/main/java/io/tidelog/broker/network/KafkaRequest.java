@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -27,6 +28,11 @@ public record KafkaRequest(
 
   public <T extends AbstractRequest> T getBody(Class<T> type) {
     return type.cast(body);
+  }
+
+  /** Tests a trait of the connection or of this request. */
+  public boolean hasTrait(ClientTrait trait) {
+    return client().getProfile().hasTrait(trait, context.header);
   }
 
   public short getVersion() {

@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
@@ -127,11 +128,13 @@ final class ProduceProcessor implements RequestProcessor {
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.contentComparison == ContentComparison.PENDING
-          || (entry.needsRecordComparison && connection.getClient().isFranzGoClient())) {
+          || (entry.needsRecordComparison
+              && connection.getClient().hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO))) {
         // The stored batch was unreadable. A sequence error would make a retry's records new ones.
         entry.setError(Errors.REQUEST_TIMED_OUT);
       }
-      if (connection.getClient().isSaramaClient() && saramaSequences.needsSequenceError(entry)) {
+      if (connection.getClient().hasTrait(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH)
+          && saramaSequences.needsSequenceError(entry)) {
         entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       } else {
         entry.error =
@@ -152,7 +155,7 @@ final class ProduceProcessor implements RequestProcessor {
       if (entry.reusedSequence) {
         // A sequence error is fatal for librdkafka. After this one, it aborts with a new epoch.
         entry.setError(
-            connection.getClient().isLibrdkafkaClient()
+            connection.getClient().hasTrait(ClientTrait.STOPS_AFTER_SEQUENCE_ERROR)
                 ? Errors.UNKNOWN_PRODUCER_ID
                 : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       }
@@ -162,7 +165,8 @@ final class ProduceProcessor implements RequestProcessor {
         recordCount += entry.recordCount;
         // For librdkafka, NONE also acknowledges all earlier queued batches, and this error does
         // not.
-        if (entry.resumed && connection.getClient().isLibrdkafkaClient()) {
+        if (entry.resumed
+            && connection.getClient().hasTrait(ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS)) {
           entry.error = Errors.DUPLICATE_SEQUENCE_NUMBER;
         }
       } else {
@@ -185,8 +189,10 @@ final class ProduceProcessor implements RequestProcessor {
     ClientState client = connection.getClient();
     return switch (evidence) {
       case NONE, SAME_CHECKSUM, RECENT_SEQUENCE -> false;
-      case DIFFERENT_CHECKSUM -> client.isFranzGoClient() || client.isSaramaClient();
-      case OLD_SEQUENCE -> !client.isJavaClient() && !client.isLibrdkafkaClient();
+      case DIFFERENT_CHECKSUM ->
+          client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO)
+              || client.hasTrait(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH);
+      case OLD_SEQUENCE -> !client.hasTrait(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH);
     };
   }
 
@@ -197,9 +203,8 @@ final class ProduceProcessor implements RequestProcessor {
    */
   boolean mayReuseSequence(int baseSequence) {
     ClientState client = connection.getClient();
-    return !client.isJavaClient()
-        && !client.isLibrdkafkaClient()
-        && (baseSequence == 0 || !client.isFranzGoClient());
+    return !client.hasTrait(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH)
+        && (baseSequence == 0 || !client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO));
   }
 
   private void detectSequenceRestart(ProduceEntry entry) {
@@ -215,7 +220,7 @@ final class ProduceProcessor implements RequestProcessor {
             entry.producerEpoch,
             entry.baseSequence,
             entry.duplicateEvidence,
-            client.isFranzGoClient() || different,
+            client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO) || different,
             entry.error);
     if (entry.duplicateEvidence != DuplicateEvidence.NONE && mayReuseSequence(entry.baseSequence)) {
       // Once a producer has reused a sequence, an earlier sequence no longer proves a retry.
@@ -271,7 +276,8 @@ final class ProduceProcessor implements RequestProcessor {
         && request.entryCount > 0
         && !request.entries[0].decided
         && (request.version >= ProduceRequest.FIRST_HINT_VERSION
-            || (connection.getClient().isLibrdkafkaClient() && request.entries[0].producerId >= 0))
+            || (connection.getClient().hasTrait(ClientTrait.RECOVERS_WITHOUT_LEADER_HINT)
+                && request.entries[0].producerId >= 0))
         && connection.getClient().consumeRefreshRequest()) {
       request.entries[0].setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }

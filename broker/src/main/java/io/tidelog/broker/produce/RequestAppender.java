@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
@@ -221,7 +222,11 @@ final class RequestAppender {
                 entries.getFirst().producerEpoch,
                 entries.stream().map(RequestAppender::getTopicPartition).toList(),
                 operation.request.version,
-                operation.getProcessor().connection.getClient().isLibrdkafkaClient()),
+                operation
+                    .getProcessor()
+                    .connection
+                    .getClient()
+                    .hasTrait(ClientTrait.ABORTS_AFTER_INVALID_MAPPING)),
             errors ->
                 finishVerification(
                     operation,

@@ -1,5 +1,6 @@
 package io.tidelog.broker.transaction;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -14,7 +15,7 @@ final class JoinedBrokerNotice {
 
   /** Follows ListTransactions. The client refreshes the cache after any disconnect. */
   static void watchBrokers(ClientState client, Supplier<ClusterView> views) {
-    if (client.isJavaClient() && client.getInformation().softwareVersion().startsWith("4.4.")) {
+    if (client.hasTrait(ClientTrait.LISTS_TRANSACTIONS_FROM_CACHED_BROKERS)) {
       long knownEpoch = getMaxBrokerEpoch(views.get());
       client.setIdleCloseCondition(() -> getMaxBrokerEpoch(views.get()) > knownEpoch);
     }

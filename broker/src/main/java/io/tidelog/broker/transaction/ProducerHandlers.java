@@ -1,6 +1,7 @@
 package io.tidelog.broker.transaction;
 
 import io.tidelog.broker.admin.TopicCreator;
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
@@ -11,9 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -23,7 +22,6 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
@@ -37,16 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class ProducerHandlers {
   private static final int FIRST_ABORTABLE_END_TXN_VERSION = 4;
   private static final int FIRST_NEW_EPOCH_END_TXN_VERSION = 5;
-
-  /** Captures librdkafka's major version in "NAME VERSION". */
-  private static final Pattern LIBRDKAFKA_VERSION =
-      Pattern.compile("(?:.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?(\\d)\\.(?!.*rdkafka).*");
-
-  /**
-   * From this version on, librdkafka completes an abort with InitProducerId after
-   * INVALID_PRODUCER_ID_MAPPING. Earlier ones require the abort again and again.
-   */
-  private static final int FIRST_EPOCH_BUMPING_MAJOR_VERSION = 2;
 
   private final TransactionCoordinator coordinator;
   private final LogAccess logAccess;
@@ -175,7 +163,7 @@ final class ProducerHandlers {
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
-    if (!data.committed() && !canBumpEpochInAbort(request.client().getInformation()).orElse(true)) {
+    if (!data.committed() && request.hasTrait(ClientTrait.REPEATS_ABORT_AFTER_INVALID_MAPPING)) {
       return toErrorCode(failure, request.getVersion() >= 2);
     }
     // A commit may be the retry of one that succeeded, so its error must not imply an abort.
@@ -184,27 +172,26 @@ final class ProducerHandlers {
             ? toErrorCode(failure, request.getVersion() >= 2)
             : toTransactionErrorCode(request, failure);
     if (errorCode == Errors.TRANSACTION_ABORTABLE.code()
-        && request.client().isJavaClient()
-        && String.valueOf(request.context().clientId()).contains("-StreamThread-")) {
+        && request.hasTrait(ClientTrait.RECOVERS_ONLY_FROM_FENCING)) {
       // Kafka Streams ends after any other error. After this one, a new producer aborts.
       return toErrorCode(Errors.PRODUCER_FENCED.exception(), request.getVersion() >= 2);
     }
     if (errorCode == Errors.TRANSACTION_ABORTABLE.code()
         && request.getVersion() < FIRST_ABORTABLE_END_TXN_VERSION
-        && request.client().isJavaClient()) {
+        && request.hasTrait(ClientTrait.STOPS_AFTER_UNKNOWN_END_TXN_ERROR)) {
       // An unknown error is fatal for this client. After this one, it aborts with InitProducerId.
       return Errors.INVALID_PRODUCER_ID_MAPPING.code();
     }
     if (errorCode == Errors.INVALID_TXN_STATE.code()
         && !data.committed()
-        && request.client().isLibrdkafkaClient()) {
+        && request.hasTrait(ClientTrait.ABORTS_AFTER_INVALID_MAPPING)) {
       // This client also aborts a transaction whose AddPartitionsToTxn was refused or lost.
       return Errors.INVALID_PRODUCER_ID_MAPPING.code();
     }
     if (failure == null
         && !data.committed()
         && request.getVersion() < FIRST_NEW_EPOCH_END_TXN_VERSION
-        && canBumpEpochInAbort(request.client().getInformation()).orElse(false)) {
+        && request.hasTrait(ClientTrait.BUMPS_EPOCH_IN_ABORT)) {
       // The abort is durable. In the same epoch, this client would reuse the sequences of its
       // unacknowledged batches. See
       // journal/bugs/invariants-2-librdkafka-inferred-success-batch-reused-sequences.md.
@@ -214,20 +201,11 @@ final class ProducerHandlers {
         errorCode == Errors.INVALID_TXN_STATE.code()
             && data.committed()
             && request.getVersion() >= FIRST_NEW_EPOCH_END_TXN_VERSION
-            && request.client().isJavaClient()
+            && request.hasTrait(ClientTrait.MAY_COMMIT_BEFORE_SENDING)
             && request
                 .client()
                 .tryDeferCommit(new ProducerIdentity(data.producerId(), data.producerEpoch()));
     return deferred ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code() : errorCode;
-  }
-
-  /** Returns nothing for another client, or a wrapper that hides the library's version. */
-  private static Optional<Boolean> canBumpEpochInAbort(ClientInformation client) {
-    var matcher =
-        LIBRDKAFKA_VERSION.matcher(client.softwareName() + " " + client.softwareVersion());
-    return matcher.matches()
-        ? Optional.of(Integer.parseInt(matcher.group(1)) >= FIRST_EPOCH_BUMPING_MAJOR_VERSION)
-        : Optional.empty();
   }
 
   /**
@@ -237,14 +215,14 @@ final class ProducerHandlers {
   private static short toTransactionErrorCode(KafkaRequest request, @Nullable Throwable failure) {
     return failure != null
             && Errors.maybeUnwrapException(failure) instanceof TransactionTimedOutException
-            && request.client().isLibrdkafkaClient()
+            && request.hasTrait(ClientTrait.ABORTS_AFTER_INVALID_MAPPING)
         ? Errors.INVALID_PRODUCER_ID_MAPPING.code()
         : toErrorCode(failure, request.getVersion() >= 2);
   }
 
   /** Returns null unless the client is known to retry EndTxn on the same connection. */
   private static @Nullable String findConnectionId(KafkaRequest request) {
-    return request.client().isJavaClient() || request.client().isLibrdkafkaClient()
+    return request.hasTrait(ClientTrait.RETRIES_END_TXN_ON_SAME_CONNECTION)
         ? request.context().connectionId
         : null;
   }

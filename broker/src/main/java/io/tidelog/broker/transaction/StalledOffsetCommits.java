@@ -1,5 +1,6 @@
 package io.tidelog.broker.transaction;
 
+import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.KafkaRequest;
 import java.net.InetAddress;
 import java.util.LinkedHashMap;
@@ -52,7 +53,7 @@ final class StalledOffsetCommits {
   /** Follows a successful AddOffsetsToTxn for the group's {@code partitionId}. */
   synchronized void onOffsetsAdded(
       KafkaRequest request, ProducerIdentity producer, long partitionId) {
-    if (!request.client().isLibrdkafkaClient()) {
+    if (!request.hasTrait(ClientTrait.WAITS_FOR_REMOVED_COORDINATOR)) {
       return;
     }
     // Only a transaction's first commit on a partition is verified.
@@ -131,6 +132,6 @@ final class StalledOffsetCommits {
   private static ClientKey getClientKey(KafkaRequest request) {
     return new ClientKey(
         request.context().clientAddress,
-        Objects.hash(request.context().clientId(), request.client().getInformation()));
+        Objects.hash(request.context().clientId(), request.context().clientInformation));
   }
 }

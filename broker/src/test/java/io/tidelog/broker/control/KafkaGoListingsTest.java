@@ -54,7 +54,7 @@ class KafkaGoListingsTest {
   private static CompletableFuture<?> listGroups(
       ApiHandler handler, int apiVersionsVersion, int version) {
     ClientState client = ClientStates.createClient();
-    client.setApiVersionsVersion((short) apiVersionsVersion);
+    client.recordHandshake((short) apiVersionsVersion, "", "");
     var body = new ListGroupsRequest(new ListGroupsRequestData(), (short) version);
     return KafkaGoListings.wrapHandler(handler)
         .handleRequest(ClientStates.createRequest(client, "", body));

@@ -6,7 +6,6 @@ import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ClientStates;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListGroupsRequestData;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +24,7 @@ class PlatformaticListingsTest {
       String softwareName, short version, Errors error, Errors expected) {
     ClientState client = ClientStates.createClient();
     if (softwareName != null) {
-      client.setApiVersionsVersion((short) 3);
-      client.setInformation(new ClientInformation(softwareName, "1"));
+      client.recordHandshake((short) 3, softwareName, "1");
     }
     var body = new ListGroupsRequest(new ListGroupsRequestData(), version);
 

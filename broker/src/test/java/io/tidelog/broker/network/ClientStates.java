@@ -2,7 +2,6 @@ package io.tidelog.broker.network;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
@@ -16,7 +15,7 @@ public final class ClientStates {
 
   public static ClientState createClient(String softwareName, String softwareVersion) {
     ClientState client = createClient();
-    client.setInformation(new ClientInformation(softwareName, softwareVersion));
+    client.recordHandshake((short) 3, softwareName, softwareVersion);
     return client;
   }
 

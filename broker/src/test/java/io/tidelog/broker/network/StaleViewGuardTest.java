@@ -36,7 +36,7 @@ class StaleViewGuardTest {
 
     assertTrue(isRefused(versionProbe));
     assertFalse(isRefused(handshake));
-    client.setApiVersionsVersion(handshake.version());
+    client.recordHandshake(handshake.version(), "", "");
     assertFalse(isRefused(versionProbe));
   }
 

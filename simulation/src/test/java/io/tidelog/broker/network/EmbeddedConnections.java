@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Gives the simulation the connections that {@link SocketServer} creates. */
@@ -18,7 +17,7 @@ public final class EmbeddedConnections {
       NetworkLoop loop,
       String softwareName) {
     var client = new ClientState(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), "");
-    client.setInformation(new ClientInformation(softwareName, ""));
+    client.recordHandshake((short) 3, softwareName, "");
     channel.pipeline().addLast(new Connection(channel, client, endpoints, resources, loop));
   }
 }

@@ -1,0 +1,235 @@
+package io.tidelog.broker.compatibility;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes client libraries and assigns their traits. */
+final class ClientLibraries {
+  private static final String SARAMA_NAME = "sarama";
+  private static final String LIBRDKAFKA_CLIENT_ID = "rdkafka";
+
+  /** The software names of the load generator and of the broker's warm-up. */
+  private static final Set<String> OWN_CLIENT_NAMES = Set.of("tidelog-bench", "warm-up");
+
+  /** Captures librdkafka's major and minor version in "NAME VERSION". A wrapper may hide them. */
+  private static final Pattern LIBRDKAFKA_VERSION =
+      Pattern.compile(
+          "(?:.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?(\\d{1,4})\\.(\\d{1,4})(?!.*rdkafka).*");
+
+  private static final short KAFKAJS_API_VERSIONS_VERSION = 2;
+  private static final short KAFKAJS_FIND_COORDINATOR_VERSION = 2;
+  private static final short KAFKAJS_METADATA_VERSION = 6;
+  private static final short KAFKAJS_PRODUCE_VERSION = 7;
+  private static final short KAFKAJS_FETCH_VERSION = 11;
+  private static final int KAFKAJS_MAX_SASL_REQUEST_COUNT = 3;
+  private static final short KAFKA_GO_API_VERSIONS_VERSION = 0;
+  private static final short KAFKA_GO_LIST_GROUPS_VERSION = 2;
+  private static final short KAFKA_GO_FETCH_VERSION = 10;
+  private static final short BROD_FETCH_VERSION = 10;
+  private static final short BROD_BEFORE_4_4_FETCH_VERSION = 7;
+  private static final short KAFKA_PYTHON_LIST_OFFSETS_VERSION = 5;
+  private static final short KAFKA_PYTHON_MAX_COORDINATOR_API_VERSION = 2;
+  private static final short PLATFORMATIC_LIST_GROUPS_VERSION = 5;
+  private static final short PLATFORMATIC_MIN_FETCH_VERSION = 16;
+
+  /** 2.2 is the first release that compares racks (KIP-881). */
+  private static final short LIBRDKAFKA_2_2_METADATA_VERSION = 9;
+
+  private static final short LIBRDKAFKA_2_10_METADATA_VERSION = 13;
+
+  private static final Set<ClientTrait> JAVA_TRAITS =
+      Set.of(
+          ClientTrait.ROUTES_TO_OWNER,
+          ClientTrait.RETRIES_WITHOUT_LEADER,
+          ClientTrait.REBOOTSTRAPS,
+          ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH,
+          ClientTrait.RESETS_TO_LOG_START,
+          ClientTrait.RETRIES_END_TXN_ON_SAME_CONNECTION,
+          ClientTrait.STOPS_AFTER_UNKNOWN_END_TXN_ERROR,
+          ClientTrait.MAY_COMMIT_BEFORE_SENDING);
+  private static final Set<ClientTrait> LIBRDKAFKA_TRAITS =
+      Set.of(
+          ClientTrait.ROUTES_TO_OWNER,
+          ClientTrait.RETRIES_WITHOUT_LEADER,
+          ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH,
+          ClientTrait.STOPS_AFTER_SEQUENCE_ERROR,
+          ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS,
+          ClientTrait.RECOVERS_WITHOUT_LEADER_HINT,
+          ClientTrait.RESETS_TO_LOG_START,
+          ClientTrait.RETRIES_ONLY_UNSTABLE_OFFSET_FETCH,
+          ClientTrait.RETRIES_END_TXN_ON_SAME_CONNECTION,
+          ClientTrait.ABORTS_AFTER_INVALID_MAPPING,
+          ClientTrait.WAITS_FOR_REMOVED_COORDINATOR);
+  private static final Set<ClientTrait> FRANZ_GO_TRAITS =
+      Set.of(
+          ClientTrait.ROUTES_TO_OWNER,
+          ClientTrait.REFRESHES_ONCE_AFTER_DISCONNECT,
+          ClientTrait.RESTARTS_AT_SEQUENCE_ZERO);
+
+  private ClientLibraries() {}
+
+  static boolean isDefaultClientId(@Nullable String clientId) {
+    return SARAMA_NAME.equals(clientId) || LIBRDKAFKA_CLIENT_ID.equals(clientId);
+  }
+
+  static EnumSet<ClientTrait> findConnectionTraits(ClientFingerprint client) {
+    EnumSet<ClientTrait> traits = EnumSet.noneOf(ClientTrait.class);
+    String name = client.softwareName();
+    if (isJava(client)) {
+      traits.addAll(JAVA_TRAITS);
+      if (client.softwareVersion().startsWith("4.4.")) {
+        traits.add(ClientTrait.LISTS_TRANSACTIONS_FROM_CACHED_BROKERS);
+      }
+    } else if (isLibrdkafka(client)) {
+      traits.addAll(LIBRDKAFKA_TRAITS);
+      addLibrdkafkaVersionTraits(client, traits);
+    } else if (name.equals("kgo")) {
+      traits.addAll(FRANZ_GO_TRAITS);
+    } else if (OWN_CLIENT_NAMES.contains(name)) {
+      traits.add(ClientTrait.ROUTES_TO_OWNER);
+    } else if (name.equals(SARAMA_NAME) || client.defaultClientId().equals(SARAMA_NAME)) {
+      traits.add(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH);
+    } else if (hasKafkaJsHandshake(client)
+        && client.metadataVersion() == KAFKAJS_METADATA_VERSION) {
+      traits.add(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER);
+      // No Kafka release has this combination of versions.
+      if (client.nonIdempotentProduceVersion() == KAFKAJS_PRODUCE_VERSION) {
+        traits.add(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY);
+      }
+    }
+    if (!hasHandshake(client)) {
+      traits.add(ClientTrait.MAY_PROBE_BROKER_VERSION);
+    }
+    return traits;
+  }
+
+  private static void addLibrdkafkaVersionTraits(
+      ClientFingerprint client, Set<ClientTrait> traits) {
+    Matcher version =
+        LIBRDKAFKA_VERSION.matcher(client.softwareName() + " " + client.softwareVersion());
+    if (!version.matches()) {
+      traits.add(ClientTrait.CRASHES_IN_ADMIN_COORDINATOR_LOOKUP);
+      return;
+    }
+    int major = Integer.parseInt(version.group(1));
+    int minor = Integer.parseInt(version.group(2));
+    traits.add(
+        major >= 2
+            ? ClientTrait.BUMPS_EPOCH_IN_ABORT
+            : ClientTrait.REPEATS_ABORT_AFTER_INVALID_MAPPING);
+    if (major < 2 || (major == 2 && minor < 17)) {
+      traits.add(ClientTrait.CRASHES_IN_ADMIN_COORDINATOR_LOOKUP);
+    }
+    if (major == 2 && (minor == 1 || minor == 2)) {
+      traits.add(ClientTrait.VALIDATES_WITH_STALE_LEADER_EPOCH);
+    }
+  }
+
+  static boolean hasRequestTrait(
+      ClientFingerprint client, ClientTrait trait, RequestHeader header) {
+    String clientId = String.valueOf(header.clientId());
+    boolean metadata = header.apiKey() == ApiKeys.METADATA;
+    short version = header.apiVersion();
+    return switch (trait) {
+      // KafkaJS may look for a coordinator on a connection that has carried no Metadata.
+      case NEEDS_HOME_ON_EVERY_LISTENER ->
+          hasKafkaJsHandshake(client)
+              && client.metadataVersion() < 0
+              && client.defaultClientId().isEmpty()
+              && isRequest(header, ApiKeys.FIND_COORDINATOR, KAFKAJS_FIND_COORDINATOR_VERSION);
+      case NEEDS_SHARED_REFRESH ->
+          hasKafkaJsHandshake(client)
+              && isRequest(header, ApiKeys.METADATA, KAFKAJS_METADATA_VERSION)
+              && (client.nonIdempotentProduceVersion() == KAFKAJS_PRODUCE_VERSION
+                  || (!hasHandshake(client)
+                      && header.correlationId() <= KAFKAJS_MAX_SASL_REQUEST_COUNT));
+      case REJOINS_AFTER_RACK_CHANGE ->
+          metadata && version >= LIBRDKAFKA_2_2_METADATA_VERSION && isLibrdkafka(client);
+      case KEEPS_UNLISTED_BROKERS ->
+          metadata && version < LIBRDKAFKA_2_10_METADATA_VERSION && isLibrdkafka(client);
+      // kafka-python 2 sends ApiVersions only on its bootstrap connection.
+      case IGNORES_LIST_OFFSETS_ERRORS ->
+          clientId.startsWith("kafka-python-2.")
+              || (!hasHandshake(client)
+                  && isRequest(header, ApiKeys.LIST_OFFSETS, KAFKA_PYTHON_LIST_OFFSETS_VERSION));
+      case HANGS_AFTER_COORDINATOR_CHANGE ->
+          version <= KAFKA_PYTHON_MAX_COORDINATOR_API_VERSION
+              && clientId.startsWith("kafka-python-producer-");
+      // kafka-go names no software, and its client id is empty by default.
+      case IGNORES_LIST_GROUPS_ERRORS ->
+          client.apiVersionsVersion() == KAFKA_GO_API_VERSIONS_VERSION
+              && isRequest(header, ApiKeys.LIST_GROUPS, KAFKA_GO_LIST_GROUPS_VERSION);
+      // @platformatic/kafka sends ApiVersions on only one connection.
+      case MERGES_STALE_GROUP_LISTINGS ->
+          (!hasHandshake(client) || client.softwareName().equals("platformatic-kafka"))
+              && isRequest(header, ApiKeys.LIST_GROUPS, PLATFORMATIC_LIST_GROUPS_VERSION);
+      case RECOVERS_ONLY_FROM_FENCING -> isJava(client) && clientId.contains("-StreamThread-");
+      default -> false;
+    };
+  }
+
+  static boolean hasSessionlessFetchTrait(
+      ClientFingerprint client, ClientTrait trait, short version, boolean hasLogStartOffset) {
+    return switch (trait) {
+      case ADVANCES_ONLY_BY_RECORDS, DETECTS_MARKERS_BY_KEY ->
+          version == KAFKAJS_FETCH_VERSION && !hasHandshake(client);
+      case REWINDS_AFTER_EMPTY_BATCHES ->
+          version == KAFKA_GO_FETCH_VERSION
+              && client.apiVersionsVersion() == KAFKA_GO_API_VERSIONS_VERSION;
+      // brod sends a log start offset of -1. kafka-go's Reader and Sarama send 0.
+      case SKIPS_OFFSET_AFTER_EMPTY_RESPONSE ->
+          (version == BROD_FETCH_VERSION || version == BROD_BEFORE_4_4_FETCH_VERSION)
+              && !hasLogStartOffset;
+      default -> false;
+    };
+  }
+
+  /**
+   * A consumer of {@code @platformatic/kafka} sends no ApiVersions on its Fetch connections,
+   * repeats the topic for each partition, and sets the last fetched epoch.
+   */
+  static boolean needsFetchRedirect(
+      ClientFingerprint client,
+      short version,
+      boolean repeatedTopic,
+      int leaderEpoch,
+      int lastFetchedEpoch) {
+    return (repeatedTopic || lastFetchedEpoch >= 0)
+        && lastFetchedEpoch == leaderEpoch
+        && version >= PLATFORMATIC_MIN_FETCH_VERSION
+        && !hasHandshake(client);
+  }
+
+  private static boolean isRequest(RequestHeader header, ApiKeys apiKey, short version) {
+    return header.apiKey() == apiKey && header.apiVersion() == version;
+  }
+
+  private static boolean hasHandshake(ClientFingerprint client) {
+    return client.apiVersionsVersion() >= 0;
+  }
+
+  /** KafkaJS names no software, and sends ApiVersions only to its seed broker. */
+  private static boolean hasKafkaJsHandshake(ClientFingerprint client) {
+    return !hasHandshake(client) || client.apiVersionsVersion() == KAFKAJS_API_VERSIONS_VERSION;
+  }
+
+  private static boolean isJava(ClientFingerprint client) {
+    return client.softwareName().equals("apache-kafka-java");
+  }
+
+  /**
+   * Wrappers replace the software name. Most name librdkafka in their version, as it recommends,
+   * and others keep only its default {@code client.id}.
+   */
+  private static boolean isLibrdkafka(ClientFingerprint client) {
+    return client.softwareName().contains("rdkafka")
+        || client.softwareName().startsWith("confluent-kafka-")
+        || client.softwareVersion().contains("rdkafka")
+        || (hasHandshake(client) && client.defaultClientId().equals(LIBRDKAFKA_CLIENT_ID));
+  }
+}
