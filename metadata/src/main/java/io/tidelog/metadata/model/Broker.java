@@ -73,6 +73,11 @@ public record Broker(
     return degradation != null && degradation.weightPercent() == 0;
   }
 
+  /** Returns whether the broker is ACTIVE and not evacuated. */
+  public boolean acceptsLoad() {
+    return phase == Phase.ACTIVE && !isEvacuated();
+  }
+
   /** Returns the zone as Kafka's rack, which is null if unknown. */
   public @Nullable String getRack() {
     return zone.isEmpty() ? null : zone;

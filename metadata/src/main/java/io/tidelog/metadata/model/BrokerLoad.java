@@ -17,7 +17,29 @@ public record BrokerLoad(
     CoordinatorState coordinatorState,
     long meanStateBytes,
     List<Long> unloadedHolderEpochs,
-    int statePartitionCount) {
+    int statePartitionCount,
+    HomeLoad homeLoad) {
+  public BrokerLoad(
+      List<PartitionLoad> partitions,
+      long unuploadedBytes,
+      long walUsedBytes,
+      BrokerHealth health,
+      CoordinatorState coordinatorState,
+      long meanStateBytes,
+      List<Long> unloadedHolderEpochs,
+      int statePartitionCount) {
+    this(
+        partitions,
+        unuploadedBytes,
+        walUsedBytes,
+        health,
+        coordinatorState,
+        meanStateBytes,
+        unloadedHolderEpochs,
+        statePartitionCount,
+        HomeLoad.EMPTY);
+  }
+
   public BrokerLoad(
       List<PartitionLoad> partitions,
       long unuploadedBytes,

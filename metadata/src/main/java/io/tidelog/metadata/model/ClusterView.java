@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,31 @@ public record ClusterView(
     Map<Integer, TopicView> topicsByNumber,
     Map<String, Topic> topicsByName,
     Map<UUID, Topic> topicsById,
-    Map<String, byte[]> entries) {
+    Map<String, byte[]> entries,
+    Homes homes) {
   public static final ClusterView EMPTY =
       new ClusterView(0, "", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+
+  public ClusterView(
+      long version,
+      String clusterId,
+      Map<Integer, Broker> brokers,
+      Map<Long, Wal> wals,
+      Map<Integer, TopicView> topicsByNumber,
+      Map<String, Topic> topicsByName,
+      Map<UUID, Topic> topicsById,
+      Map<String, byte[]> entries) {
+    this(
+        version,
+        clusterId,
+        brokers,
+        wals,
+        topicsByNumber,
+        topicsByName,
+        topicsById,
+        entries,
+        Homes.readEntry(entries));
+  }
 
   /** Returns the view after {@code update}. */
   public ClusterView applyUpdate(ClusterUpdate update) {
@@ -59,7 +82,13 @@ public record ClusterView(
         newTopics,
         allTopics == null ? topicsByName : indexBy(allTopics, Topic::name),
         allTopics == null ? topicsById : indexBy(allTopics, Topic::topicId),
-        update.entries() == null ? entries : update.entries());
+        update.entries() == null ? entries : update.entries(),
+        update.entries() == null ? homes : Homes.readEntry(update.entries()));
+  }
+
+  /** See {@link Homes#selectHome}. */
+  public @Nullable Broker selectHome(int slot, Predicate<Broker> isUsable) {
+    return homes.selectHome(slot, brokers, isUsable);
   }
 
   public @Nullable Topic findTopic(long partitionId) {
