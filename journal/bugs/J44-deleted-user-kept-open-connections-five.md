@@ -12,7 +12,7 @@ Tokens and certificates have no stored user. adapters-6 extends this to a user t
 
 **Cost.** One or two hash lookups for each request of such a connection. Requests with `acks=0` that have not started are dropped.
 
-**Test.** `DeletedUserTest`.
+**Test.** `RevokedAccessTest`.
 
 ## The other statements
 

@@ -57,7 +57,7 @@ public final class ClientState {
   private volatile SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
 
-  private volatile BooleanSupplier userDeletionCheck = () -> false;
+  private volatile BooleanSupplier revocationCheck = () -> false;
   private volatile ApiHandler saslHandler =
       _ ->
           CompletableFuture.failedFuture(
@@ -86,12 +86,12 @@ public final class ClientState {
   }
 
   /** {@code check} runs before each request, on any network thread. */
-  public void setUserDeletionCheck(BooleanSupplier check) {
-    userDeletionCheck = check;
+  public void setRevocationCheck(BooleanSupplier check) {
+    revocationCheck = check;
   }
 
-  boolean isUserDeleted() {
-    return userDeletionCheck.getAsBoolean();
+  boolean isAccessRevoked() {
+    return revocationCheck.getAsBoolean();
   }
 
   /** Precedes the first request that needs authentication. */

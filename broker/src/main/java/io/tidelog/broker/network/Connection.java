@@ -65,7 +65,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** How long one transfer may hold memory while other connections lack it. */
   private static final long SLOW_TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final String USER_DELETED_REASON = "its user was deleted";
+  private static final String REVOCATION_REASON = "its password or certificate is no longer valid";
 
   private final Channel channel;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
@@ -312,8 +312,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (returnLoop != null && nowNs - costlyRequestNs > ISOLATION_NS) {
       moveToLoop(returnLoop);
     }
-    if (client.isUserDeleted()) {
-      closeChannel(USER_DELETED_REASON);
+    if (client.isAccessRevoked()) {
+      closeChannel(REVOCATION_REASON);
     } else if (nowNs - lastActiveNs > resources.idleTimeoutNs()
         && (pendingResponses.isEmpty() || output.isDraining())) {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
@@ -689,8 +689,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private PendingResponse startRequest(ApiKeys apiKey, WireReader reader) {
-    if (client.isUserDeleted()) {
-      throw new AuthenticationException(USER_DELETED_REASON);
+    if (client.isAccessRevoked()) {
+      throw new AuthenticationException(REVOCATION_REASON);
     }
     short version = reader.readShort();
     int correlationId = reader.readInt();

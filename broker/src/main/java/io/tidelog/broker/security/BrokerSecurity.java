@@ -50,6 +50,11 @@ public final class BrokerSecurity implements AutoCloseable {
       throw new ConfigurationException(
           "kafka.admin.password has no effect without kafka.sasl.mechanisms; set both or neither");
     }
+    if (!settings.getValue(SecuritySettings.TLS_CLIENT_CRL_FILE).isEmpty()
+        && listeners.stream().noneMatch(ListenerSecurity::requiresCertificate)) {
+      throw new ConfigurationException(
+          "kafka.tls.client.crl.file has no effect without kafka.tls.client.trust.file");
+    }
     listeners.forEach(BrokerSecurity::verifySettings);
     dynamicSettings = new DynamicBrokerSettings(settings, view);
     access = new AccessControl(settings, view);

@@ -20,10 +20,16 @@ import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -44,6 +50,7 @@ final class ChannelAuthenticator implements AutoCloseable {
   private final SecurityProtocol protocol;
   private final boolean requiresCertificate;
   private final SslPrincipalMapper principalMapper;
+  private final Predicate<String> isReservedName;
   private final @Nullable ListenerCertificates certificates;
   private final @Nullable OAuthTokens tokens;
   private final SaslSession.Configuration sasl;
@@ -54,6 +61,7 @@ final class ChannelAuthenticator implements AutoCloseable {
     protocol = security.protocol();
     requiresCertificate = security.requiresCertificate();
     principalMapper = settings.getValue(SecuritySettings.TLS_PRINCIPAL_RULES);
+    isReservedName = SecuritySettings.createReservedNameTest(settings);
     certificates =
         security.usesTls() ? new ListenerCertificates(security.listener().name(), settings) : null;
     List<String> mechanisms = settings.getValue(SecuritySettings.SASL_MECHANISMS);
@@ -88,10 +96,9 @@ final class ChannelAuthenticator implements AutoCloseable {
           requireNonNull(certificates).getContext().newHandler(channel.alloc(), executor),
           outcome);
     }
+    var session = new SaslSession(sasl, createCloseTimer(channel, client));
     if (protocol != SecurityProtocol.SSL) {
-      var session = new SaslSession(sasl, createCloseTimer(channel, client));
       client.setSaslHandler(session::reauthenticateClient);
-      client.setUserDeletionCheck(session::isUserDeleted);
       channel
           .pipeline()
           .addLast(new SaslExchange(session, shared.apiVersions(), executor, client, outcome));
@@ -120,6 +127,10 @@ final class ChannelAuthenticator implements AutoCloseable {
           if (outcome.isSuccess()) {
             shared.handshakes().labelValues("success").inc();
             client.setIdentity(protocol, outcome.getNow());
+            BooleanSupplier isCertificateRevoked =
+                requiresCertificate ? watchCertificate(channel, client) : () -> false;
+            client.setRevocationCheck(
+                () -> session.isCredentialRevoked() || isCertificateRevoked.getAsBoolean());
             channel.pipeline().remove(errorHandler);
             onAuthenticated.run();
           } else if (!outcome.isCancelled()) {
@@ -127,6 +138,22 @@ final class ChannelAuthenticator implements AutoCloseable {
             closeChannel(channel, client, String.valueOf(outcome.cause().getMessage()));
           }
         });
+  }
+
+  /** Closes the channel when its certificate expires, and returns the check for a revocation. */
+  private BooleanSupplier watchCertificate(Channel channel, ClientState client) {
+    try {
+      Certificate[] presented =
+          channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();
+      X509Certificate[] chain = Arrays.copyOf(presented, presented.length, X509Certificate[].class);
+      createCloseTimer(channel, client)
+          .scheduleClose(
+              chain[0].getNotAfter().toInstant().toEpochMilli() - System.currentTimeMillis(),
+              "its certificate has expired");
+      return requireNonNull(certificates).createRevocationCheck(chain);
+    } catch (SSLPeerUnverifiedException e) {
+      return () -> true;
+    }
   }
 
   private static SaslSession.CloseTimer createCloseTimer(Channel channel, ClientState client) {
@@ -176,13 +203,19 @@ final class ChannelAuthenticator implements AutoCloseable {
 
   private void identifyClient(SslHandler handler, Promise<KafkaPrincipal> outcome) {
     try {
-      outcome.trySuccess(
+      KafkaPrincipal principal =
           requiresCertificate
               ? new KafkaPrincipal(
                   KafkaPrincipal.USER_TYPE,
                   principalMapper.getName(
                       handler.engine().getSession().getPeerPrincipal().getName()))
-              : KafkaPrincipal.ANONYMOUS);
+              : KafkaPrincipal.ANONYMOUS;
+      if (isReservedName.test(principal.getName())) {
+        throw new SSLException(
+            "its certificate names %s, who needs kafka.admin.password unless kafka.acl.super.users lists that principal"
+                .formatted(principal));
+      }
+      outcome.trySuccess(principal);
     } catch (IOException e) {
       outcome.tryFailure(e);
     }

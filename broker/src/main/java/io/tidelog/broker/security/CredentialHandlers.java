@@ -104,7 +104,6 @@ final class CredentialHandlers {
         record -> requireNonNull(errorsByUser.get(record.name())).isFailure();
     updates.removeIf(isRefused);
     removals.removeIf(isRefused);
-    new UserIds(existing).assignIds(updates);
     return EntryStore.createDecision(
         Credentials.FORMAT, updates, removals, buildResponse(errorsByUser));
   }

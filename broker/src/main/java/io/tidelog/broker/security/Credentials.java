@@ -11,7 +11,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -45,8 +44,6 @@ final class Credentials {
   private static final List<ScramMechanism> MECHANISMS =
       List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512);
 
-  private record Snapshot(ScramImage image, UserIds userIds) {}
-
   private final String adminPassword;
   private final Map<ScramMechanism, ScramCredential> adminCredentials = new ConcurrentHashMap<>();
 
@@ -55,17 +52,15 @@ final class Credentials {
    */
   private final Map<String, byte[]> acceptedDigestsByUser = new ConcurrentHashMap<>();
 
-  private final EntryCache<UserScramCredentialRecord, Snapshot> snapshots;
+  private final EntryCache<UserScramCredentialRecord, ScramImage> images;
 
   Credentials(Settings settings, Supplier<ClusterView> view) {
     adminPassword = settings.getValue(SecuritySettings.ADMIN_PASSWORD);
-    snapshots =
-        new EntryCache<>(
-            view, FORMAT, records -> new Snapshot(buildImage(records), new UserIds(records)));
+    images = new EntryCache<>(view, FORMAT, Credentials::buildImage);
   }
 
   ScramImage getImage() {
-    return snapshots.getValue().image();
+    return images.getValue();
   }
 
   boolean isDefinedBySettings(String user) {
@@ -87,9 +82,9 @@ final class Credentials {
     }
   }
 
-  private boolean verifyPassword(ScramImage image, String user, String password) {
+  private boolean verifyPassword(PasswordServer server, String user, String password) {
     for (ScramMechanism mechanism : MECHANISMS) {
-      ScramCredential credential = findCredential(image, mechanism, user);
+      ScramCredential credential = server.selectCredential(mechanism, user);
       if (credential == null) {
         continue;
       }
@@ -109,15 +104,8 @@ final class Credentials {
     return false;
   }
 
-  private @Nullable ScramCredential findCredential(
-      ScramImage image, ScramMechanism mechanism, String user) {
-    if (isDefinedBySettings(user)) {
-      return adminCredentials.computeIfAbsent(
-          mechanism,
-          _ -> createFormatter(mechanism).generateCredential(adminPassword, MIN_ITERATIONS));
-    }
-    ScramCredentialData stored = image.mechanisms().getOrDefault(mechanism, Map.of()).get(user);
-    return stored == null ? null : stored.toCredential();
+  private @Nullable ScramCredentialData findCredential(ScramMechanism mechanism, String user) {
+    return getImage().mechanisms().getOrDefault(mechanism, Map.of()).get(user);
   }
 
   private static byte[] computeStoredKey(
@@ -142,23 +130,18 @@ final class Credentials {
                         UserScramCredentialRecord::name, ScramCredentialData::fromRecord))));
   }
 
-  private BooleanSupplier buildDeletionCheck(String user, Set<String> ids) {
-    return () -> !isDefinedBySettings(user) && snapshots.getValue().userIds().isDeleted(user, ids);
-  }
-
-  /** Takes the credential and the user's id from one snapshot, that of the client's first token. */
+  /** Remembers the credential that it looked up last, which is the one that the client proved. */
   private final class PasswordServer implements SaslMechanism {
     private final SaslMechanism server;
-    private @Nullable Snapshot snapshot;
+    private @Nullable BooleanSupplier revocationCheck;
 
     PasswordServer(String mechanismName) {
       ScramMechanism mechanism = ScramMechanism.fromMechanismName(mechanismName);
       server =
           mechanismName.equals(PlainSaslServer.PLAIN_MECHANISM)
-              ? new PlainServer((user, password) -> verifyPassword(takeSnapshot(), user, password))
+              ? new PlainServer((user, password) -> verifyPassword(this, user, password))
               : new ScramServer(
-                  createFormatter(mechanism),
-                  user -> findCredential(takeSnapshot(), mechanism, user));
+                  createFormatter(mechanism), user -> selectCredential(mechanism, user));
     }
 
     @Override
@@ -172,13 +155,23 @@ final class Credentials {
     }
 
     @Override
-    public BooleanSupplier createDeletionCheck(String user) {
-      return buildDeletionCheck(user, requireNonNull(snapshot).userIds().getIds(user));
+    public BooleanSupplier createRevocationCheck() {
+      return requireNonNull(revocationCheck);
     }
 
-    private ScramImage takeSnapshot() {
-      snapshot = snapshots.getValue();
-      return snapshot.image();
+    private @Nullable ScramCredential selectCredential(ScramMechanism mechanism, String user) {
+      if (isDefinedBySettings(user)) {
+        revocationCheck = () -> false;
+        return adminCredentials.computeIfAbsent(
+            mechanism,
+            _ -> createFormatter(mechanism).generateCredential(adminPassword, MIN_ITERATIONS));
+      }
+      ScramCredentialData selected = findCredential(mechanism, user);
+      if (selected == null) {
+        return null;
+      }
+      revocationCheck = () -> !selected.equals(findCredential(mechanism, user));
+      return selected.toCredential();
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tidelog.broker.security;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -15,12 +17,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +38,8 @@ final class ListenerCertificates implements AutoCloseable {
   private final String certificateFile;
   private final String keyFile;
   private final String trustFile;
+  private final String revocationFile;
+  private final @Nullable ClientTrust clientTrust;
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("certificate-reload").factory());
@@ -46,11 +53,13 @@ final class ListenerCertificates implements AutoCloseable {
     certificateFile = settings.getValue(SecuritySettings.TLS_CERTIFICATE_FILE);
     keyFile = settings.getValue(SecuritySettings.TLS_KEY_FILE);
     trustFile = settings.getValue(SecuritySettings.TLS_CLIENT_TRUST_FILE);
+    revocationFile = settings.getValue(SecuritySettings.TLS_CLIENT_CRL_FILE);
     if (certificateFile.isEmpty() || keyFile.isEmpty()) {
       throw new ConfigurationException(
           "TLS needs both kafka.tls.certificate.file and kafka.tls.key.file");
     }
     loadedContents = readFiles();
+    clientTrust = trustFile.isEmpty() ? null : new ClientTrust(trustFile, revocationFile);
     context = createContext();
     var _ =
         poller.scheduleWithFixedDelay(
@@ -59,6 +68,11 @@ final class ListenerCertificates implements AutoCloseable {
 
   SslContext getContext() {
     return context;
+  }
+
+  /** See {@link ClientTrust#createRevocationCheck}. The listener must have a trust file. */
+  BooleanSupplier createRevocationCheck(X509Certificate[] chain) {
+    return requireNonNull(clientTrust).createRevocationCheck(chain);
   }
 
   @Override
@@ -71,6 +85,10 @@ final class ListenerCertificates implements AutoCloseable {
     if (!contents.equals(loadedContents)) {
       loadedContents = contents;
       try {
+        // A revocation takes effect even while the listener's own certificate is invalid.
+        if (clientTrust != null) {
+          clientTrust.reloadFiles();
+        }
         context = createContext();
         LOG.info("Reloaded the kafka.tls files of the listener {}", listenerName);
       } catch (ConfigurationException e) {
@@ -83,7 +101,7 @@ final class ListenerCertificates implements AutoCloseable {
   }
 
   private List<String> readFiles() {
-    return Stream.of(certificateFile, keyFile, trustFile)
+    return Stream.of(certificateFile, keyFile, trustFile, revocationFile)
         .map(
             file -> {
               try {
@@ -102,9 +120,9 @@ final class ListenerCertificates implements AutoCloseable {
               .protocols("TLSv1.3", "TLSv1.2");
       SslContext serverOnly = builder.build();
       verifyKeyPair(serverOnly);
-      return trustFile.isEmpty()
+      return clientTrust == null
           ? serverOnly
-          : builder.trustManager(new File(trustFile)).clientAuth(ClientAuth.REQUIRE).build();
+          : builder.trustManager(clientTrust).clientAuth(ClientAuth.REQUIRE).build();
     } catch (SSLException | IllegalArgumentException | DecoderException e) {
       throw new ConfigurationException("Cannot load the kafka.tls files: " + e.getMessage());
     }

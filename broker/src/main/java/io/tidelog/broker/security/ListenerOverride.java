@@ -20,6 +20,7 @@ public record ListenerOverride(String listenerName, Setting<?> setting) {
           SecuritySettings.TLS_CERTIFICATE_FILE,
           SecuritySettings.TLS_KEY_FILE,
           SecuritySettings.TLS_CLIENT_TRUST_FILE,
+          SecuritySettings.TLS_CLIENT_CRL_FILE,
           SecuritySettings.TLS_PRINCIPAL_RULES,
           SecuritySettings.SASL_MECHANISMS,
           SecuritySettings.OAUTH_JWKS_URL,

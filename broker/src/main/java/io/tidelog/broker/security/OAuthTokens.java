@@ -7,6 +7,7 @@ import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.sasl.SaslException;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.security.authenticator.SaslInternalConfigs;
 import org.apache.kafka.common.security.oauthbearer.BrokerJwtValidator;
 import org.apache.kafka.common.security.oauthbearer.JwtValidatorException;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerToken;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallback;
 import org.apache.kafka.common.security.oauthbearer.internals.OAuthBearerSaslServer;
 import org.apache.kafka.common.utils.Utils;
@@ -31,8 +33,10 @@ final class OAuthTokens implements AutoCloseable {
   static final String MECHANISM = OAuthBearerLoginModule.OAUTHBEARER_MECHANISM;
 
   private final BrokerJwtValidator validator = new BrokerJwtValidator();
+  private final Predicate<String> isReservedName;
 
   OAuthTokens(Settings settings) {
+    isReservedName = SecuritySettings.createReservedNameTest(settings);
     for (Setting<String> setting :
         List.of(
             SecuritySettings.OAUTH_JWKS_URL,
@@ -106,7 +110,11 @@ final class OAuthTokens implements AutoCloseable {
     public void handle(Callback[] callbacks) {
       if (callbacks[0] instanceof OAuthBearerValidatorCallback callback) {
         try {
-          callback.token(validator.validate(callback.tokenValue()));
+          OAuthBearerToken token = validator.validate(callback.tokenValue());
+          if (isReservedName.test(token.principalName())) {
+            throw new JwtValidatorException("The user needs kafka.admin.password");
+          }
+          callback.token(token);
         } catch (JwtValidatorException e) {
           callback.error("invalid_token", null, null);
         }

@@ -20,8 +20,8 @@ interface SaslMechanism {
     return Long.MAX_VALUE;
   }
 
-  /** Returns a thread-safe check of whether the authenticated {@code user} has been deleted. */
-  default BooleanSupplier createDeletionCheck(String user) {
+  /** Returns a thread-safe check of whether the accepted credential was changed or deleted. */
+  default BooleanSupplier createRevocationCheck() {
     return () -> false;
   }
 }

@@ -34,7 +34,7 @@ final class SaslSession {
   /**
    * What the sessions of a broker share.
    *
-   * @param maxLifetimeMs 0 if sessions do not expire
+   * @param maxLifetimeMs 0 if a session expires only with its token
    */
   record Configuration(
       List<String> mechanisms, Function<String, SaslMechanism> serverFactory, long maxLifetimeMs) {}
@@ -52,7 +52,7 @@ final class SaslSession {
   private boolean rawTokens;
   private @Nullable String failure;
   private long lifetimeMs;
-  private volatile BooleanSupplier userDeletionCheck = () -> false;
+  private volatile BooleanSupplier revocationCheck = () -> false;
 
   SaslSession(Configuration configuration, CloseTimer closeTimer) {
     this.configuration = configuration;
@@ -80,9 +80,9 @@ final class SaslSession {
     return principal;
   }
 
-  /** Returns whether the user of the last completed authentication was deleted. Thread-safe. */
-  boolean isUserDeleted() {
-    return userDeletionCheck.getAsBoolean();
+  /** Returns whether the last accepted credential was changed or deleted. Thread-safe. */
+  boolean isCredentialRevoked() {
+    return revocationCheck.getAsBoolean();
   }
 
   /** Answers a SaslHandshake or SaslAuthenticate request that {@link #expectsApi} allows. */
@@ -146,12 +146,12 @@ final class SaslSession {
       throw new SaslException("A re-authentication may not change the principal");
     }
     principal = authenticated;
-    userDeletionCheck = requireNonNull(server).createDeletionCheck(authenticated.getName());
+    revocationCheck = requireNonNull(server).createRevocationCheck();
     server = null;
-    if (configuration.maxLifetimeMs() > 0) {
-      lifetimeMs =
-          Math.clamp(
-              expirationTimeMs - System.currentTimeMillis(), 1, configuration.maxLifetimeMs());
+    if (configuration.maxLifetimeMs() > 0 || expirationTimeMs != Long.MAX_VALUE) {
+      long maxLifetimeMs =
+          configuration.maxLifetimeMs() > 0 ? configuration.maxLifetimeMs() : Integer.MAX_VALUE;
+      lifetimeMs = Math.clamp(expirationTimeMs - System.currentTimeMillis(), 1, maxLifetimeMs);
       closeTimer.scheduleClose(lifetimeMs, "its SASL session has expired");
     }
   }

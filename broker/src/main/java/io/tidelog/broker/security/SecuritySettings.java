@@ -5,6 +5,7 @@ import io.tidelog.common.settings.Settings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -32,6 +33,11 @@ public final class SecuritySettings {
           "kafka.tls.client.trust.file",
           "",
           "The PEM certificates that issue client certificates. Setting it makes clients present one, on SSL listeners and on those without an explicit protocol.");
+  public static final Setting<String> TLS_CLIENT_CRL_FILE =
+      Setting.ofString(
+          "kafka.tls.client.crl.file",
+          "",
+          "The PEM revocation lists for client certificates. A listed certificate is refused, and its open connections are closed.");
   public static final Setting<SslPrincipalMapper> TLS_PRINCIPAL_RULES =
       Setting.of(
           "kafka.tls.principal.rules",
@@ -99,7 +105,7 @@ public final class SecuritySettings {
           0,
           0,
           Integer.MAX_VALUE,
-          "If positive, a SASL connection is closed unless it authenticates again within this time and before its token expires.");
+          "If positive, a SASL connection is closed unless it authenticates again within this time. It must always do so before its token expires.");
 
   private SecuritySettings() {}
 
@@ -110,6 +116,15 @@ public final class SecuritySettings {
 
   static boolean hasAdminUser(Settings settings) {
     return !settings.getValue(ADMIN_PASSWORD).isEmpty();
+  }
+
+  /**
+   * Returns a test for the user name that needs kafka.admin.password, not a token or certificate.
+   */
+  static Predicate<String> createReservedNameTest(Settings settings) {
+    var admin = new KafkaPrincipal(KafkaPrincipal.USER_TYPE, Credentials.ADMIN_USER);
+    boolean isReserved = hasAdminUser(settings) && !settings.getValue(SUPER_USERS).contains(admin);
+    return user -> isReserved && user.equals(Credentials.ADMIN_USER);
   }
 
   private static String parseMechanism(String text) {

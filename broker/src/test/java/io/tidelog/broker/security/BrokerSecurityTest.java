@@ -27,6 +27,7 @@ class BrokerSecurityTest {
       kafka.tls.key.file=key.pem | kafka.tls.certificate.file
       kafka.tls.client.trust.file=trust.pem | kafka.tls.certificate.file
       kafka.tls.certificate.file=absent.pem kafka.tls.key.file=absent.pem | absent.pem
+      kafka.tls.client.crl.file=revoked.pem | kafka.tls.client.trust.file
       kafka.sasl.mechanisms=GSSAPI | expected PLAIN
           kafka.listener.name.absent.sasl.mechanisms=PLAIN | neither DEFAULT nor in kafka.listeners
           bind.host=0.0.0.0 kafka.sasl.mechanisms=PLAIN kafka.listener.name.default.sasl.mechanisms= | kafka.allow.unauthenticated=true

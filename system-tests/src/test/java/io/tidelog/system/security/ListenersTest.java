@@ -20,6 +20,7 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.PortRange;
 import io.tidelog.system.compatibility.WireClient;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ import org.apache.kafka.common.config.internals.BrokerSecurityConfigs;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnsupportedSaslMechanismException;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -166,28 +168,11 @@ class ListenersTest {
   @Test
   void acceptsOnlyValidTokensAndExpiresSessionsThatDoNotReauthenticate() throws Exception {
     RsaJsonWebKey key = RsaJwkGenerator.generateJwk(2048);
-    try (var secure =
-        new SecureCluster(
-            1,
-            false,
-            Map.of(
-                "kafka.sasl.mechanisms",
-                "PLAIN,SCRAM-SHA-256,OAUTHBEARER",
-                "kafka.admin.password",
-                SecureCluster.ADMIN_PASSWORD,
-                "kafka.sasl.oauthbearer.jwks.endpoint.url",
-                writeFile(new JsonWebKeySet(key).toJson()).toUri().toString(),
-                "kafka.sasl.oauthbearer.expected.audience",
-                "tidelog",
-                "kafka.sasl.oauthbearer.expected.issuer",
-                "issuer",
-                "kafka.connections.max.reauth.ms",
-                "5000",
-                "kafka.acl.super.users",
-                "User:service"))) {
+    try (var secure = startTokenCluster(key, 5000)) {
       for (String token :
           List.of(
               createToken(key, "other"),
+              createToken(key, "tidelog", "admin", 3600),
               createToken(RsaJwkGenerator.generateJwk(2048), "tidelog"))) {
         try (Admin admin = Admin.create(createTokenProperties(secure, token))) {
           assertThrows(
@@ -231,6 +216,41 @@ class ListenersTest {
     }
   }
 
+  @Test
+  void closesAConnectionWhenItsTokenExpiresByDefault() throws Exception {
+    RsaJsonWebKey key = RsaJwkGenerator.generateJwk(2048);
+    try (var secure = startTokenCluster(key, 0);
+        WireClient client = secure.connectTo(0)) {
+      var _ = client.callBroker(new SaslHandshakeRequestData().setMechanism("OAUTHBEARER"), 1);
+      String message = "n,,\1auth=Bearer " + createToken(key, "tidelog", "service", 5) + "\1\1";
+      SaslAuthenticateResponseData response =
+          client.callBroker(
+              new SaslAuthenticateRequestData()
+                  .setAuthBytes(message.getBytes(StandardCharsets.UTF_8)),
+              2);
+
+      assertTrue(
+          0 < response.sessionLifetimeMs() && response.sessionLifetimeMs() <= 5000,
+          response::toString);
+      assertTrue(client.isClosedByServer());
+    }
+  }
+
+  private static SecureCluster startTokenCluster(RsaJsonWebKey key, int maxSessionMs) {
+    return new SecureCluster(
+        1,
+        false,
+        Map.of(
+            "kafka.sasl.mechanisms", "PLAIN,SCRAM-SHA-256,OAUTHBEARER",
+            "kafka.admin.password", SecureCluster.ADMIN_PASSWORD,
+            "kafka.sasl.oauthbearer.jwks.endpoint.url",
+                writeFile(new JsonWebKeySet(key).toJson()).toUri().toString(),
+            "kafka.sasl.oauthbearer.expected.audience", "tidelog",
+            "kafka.sasl.oauthbearer.expected.issuer", "issuer",
+            "kafka.connections.max.reauth.ms", Integer.toString(maxSessionMs),
+            "kafka.acl.super.users", "User:service"));
+  }
+
   private static void assertMechanismRefused(Map<String, Object> properties, String mechanism) {
     var changed = new HashMap<>(properties);
     changed.put("sasl.mechanism", mechanism);
@@ -268,12 +288,17 @@ class ListenersTest {
   }
 
   private static String createToken(RsaJsonWebKey key, String audience) throws Exception {
+    return createToken(key, audience, "service", 3600);
+  }
+
+  private static String createToken(
+      RsaJsonWebKey key, String audience, String subject, int lifetimeSeconds) throws Exception {
     var claims = new JwtClaims();
-    claims.setSubject("service");
+    claims.setSubject(subject);
     claims.setIssuer("issuer");
     claims.setAudience(audience);
     claims.setIssuedAtToNow();
-    claims.setExpirationTimeMinutesInTheFuture(60);
+    claims.setExpirationTimeMinutesInTheFuture(lifetimeSeconds / 60f);
     var signature = new JsonWebSignature();
     signature.setPayload(claims.toJson());
     signature.setKey(key.getPrivateKey());

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.security.auth.callback.Callback;
@@ -217,6 +218,15 @@ final class SecureCluster implements AutoCloseable {
 
   /** Returns a connection that has not begun SASL. */
   WireClient connectTo(int brokerId) {
+    return connectTo(brokerId, new KeyManager[0]);
+  }
+
+  WireClient connectTo(int brokerId, X509Bundle certificate) {
+    return connectTo(
+        brokerId, assertDoesNotThrow(() -> certificate.toKeyManagerFactory()).getKeyManagers());
+  }
+
+  private WireClient connectTo(int brokerId, KeyManager[] keys) {
     Address address = cluster.getKafkaAddress(brokerId);
     return !tls
         ? new WireClient(address)
@@ -224,7 +234,7 @@ final class SecureCluster implements AutoCloseable {
             assertDoesNotThrow(
                 () -> {
                   var context = SSLContext.getInstance("TLS");
-                  context.init(null, new TrustManager[] {AUTHORITY.toTrustManager()}, null);
+                  context.init(keys, new TrustManager[] {AUTHORITY.toTrustManager()}, null);
                   return context.getSocketFactory().createSocket(address.host(), address.port());
                 }));
   }
