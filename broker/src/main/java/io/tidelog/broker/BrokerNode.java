@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.membership.BrokerBackends;
 import io.tidelog.broker.membership.BrokerIdentities;
@@ -85,6 +86,7 @@ public final class BrokerNode implements Node {
   private final ObjectHistory history;
   private final BrokerLog log;
   private final BrokerSecurity security;
+  private final RequestForwarder forwarder;
   private final ControlPlane controlPlane;
   private final KafkaListener listener;
   private final ControllerSession session;
@@ -143,6 +145,8 @@ public final class BrokerNode implements Node {
                 peers,
                 history));
     RpcPeerClient.serveRequests(rpcServer, scheduler, log);
+    forwarder = new RequestForwarder(settings, this::getView, rpcServer);
+    log.addListener(forwarder);
     var apis = new ApiRegistry();
     controlPlane =
         new ControlPlane(
@@ -156,6 +160,7 @@ public final class BrokerNode implements Node {
             log,
             new FenceCheck(this::getViewFreshness, log::confirmOwnership),
             apis,
+            forwarder,
             security,
             metrics,
             history::recordProduceLatency);
@@ -254,6 +259,7 @@ public final class BrokerNode implements Node {
     session.close();
     monitor.close();
     listener.close();
+    forwarder.close();
     controlPlane.close();
     security.close();
     history.close();

@@ -10,11 +10,13 @@ import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
 import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
+import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.limits.FairExecutor;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.HandlerProcessor;
 import io.tidelog.broker.network.ListenerSettings;
@@ -70,6 +72,7 @@ public final class KafkaListener implements AutoCloseable {
       Log log,
       FenceCheck fenceCheck,
       ApiRegistry apis,
+      RequestForwarder forwarder,
       BrokerSecurity security,
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
@@ -84,9 +87,8 @@ public final class KafkaListener implements AutoCloseable {
             brokerId,
             apis.getHandshakeListener());
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
-    server =
-        new SocketServer(
-            settings, loops, endpoints, security.createAdmission(apiVersions), metrics);
+    ConnectionAdmission admission = security.createAdmission(apiVersions);
+    server = new SocketServer(settings, loops, endpoints, admission, metrics);
     var detector =
         new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
     metadataHandler =
@@ -138,6 +140,7 @@ public final class KafkaListener implements AutoCloseable {
         .forEach(
             (apiKey, api) ->
                 addGuardedEndpoint(apiKey, api.minVersion(), api.maxVersion(), api.handler()));
+    forwarder.attachListener(server, admission, endpoints);
   }
 
   /**

@@ -84,6 +84,13 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     closeWithError(getDisconnectionKind(), "the connection was closed");
   }
 
+  /** Ends this connection, which has no pending call, without closing its channel. */
+  Channel detachChannel() {
+    phase = Phase.CLOSED;
+    RpcChannels.removeRpcHandlers(requireNonNull(channel), this);
+    return channel;
+  }
+
   private void expireCall(PendingCall<?> call, long timeoutMs) {
     callsById.remove(call.getCallId());
     unsentBytes -= call.getUnsentBytes();

@@ -2,6 +2,7 @@ package io.tidelog.rpc;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -23,6 +24,9 @@ final class RpcChannels {
 
   private static final int KEEPALIVE_PERIOD_SECONDS = 2;
 
+  /** A node may have thousands of idle upgraded channels. */
+  private static final int UPGRADED_KEEPALIVE_IDLE_SECONDS = 30;
+
   /** Ends TCP's exponential backoff, so that calls resume soon after a partition heals. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 5000;
 
@@ -43,5 +47,20 @@ final class RpcChannels {
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 1 << 20))
         .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
     channel.pipeline().addLast(new FrameDecoder(Handshake.MAX_FRAME_SIZE_BYTES), handshake);
+  }
+
+  /** Leaves only TLS in the pipeline of an authenticated channel. Runs on its event loop. */
+  static void removeRpcHandlers(Channel channel, ChannelHandler connection) {
+    channel.pipeline().remove(connection).remove(FrameDecoder.class);
+    // The timeout for unacknowledged data would also close a channel whose reader applies
+    // backpressure.
+    channel
+        .config()
+        .setOptions(
+            Map.of(
+                EpollChannelOption.TCP_KEEPIDLE,
+                UPGRADED_KEEPALIVE_IDLE_SECONDS,
+                EpollChannelOption.TCP_USER_TIMEOUT,
+                0));
   }
 }

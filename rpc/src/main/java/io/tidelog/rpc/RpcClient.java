@@ -78,6 +78,26 @@ public final class RpcClient implements AutoCloseable {
     return call.getResult();
   }
 
+  /**
+   * Opens a new connection, calls a method that {@link RpcServer#addUpgradeHandler} serves, and
+   * completes with the authenticated channel, which has only TLS in its pipeline. The caller closes
+   * it, and must be the first to send. Runs on the client's event loop.
+   */
+  public <Q> CompletableFuture<Channel> openUpgradedChannel(
+      Address address, RpcMethod<Q, Void> method, Q request, long timeoutMs) {
+    var call =
+        new PendingCall<>(
+            0,
+            address,
+            method,
+            Frame.encodeMessage(0, method.getId(), method.requestCodec(), request));
+    ClientConnection connection = openConnection(address, () -> {});
+    connection.startCall(call, timeoutMs);
+    return call.getResult()
+        .thenApply(_ -> connection.detachChannel())
+        .whenComplete((_, _) -> connection.close());
+  }
+
   /** Closes the connection to {@code address}, which fails its calls. The next call reconnects. */
   public void closeConnection(Address address) {
     tryExecute(
@@ -123,11 +143,13 @@ public final class RpcClient implements AutoCloseable {
       call.failCall(RpcException.Kind.UNREACHABLE, "the client is closed");
       return;
     }
-    connections.computeIfAbsent(address, this::openConnection).startCall(call, timeoutMs);
+    connections
+        .computeIfAbsent(address, _ -> openConnection(address, () -> connections.remove(address)))
+        .startCall(call, timeoutMs);
   }
 
-  private ClientConnection openConnection(Address address) {
-    var connection = new ClientConnection(eventLoop, () -> connections.remove(address));
+  private ClientConnection openConnection(Address address, Runnable closeListener) {
+    var connection = new ClientConnection(eventLoop, closeListener);
     var initializer =
         new ChannelInitializer<>() {
           @Override

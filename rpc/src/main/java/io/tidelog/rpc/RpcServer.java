@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -70,6 +71,24 @@ public final class RpcServer implements AutoCloseable {
         endpointsById.putIfAbsent(method.getId(), endpoint) == null,
         "The id of method=%s already has a handler",
         method.name());
+  }
+
+  /**
+   * Serves {@link RpcClient#openUpgradedChannel}. {@code handler} takes over the authenticated
+   * channel, which has only TLS in its pipeline and is not being read.
+   */
+  public <Q> void addUpgradeHandler(RpcMethod<Q, Void> method, BiConsumer<Q, Channel> handler) {
+    addHandler(
+        method,
+        (request, connection) -> {
+          ((ServerConnection) connection)
+              .upgradeChannel(
+                  channel -> {
+                    authenticatedConnections.removeChannel(channel);
+                    handler.accept(request, channel);
+                  });
+          return CompletableFuture.completedFuture(null);
+        });
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   private final AtomicLong unsentBodyBytes;
 
   private long unansweredBytes;
+  private boolean upgrading;
 
   ServerConnection(
       Channel channel, Map<Integer, Endpoint<?, ?>> endpointsById, AtomicLong unsentBodyBytes) {
@@ -52,6 +54,24 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void close() {
     channel.close();
+  }
+
+  /**
+   * Passes the channel to {@code receiver} in a later task, which follows the response to the
+   * current request. The client sends nothing until it has that response.
+   */
+  void upgradeChannel(Consumer<Channel> receiver) {
+    upgrading = true;
+    updateAutoRead();
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (channel.isActive()) {
+                RpcChannels.removeRpcHandlers(channel, this);
+                receiver.accept(channel);
+              }
+            });
   }
 
   @Override
@@ -133,7 +153,10 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   private void updateAutoRead() {
     channel
         .config()
-        .setAutoRead(unansweredBytes < RpcChannels.MAX_SERVER_QUEUED_BYTES && channel.isWritable());
+        .setAutoRead(
+            !upgrading
+                && unansweredBytes < RpcChannels.MAX_SERVER_QUEUED_BYTES
+                && channel.isWritable());
   }
 
   @Override

@@ -11,7 +11,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
@@ -26,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,6 +95,39 @@ class RpcTest {
       assertEquals(0, data.refCnt());
       response.data().release();
     }
+  }
+
+  @Test
+  void upgradesOnlyAnAuthenticatedConnectionToAByteStream() {
+    var method = new RpcMethod<>("upgrade", String.class, Void.class);
+    var received = new CompletableFuture<String>();
+    server.addUpgradeHandler(
+        method,
+        (request, channel) -> {
+          channel
+              .pipeline()
+              .addLast(
+                  new SimpleChannelInboundHandler<ByteBuf>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                      received.complete(request + ":" + bytes.readByte());
+                    }
+                  });
+          channel.config().setAutoRead(true);
+        });
+    EventLoop loop = group.next();
+    Function<String, CompletableFuture<Channel>> openChannel =
+        secret ->
+            completedFuture(new RpcClient(loop, new Settings(Map.of("cluster.secret", secret))))
+                .thenComposeAsync(
+                    newClient -> newClient.openUpgradedChannel(address, method, secret, TIMEOUT_MS),
+                    loop);
+
+    assertFails(Kind.HANDSHAKE_FAILED, openChannel.apply("other-secret"));
+    Channel channel = openChannel.apply("expected-secret").join();
+    channel.writeAndFlush(Unpooled.buffer().writeByte(-7)).syncUninterruptibly();
+
+    assertEquals("expected-secret:-7", received.join());
   }
 
   @Test

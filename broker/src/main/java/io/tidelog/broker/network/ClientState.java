@@ -2,6 +2,7 @@ package io.tidelog.broker.network;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.NetUtil;
 import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.compatibility.ClientTrait;
 import java.net.InetAddress;
@@ -38,6 +39,8 @@ public final class ClientState {
   /** The handlers' time since the last response, which the next one charges to the quota. */
   final AtomicLong unchargedThreadTimeNs = new AtomicLong();
 
+  final CompletableFuture<Void> closure = new CompletableFuture<>();
+
   private final InetSocketAddress address;
   private final String listenerName;
   private final LostRangeTracker lostRanges = new LostRangeTracker();
@@ -47,6 +50,7 @@ public final class ClientState {
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private final AtomicReference<@Nullable Object> deferredCommit = new AtomicReference<>();
 
+  private volatile boolean forwarded;
   private volatile boolean consumer;
   private volatile boolean bootstrapConnection;
   private volatile boolean metadataAnswered;
@@ -68,8 +72,47 @@ public final class ClientState {
     this.listenerName = listenerName;
   }
 
+  /** Creates the state of a client whose requests another broker forwards. */
+  ClientState(RequestOrigin origin) {
+    this(
+        new InetSocketAddress(InetAddress.ofLiteral(origin.ipAddress()), origin.port()),
+        origin.listenerName());
+    forwarded = true;
+    protocol = SecurityProtocol.forId(origin.securityProtocolId());
+    principal = new KafkaPrincipal(origin.principalType(), origin.principalName());
+    profile.set(new ClientProfile(origin.fingerprint()));
+  }
+
+  public RequestOrigin getOrigin() {
+    return new RequestOrigin(
+        NetUtil.toAddressString(address.getAddress()),
+        address.getPort(),
+        listenerName,
+        protocol.id,
+        principal.getPrincipalType(),
+        principal.getName(),
+        getProfile().getFingerprint());
+  }
+
+  /**
+   * Returns whether the client is connected to another broker. That broker charges its quotas, and
+   * this one must not forward its requests again.
+   */
+  public boolean isForwarded() {
+    return forwarded;
+  }
+
+  /** Runs {@code listener} on any thread once the connection has closed. */
+  public void addCloseListener(Runnable listener) {
+    var _ = closure.thenRun(listener);
+  }
+
   public LostRangeTracker getLostRanges() {
     return lostRanges;
+  }
+
+  public InetAddress getAddress() {
+    return address.getAddress();
   }
 
   public String getListenerName() {
@@ -126,11 +169,6 @@ public final class ClientState {
 
   public ClientProfile getProfile() {
     return requireNonNull(profile.get());
-  }
-
-  /** Adopts the profile that arrived with a forwarded request. */
-  public void setProfile(ClientProfile profile) {
-    this.profile.set(profile);
   }
 
   public boolean hasTrait(ClientTrait trait) {

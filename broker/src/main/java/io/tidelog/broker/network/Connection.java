@@ -315,7 +315,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (client.isAccessRevoked()) {
       closeChannel(REVOCATION_REASON);
     } else if (nowNs - lastActiveNs > resources.idleTimeoutNs()
-        && (pendingResponses.isEmpty() || output.isDraining())) {
+        && ((pendingResponses.isEmpty() && !client.isForwarded()) || output.isDraining())) {
       closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
     } else if (pendingResponses.isEmpty()
         && lastActiveNs != nowNs

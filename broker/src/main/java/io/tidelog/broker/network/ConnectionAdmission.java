@@ -14,4 +14,7 @@ public interface ConnectionAdmission {
    * onAdmitted} on that loop, or closes the channel.
    */
   void admitChannel(Channel channel, ClientState client, Runnable onAdmitted);
+
+  /** Counts either end of a tunnel of {@code client} against a limit, at which it closes one. */
+  void admitTunnel(Channel channel, ClientState client);
 }

@@ -180,7 +180,10 @@ final class DispatchedRequest {
   private void submitResponse(RequestContext requestContext, ResponseBody body) {
     RequestHeader header = requestContext.header;
     throttleTimeMs =
-        executors.quota.chargeThreadTime(requestContext, client.unchargedThreadTimeNs.getAndSet(0));
+        client.isForwarded()
+            ? 0
+            : executors.quota.chargeThreadTime(
+                requestContext, client.unchargedThreadTimeNs.getAndSet(0));
     long sizeBytes = body.unsharedBytes();
     if (body.sizeBytes() <= SMALL_RESPONSE_BYTES) {
       completeResponse(RequestCodec.frameResponse(header, encodeBody(header, body), () -> {}));

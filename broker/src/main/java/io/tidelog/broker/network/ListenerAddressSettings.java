@@ -43,6 +43,14 @@ public final class ListenerAddressSettings {
           "",
           "Each listener's protocol, as NAME:PROTOCOL with PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL. DEFAULT names kafka.port. A listener that is not listed requires all the TLS and SASL that is configured.",
           text -> parseEntries(text, ":", SecurityProtocol::forName));
+  public static final Setting<Map<String, ClientRouting>> ROUTING =
+      Setting.of(
+          "kafka.listener.routing.map",
+          "",
+          "Which broker each listener's clients are sent to, as NAME:MODE separated by commas. With auto, the default, the Java client, librdkafka and franz-go go to each partition's owner, and other clients get a home broker that forwards their requests. With owner, only KafkaJS gets a home, so monitoring tools see the real leaders. With home, every client gets one.",
+          text ->
+              parseEntries(
+                  text, ":", mode -> ClientRouting.valueOf(mode.toUpperCase(Locale.ROOT))));
 
   private ListenerAddressSettings() {}
 

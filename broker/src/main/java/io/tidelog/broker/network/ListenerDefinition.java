@@ -37,13 +37,13 @@ public record ListenerDefinition(
             listeners.add(
                 new ListenerDefinition(
                     name, address.base().host(), address.getPort(settings), protocols.get(name))));
-    for (String name : protocols.keySet()) {
-      if (listeners.stream().noneMatch(listener -> listener.name.equals(name))) {
-        throw new ConfigurationException(
-            ListenerAddressSettings.PROTOCOLS.key()
-                + " names "
-                + name
-                + ", which is not in kafka.listeners");
+    for (var setting :
+        List.of(ListenerAddressSettings.PROTOCOLS, ListenerAddressSettings.ROUTING)) {
+      for (String name : settings.getValue(setting).keySet()) {
+        if (listeners.stream().noneMatch(listener -> listener.name.equals(name))) {
+          throw new ConfigurationException(
+              setting.key() + " names " + name + ", which is not in kafka.listeners");
+        }
       }
     }
     return listeners;

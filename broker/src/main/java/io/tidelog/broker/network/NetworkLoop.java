@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * method says otherwise.
  */
 public final class NetworkLoop {
+  /** The index of a loop whose connections do not use the local Produce and Fetch services. */
+  public static final int NO_INDEX = -1;
+
   private static final long TIMEOUT_CHECK_INTERVAL_MS = 1000;
 
   /** A connection below this cost has been idle for seconds, and moves only once it is used. */

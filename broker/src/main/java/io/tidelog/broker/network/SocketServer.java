@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -50,9 +51,13 @@ public final class SocketServer implements AutoCloseable {
       new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10);
 
   private final NetworkLoops loops;
+  private final List<NetworkLoop> servingLoops;
 
   private final ChannelGroup clientChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final ChannelGroup tunnelChannels =
+      new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final ByteBufAllocator allocator;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
   private final ConnectionAdmission admission;
   private final ListenerResources resources;
@@ -72,15 +77,17 @@ public final class SocketServer implements AutoCloseable {
       PrometheusRegistry metrics) {
     this.admission = admission;
     this.loops = loops;
+    servingLoops = new CopyOnWriteArrayList<>(loops.getLoops());
     this.endpoints = endpoints;
     resources = ListenerResources.createFromSettings(settings, metrics);
 
     bindHost = settings.getValue(NodeSettings.BIND_HOST);
     bootstrapPort = settings.getValue(ListenerSettings.BOOTSTRAP_PORT);
+    allocator = createAllocator(loops.getLoops().size());
     server =
         new ServerBootstrap()
             .group(loops)
-            .childOption(ChannelOption.ALLOCATOR, createAllocator(loops.getLoops().size()))
+            .childOption(ChannelOption.ALLOCATOR, allocator)
             .childAttr(LISTENER_NAME, ClusterNodes.DEFAULT_LISTENER)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -189,7 +196,12 @@ public final class SocketServer implements AutoCloseable {
 
   /** Applies {@code action} to each connection, later and on its event loop. */
   public void forEachConnection(Consumer<Connection> action) {
-    loops.getLoops().forEach(loop -> loop.forEachConnection(action));
+    servingLoops.forEach(loop -> loop.forEachConnection(action));
+  }
+
+  /** Adds a loop to which connections may move, and that accepts none itself. */
+  public void addLoop(NetworkLoop loop) {
+    servingLoops.add(loop);
   }
 
   @Override
@@ -197,6 +209,32 @@ public final class SocketServer implements AutoCloseable {
     Stream.concat(serverChannels.stream(), Stream.ofNullable(bootstrapChannel))
         .forEach(channel -> channel.close().syncUninterruptibly());
     clientChannels.close().awaitUninterruptibly();
+    tunnelChannels.close().awaitUninterruptibly();
+  }
+
+  /**
+   * Serves the Kafka requests that another broker forwards on {@code channel}, as if {@code origin}
+   * had connected to this broker. Runs on the channel's event loop, which it then leaves.
+   */
+  public void acceptTunnel(
+      Channel channel, RequestOrigin origin, Map<ApiKeys, ApiEndpoint> tunnelEndpoints) {
+    var client = new ClientState(origin);
+    channel.closeFuture().addListener(_ -> client.closure.complete(null));
+    tunnelChannels.add(channel);
+    channel.config().setAllocator(allocator).setRecvByteBufAllocator(PIPELINE_READ_BUFFERS);
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                loops
+                    .register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess()) {
+                            addConnection(channel, client, tunnelEndpoints);
+                            admission.admitTunnel(channel, client);
+                          }
+                        }));
   }
 
   private void acceptChannel(Channel channel) {
@@ -206,25 +244,26 @@ public final class SocketServer implements AutoCloseable {
         new ClientState(
             (InetSocketAddress) channel.remoteAddress(), channel.attr(LISTENER_NAME).get());
     channel.attr(CLIENT).set(client);
+    channel.closeFuture().addListener(_ -> client.closure.complete(null));
     if (((InetSocketAddress) channel.localAddress()).getPort() == bootstrapPort) {
       client.markAsBootstrapConnection();
     }
     if (admission.requiresHandshake(client.getListenerName())) {
       channel.config().setRecvByteBufAllocator(PIPELINE_READ_BUFFERS);
     }
-    admission.admitChannel(channel, client, () -> addConnection(channel, client));
+    admission.admitChannel(channel, client, () -> addConnection(channel, client, endpoints));
   }
 
-  private void addConnection(Channel channel, ClientState client) {
+  private void addConnection(Channel channel, ClientState client, Map<ApiKeys, ApiEndpoint> apis) {
     var connection =
-        new Connection(channel, client, endpoints, resources, loops.getLoop(channel.eventLoop()));
+        new Connection(channel, client, apis, resources, loops.getLoop(channel.eventLoop()));
     channel.pipeline().addLast(connection);
   }
 
   /**
    * Netty's default allocator zeroes new memory for each buffer that holds a large Fetch response.
    */
-  private static ByteBufAllocator createAllocator(int loopCount) {
+  public static ByteBufAllocator createAllocator(int loopCount) {
     return new PooledByteBufAllocator(
         /* preferDirect= */ true,
         /* nHeapArena= */ 0,

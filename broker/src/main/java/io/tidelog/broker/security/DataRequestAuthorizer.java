@@ -150,7 +150,7 @@ public final class DataRequestAuthorizer {
    * @return the throttle time for the response, in milliseconds
    */
   public int chargeBytes(int sizeBytes) {
-    if (quotas.isEmpty()) {
+    if (quotas.isEmpty() || connection.getClient().isForwarded()) {
       return 0;
     }
     return pauseConnection(

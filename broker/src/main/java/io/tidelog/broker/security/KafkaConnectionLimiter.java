@@ -37,6 +37,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   private final Map<String, ChannelAuthenticator> authenticatorsByListener;
   private final ChannelAuthenticator.SharedResources authenticationResources;
   private final ConnectionTable<Channel> table = new ConnectionTable<>();
+  private final ConnectionTable<Channel> tunnels = new ConnectionTable<>();
   private final ConnectionTable<Channel> largeHandshakes = new ConnectionTable<>();
   private final ConnectionRateLimit addressRates = new ConnectionRateLimit(MAX_ADDRESS_DELAY_NS);
   private final ConnectionRateLimit brokerRate = new ConnectionRateLimit(MAX_BROKER_DELAY_NS);
@@ -104,6 +105,17 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
                 },
                 delayNs,
                 TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void admitTunnel(Channel channel, ClientState client) {
+    InetAddress address = client.getAddress();
+    Channel excess = tunnels.addConnection(address, channel, defaultMaxCount, Integer.MAX_VALUE);
+    tunnels.markEstablished(address, channel);
+    channel.closeFuture().addListener(_ -> tunnels.removeConnection(address, channel));
+    if (excess != null) {
+      closeChannel(excess, address, "this broker already has tunnelCount=" + defaultMaxCount);
+    }
   }
 
   /** Ignores a dynamic limit of 0 without overrides, since no client could connect to undo it. */

@@ -19,6 +19,9 @@ public final class FeatureLevel {
   /** A coordinator adds the topic id to each stored offset that has none. */
   public static final int OFFSET_TOPIC_IDS = 1;
 
+  /** A broker may forward a client's requests to another broker. */
+  public static final int REQUEST_FORWARDING = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

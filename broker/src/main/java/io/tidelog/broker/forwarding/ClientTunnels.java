@@ -1,0 +1,131 @@
+package io.tidelog.broker.forwarding;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.common.Completions;
+import io.tidelog.metadata.model.Broker;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The tunnels of one client connection, each opened by its first request. Confined to its loop. */
+final class ClientTunnels implements PeerTransport {
+  private static final long OPEN_TIMEOUT_MS = 5000;
+
+  /** A response up to this size is read even if memory is exhausted. */
+  private static final int SMALL_RESPONSE_BYTES = 32 << 10;
+
+  private final RequestForwarder forwarder;
+  private final ForwardingLoop loop;
+  private final ClientState client;
+  private final Map<Integer, Tunnel> tunnelsByBrokerId = new HashMap<>();
+
+  /** The size of the responses that have not been released. Any thread may release one. */
+  private final AtomicLong responseBytes = new AtomicLong();
+
+  private boolean clientClosed;
+
+  ClientTunnels(RequestForwarder forwarder, ForwardingLoop loop, ClientState client) {
+    this.forwarder = forwarder;
+    this.loop = loop;
+    this.client = client;
+  }
+
+  /** Thread-safe. */
+  ForwardingLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> sendRequest(
+      int brokerId, ByteBuf request, long timeoutMs, boolean outlivesClient) {
+    Tunnel tunnel = tunnelsByBrokerId.get(brokerId);
+    if (tunnel == null || tunnel.isClosed()) {
+      Broker peer = forwarder.getView().brokers().get(brokerId);
+      if (peer == null || !peer.isRunning()) {
+        request.release();
+        return CompletableFuture.failedFuture(
+            new ForwardingException(
+                "brokerId=" + brokerId + " is not running", /* mayHaveExecuted= */ false));
+      }
+      tunnel = openTunnel(peer);
+    }
+    return tunnel.sendRequest(request, timeoutMs, outlivesClient);
+  }
+
+  @Override
+  public void endWait(int brokerId) {
+    Tunnel tunnel = tunnelsByBrokerId.get(brokerId);
+    if (tunnel != null) {
+      tunnel.endWait();
+    }
+  }
+
+  /** A frozen or unreachable broker does not close its end. */
+  void closeTunnelsToFailedBrokers() {
+    Map<Integer, Broker> brokers = forwarder.getView().brokers();
+    for (Tunnel tunnel : List.copyOf(tunnelsByBrokerId.values())) {
+      Broker current = brokers.get(tunnel.getPeer().brokerId());
+      if (current == null
+          || current.brokerEpoch() != tunnel.getPeer().brokerEpoch()
+          || current.phase() == Broker.Phase.FENCED) {
+        tunnel.closeTunnel("it was fenced or removed");
+      }
+    }
+    tunnelsByBrokerId.values().removeIf(Tunnel::isClosed);
+  }
+
+  void onClientClosed() {
+    clientClosed = true;
+    tunnelsByBrokerId.values().forEach(Tunnel::onClientClosed);
+  }
+
+  private Tunnel openTunnel(Broker peer) {
+    var tunnel = new Tunnel(peer, loop.eventLoop(), this::tryAllocateResponse);
+    tunnelsByBrokerId.put(peer.brokerId(), tunnel);
+    if (clientClosed) {
+      tunnel.onClientClosed();
+    }
+    var _ =
+        loop.rpcClient()
+            .openUpgradedChannel(
+                peer.rpcAddress(), Tunnel.OPEN_METHOD, client.getOrigin(), OPEN_TIMEOUT_MS)
+            .whenComplete(
+                (channel, error) -> {
+                  if (error != null) {
+                    tunnel.closeTunnel(
+                        String.valueOf(Completions.unwrapFailure(error).getMessage()));
+                  } else {
+                    forwarder.admitTunnel(channel, client);
+                    tunnel.attachChannel(channel);
+                  }
+                });
+    return tunnel;
+  }
+
+  /** A client that holds a response may need its other responses before it can release that one. */
+  private @Nullable ByteBuf tryAllocateResponse(int sizeBytes) {
+    MemoryBudget memory = forwarder.getResponseMemory();
+    if (sizeBytes > SMALL_RESPONSE_BYTES
+        && responseBytes.get() <= SMALL_RESPONSE_BYTES
+        && memory.isExhausted()) {
+      return null;
+    }
+    ByteBuf buffer = loop.allocator().directBuffer(sizeBytes, sizeBytes).writerIndex(sizeBytes);
+    memory.addUsage(sizeBytes);
+    responseBytes.addAndGet(sizeBytes);
+    return new CompositeByteBuf(loop.allocator(), true, 2, buffer) {
+      @Override
+      protected void deallocate() {
+        super.deallocate();
+        memory.addUsage(-sizeBytes);
+        responseBytes.addAndGet(-sizeBytes);
+      }
+    }.clear();
+  }
+}

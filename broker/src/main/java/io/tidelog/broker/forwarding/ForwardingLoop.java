@@ -1,0 +1,17 @@
+package io.tidelog.broker.forwarding;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
+import io.tidelog.broker.network.NetworkLoop;
+import io.tidelog.rpc.RpcClient;
+
+/**
+ * One forwarding thread. It is not paced, and runs no part of the log.
+ *
+ * @param networkLoop serves the client connections whose Produce and Fetch requests are forwarded
+ */
+record ForwardingLoop(
+    EventLoop eventLoop,
+    NetworkLoop networkLoop,
+    RpcClient rpcClient,
+    ByteBufAllocator allocator) {}

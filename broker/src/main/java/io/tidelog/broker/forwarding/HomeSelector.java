@@ -1,0 +1,52 @@
+package io.tidelog.broker.forwarding;
+
+import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.network.ClientRouting;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.ListenerAddressSettings;
+import io.tidelog.broker.protocol.ClusterNodes;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Homes;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** Decides whether a client has a home broker, and which. All brokers agree on both. Immutable. */
+public final class HomeSelector {
+  private final Map<String, ClientRouting> routingByListener;
+
+  public HomeSelector(Settings settings) {
+    routingByListener = settings.getValue(ListenerAddressSettings.ROUTING);
+  }
+
+  /**
+   * Returns the broker that Metadata and FindCoordinator name for everything, or nothing if the
+   * client goes to each owner.
+   */
+  public OptionalInt findHome(ClusterView view, KafkaRequest request) {
+    ClientState client = request.client();
+    if (!RequestForwarder.isEnabled(view) || !needsHome(client, request.context().header)) {
+      return OptionalInt.empty();
+    }
+    Broker home =
+        view.selectHome(
+            Homes.computeSlot(client.getAddress(), request.context().clientId()),
+            broker -> ClusterNodes.findAddress(broker, client.getListenerName()) != null);
+    return home == null ? OptionalInt.empty() : OptionalInt.of(home.brokerId());
+  }
+
+  boolean needsHome(ClientState client, RequestHeader header) {
+    return switch (getRouting(client)) {
+      case AUTO -> !client.hasTrait(ClientTrait.ROUTES_TO_OWNER);
+      case OWNER -> client.getProfile().hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER, header);
+      case HOME -> true;
+    };
+  }
+
+  private ClientRouting getRouting(ClientState client) {
+    return routingByListener.getOrDefault(client.getListenerName(), ClientRouting.AUTO);
+  }
+}

@@ -1,0 +1,246 @@
+package io.tidelog.broker.forwarding;
+
+import static io.tidelog.common.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.ConnectionAdmission;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.broker.network.NetworkLoop;
+import io.tidelog.broker.network.RequestProcessor;
+import io.tidelog.broker.network.SocketServer;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a client's Kafka requests to other brokers, and accepts theirs. Each client connection has
+ * its own {@link Tunnel} to each peer, which the peer serves as if the client had connected to it.
+ * Order, authorization, backpressure and the connection's state therefore need no second
+ * implementation. Thread-safe.
+ */
+public final class RequestForwarder implements Log.Listener, AutoCloseable {
+  private static final long RETRY_INTERVAL_MS = 20;
+
+  private final Supplier<ClusterView> viewSupplier;
+  private final RpcServer rpcServer;
+  private final HomeSelector homeSelector;
+  private final MemoryBudget responseMemory;
+  private final EventLoopGroup group;
+  private final List<ForwardingLoop> loops = new ArrayList<>();
+  private final AtomicInteger nextLoopIndex = new AtomicInteger();
+  private final Map<ClientState, ClientTunnels> tunnelsByClient = new ConcurrentHashMap<>();
+  private volatile @Nullable ConnectionAdmission admission;
+
+  @GuardedBy("this")
+  private CompletableFuture<Void> nextRetry = CompletableFuture.completedFuture(null);
+
+  /** Confined to the log's thread. */
+  private Map<Integer, Broker> lastBrokers = Map.of();
+
+  public RequestForwarder(
+      Settings settings, Supplier<ClusterView> viewSupplier, RpcServer rpcServer) {
+    this.viewSupplier = viewSupplier;
+    this.rpcServer = rpcServer;
+    homeSelector = new HomeSelector(settings);
+    responseMemory =
+        new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES) / 2);
+    int loopCount =
+        Math.ceilDiv(
+            Math.min(
+                settings.getValue(ListenerSettings.NETWORK_THREADS),
+                Runtime.getRuntime().availableProcessors()),
+            2);
+    group = Transport.createGroup("forwarding", loopCount);
+    ByteBufAllocator allocator = SocketServer.createAllocator(loopCount);
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop eventLoop = group.next();
+      loops.add(
+          new ForwardingLoop(
+              eventLoop,
+              new NetworkLoop(
+                  NetworkLoop.NO_INDEX, eventLoop, new EventLoopScheduler(eventLoop, new Object())),
+              new RpcClient(eventLoop, settings),
+              allocator));
+    }
+  }
+
+  /**
+   * Serves the tunnels of other brokers with the complete {@code endpoints}. Precedes any request.
+   */
+  public void attachListener(
+      SocketServer server,
+      ConnectionAdmission listenerAdmission,
+      Map<ApiKeys, ApiEndpoint> endpoints) {
+    admission = listenerAdmission;
+    loops.forEach(loop -> server.addLoop(loop.networkLoop()));
+    Map<ApiKeys, ApiEndpoint> tunnelEndpoints = new EnumMap<>(endpoints);
+    RequestProcessor withoutResponse = (_, _, _) -> _ -> true;
+    tunnelEndpoints.put(
+        Tunnel.END_WAIT_API, new ApiEndpoint((short) 0, (short) 0, _ -> withoutResponse));
+    rpcServer.addUpgradeHandler(
+        Tunnel.OPEN_METHOD,
+        (origin, channel) -> server.acceptTunnel(channel, origin, tunnelEndpoints));
+  }
+
+  /** Returns whether every broker accepts forwarded requests. */
+  public boolean isEnabled() {
+    return isEnabled(getView());
+  }
+
+  static boolean isEnabled(ClusterView view) {
+    return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.REQUEST_FORWARDING;
+  }
+
+  public HomeSelector getHomeSelector() {
+    return homeSelector;
+  }
+
+  /**
+   * Sends {@code body} to a broker with the header and the origin of {@code request}. A broker gets
+   * the requests of one client connection in the order of the calls.
+   *
+   * @return the response's data, or a {@link ForwardingException}, on the request's executor
+   */
+  public CompletableFuture<ApiMessage> forwardRequest(
+      KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs) {
+    RequestHeader header = request.context().header;
+    ByteBuffer bytes =
+        RequestUtils.serialize(header.data(), header.headerVersion(), body, header.apiVersion());
+    ByteBuf frame =
+        Unpooled.wrappedBuffer(Unpooled.copyInt(bytes.remaining()), Unpooled.wrappedBuffer(bytes));
+    ClientTunnels tunnels = getTunnels(request.client());
+    return CompletableFuture.completedFuture(frame)
+        .thenComposeAsync(
+            _ ->
+                tunnels
+                    .sendRequest(brokerId, frame, timeoutMs, /* outlivesClient= */ false)
+                    .thenApply(RequestForwarder::moveToHeap),
+            tunnels.getLoop().eventLoop())
+        .whenCompleteAsync((_, _) -> {}, request.executor())
+        .thenApply(response -> AbstractResponse.parseResponse(response, header).data());
+  }
+
+  /**
+   * Completes on any thread when a refused request should be repeated: once the view is later than
+   * {@code seenView}, or after a short interval, in which the peer's view may have advanced.
+   */
+  public synchronized CompletableFuture<Void> awaitRetry(ClusterView seenView) {
+    if (getView().version() > seenView.version()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (nextRetry.isDone()) {
+      nextRetry = new CompletableFuture<>();
+      scheduleRetry(RETRY_INTERVAL_MS);
+    }
+    return nextRetry.copy();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+  public void onViewChanged(ClusterView view) {
+    if (view.brokers() != lastBrokers && !tunnelsByClient.isEmpty()) {
+      for (ForwardingLoop loop : loops) {
+        loop.networkLoop()
+            .getScheduler()
+            .execute(
+                () ->
+                    tunnelsByClient.values().stream()
+                        .filter(tunnels -> tunnels.getLoop() == loop)
+                        .forEach(ClientTunnels::closeTunnelsToFailedBrokers));
+      }
+    }
+    lastBrokers = view.brokers();
+    scheduleRetry(0);
+  }
+
+  /** Must not run on an event loop. */
+  @Override
+  public void close() {
+    Transport.closeGroup(group);
+  }
+
+  ClusterView getView() {
+    return viewSupplier.get();
+  }
+
+  /**
+   * Returns the memory for the responses of peers. With the listener's own budget, two brokers
+   * could each wait for the other to read.
+   */
+  MemoryBudget getResponseMemory() {
+    return responseMemory;
+  }
+
+  void admitTunnel(Channel channel, ClientState client) {
+    requireNonNull(admission).admitTunnel(channel, client);
+  }
+
+  ClientTunnels getTunnels(ClientState client) {
+    ClientTunnels existing = tunnelsByClient.get(client);
+    if (existing != null) {
+      return existing;
+    }
+    checkState(!client.isForwarded(), "A forwarded request must not be forwarded again");
+    ForwardingLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
+    var tunnels = new ClientTunnels(this, loop, client);
+    existing = tunnelsByClient.putIfAbsent(client, tunnels);
+    if (existing != null) {
+      return existing;
+    }
+    client.addCloseListener(
+        () -> {
+          tunnelsByClient.remove(client);
+          loop.networkLoop().getScheduler().execute(tunnels::onClientClosed);
+        });
+    return tunnels;
+  }
+
+  private synchronized void scheduleRetry(long delayMs) {
+    CompletableFuture<Void> retry = nextRetry;
+    if (!retry.isDone()) {
+      loops.getFirst().networkLoop().getScheduler().scheduleMs(delayMs, () -> retry.complete(null));
+    }
+  }
+
+  private static ByteBuffer moveToHeap(ByteBuf buffer) {
+    try {
+      return ByteBuffer.wrap(ByteBufUtil.getBytes(buffer));
+    } finally {
+      buffer.release();
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package io.tidelog.broker.forwarding;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import io.tidelog.broker.network.RequestOrigin;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.rpc.RpcMethod;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client connection's ordered stream of Kafka requests to one broker. It begins as an RPC
+ * connection, which authenticates both brokers and carries the {@link RequestOrigin}. Confined to a
+ * forwarding loop, and never reopened.
+ */
+final class Tunnel extends ChannelInboundHandlerAdapter {
+  static final RpcMethod<RequestOrigin, Void> OPEN_METHOD =
+      new RpcMethod<>("broker.openTunnel.v1", RequestOrigin.class, Void.class);
+
+  /** In a tunnel, this API has no response. It only ends the wait of the Fetch before it. */
+  static final ApiKeys END_WAIT_API = ApiKeys.API_VERSIONS;
+
+  private static final long MEMORY_RETRY_MS = 5;
+
+  /** Supplies the memory for responses. */
+  interface ResponseAllocator {
+    /** Returns an empty buffer of {@code sizeBytes}, or null if the response must wait. */
+    @Nullable ByteBuf tryAllocateBuffer(int sizeBytes);
+  }
+
+  private record Call(
+      CompletableFuture<ByteBuf> response, Future<?> timer, boolean outlivesClient) {}
+
+  private final Broker peer;
+  private final EventLoop eventLoop;
+  private final ResponseAllocator allocator;
+  private final ArrayDeque<Call> calls = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuf> unsentRequests = new ArrayDeque<>(2);
+  private final ArrayDeque<ByteBuf> unprocessedInput = new ArrayDeque<>(2);
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf partialResponse;
+  private int sizeField;
+  private int sizeFieldByteCount;
+  private boolean clientClosed;
+  private boolean closed;
+
+  Tunnel(Broker peer, EventLoop eventLoop, ResponseAllocator allocator) {
+    this.peer = peer;
+    this.eventLoop = eventLoop;
+    this.allocator = allocator;
+  }
+
+  Broker getPeer() {
+    return peer;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Sends the queued requests on a channel that the peer has accepted. */
+  void attachChannel(Channel openedChannel) {
+    if (closed) {
+      var _ = openedChannel.close();
+      return;
+    }
+    channel = openedChannel;
+    openedChannel.pipeline().addLast(this);
+    writeRequests();
+  }
+
+  /** As {@link PeerTransport#sendRequest}. */
+  CompletableFuture<ByteBuf> sendRequest(ByteBuf request, long timeoutMs, boolean outlivesClient) {
+    Future<?> timer =
+        eventLoop.schedule(
+            () -> closeTunnel("no response within timeoutMs=" + timeoutMs),
+            timeoutMs,
+            TimeUnit.MILLISECONDS);
+    var call = new Call(new CompletableFuture<>(), timer, outlivesClient);
+    calls.add(call);
+    unsentRequests.add(request);
+    writeRequests();
+    return call.response();
+  }
+
+  /** As {@link PeerTransport#endWait}. */
+  void endWait() {
+    if (!closed) {
+      // The size field, and then the API key, the version and the correlation id.
+      unsentRequests.add(
+          Unpooled.buffer(12).writeInt(8).writeShort(END_WAIT_API.id).writeShort(0).writeInt(0));
+      writeRequests();
+    }
+  }
+
+  /**
+   * Closes the tunnel once all requests are sent, and those that outlive the client are answered.
+   */
+  void onClientClosed() {
+    clientClosed = true;
+    closeIfUnused();
+  }
+
+  /** Fails the unanswered requests in their order. */
+  void closeTunnel(String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (channel != null) {
+      var _ = channel.close();
+    }
+    ReferenceCountUtil.release(partialResponse);
+    partialResponse = null;
+    for (ArrayDeque<ByteBuf> buffers : List.of(unsentRequests, unprocessedInput)) {
+      buffers.forEach(ByteBuf::release);
+      buffers.clear();
+    }
+    var error =
+        new ForwardingException(
+            "Forwarding to brokerId=%d failed: %s".formatted(peer.brokerId(), reason),
+            /* mayHaveExecuted= */ channel != null);
+    while (!calls.isEmpty()) {
+      removeOldestCall().completeExceptionally(error);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closed) {
+      ReferenceCountUtil.release(message);
+      return;
+    }
+    unprocessedInput.add((ByteBuf) message);
+    if (context.channel().config().isAutoRead()) {
+      readResponses();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeTunnel("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    // A write may fail within sendRequest, whose caller expects no callback of an earlier request.
+    eventLoop.execute(() -> closeTunnel(error.toString()));
+  }
+
+  private void writeRequests() {
+    if (channel != null) {
+      while (!unsentRequests.isEmpty()) {
+        var _ = channel.write(unsentRequests.removeFirst(), channel.voidPromise());
+      }
+      channel.flush();
+      closeIfUnused();
+    }
+  }
+
+  private void closeIfUnused() {
+    if (clientClosed) {
+      // The callback of a response may send a further request.
+      eventLoop.execute(
+          () -> {
+            if (channel != null && calls.stream().noneMatch(Call::outlivesClient)) {
+              closeTunnel("the client has disconnected");
+            }
+          });
+    }
+  }
+
+  private void readResponses() {
+    boolean hasMemory = true;
+    while (hasMemory && !unprocessedInput.isEmpty()) {
+      ByteBuf input = unprocessedInput.getFirst();
+      if (!input.isReadable()) {
+        unprocessedInput.removeFirst().release();
+      } else if (sizeFieldByteCount < Integer.BYTES) {
+        sizeField = sizeField << Byte.SIZE | input.readUnsignedByte();
+        sizeFieldByteCount++;
+      } else {
+        hasMemory = readResponseContent(input);
+      }
+    }
+    requireNonNull(channel).config().setAutoRead(hasMemory);
+    if (!hasMemory) {
+      var _ = eventLoop.schedule(this::readResponses, MEMORY_RETRY_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Returns false if the response waits for memory. */
+  private boolean readResponseContent(ByteBuf input) {
+    ByteBuf response =
+        partialResponse != null ? partialResponse : allocator.tryAllocateBuffer(sizeField);
+    if (response == null) {
+      return false;
+    }
+    partialResponse = response;
+    response.writeBytes(input, Math.min(input.readableBytes(), sizeField - response.writerIndex()));
+    if (response.writerIndex() == sizeField) {
+      partialResponse = null;
+      sizeFieldByteCount = 0;
+      removeOldestCall().complete(response);
+      closeIfUnused();
+    }
+    return true;
+  }
+
+  private CompletableFuture<ByteBuf> removeOldestCall() {
+    Call call = calls.removeFirst();
+    call.timer().cancel(false);
+    return call.response();
+  }
+}

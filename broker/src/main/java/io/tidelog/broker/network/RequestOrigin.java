@@ -1,0 +1,16 @@
+package io.tidelog.broker.network;
+
+import io.tidelog.broker.compatibility.ClientFingerprint;
+
+/**
+ * The client connection on which forwarded requests arrived. {@code ipAddress} and {@code port}
+ * identify it as an ordered stream. Each request has the client id in its own header.
+ */
+public record RequestOrigin(
+    String ipAddress,
+    int port,
+    String listenerName,
+    short securityProtocolId,
+    String principalType,
+    String principalName,
+    ClientFingerprint fingerprint) {}
