@@ -10,6 +10,7 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
@@ -19,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
@@ -120,6 +122,21 @@ public final class TopicCreator {
             (createdName, view) -> view.topicsByName().containsKey(createdName));
   }
 
+  /** Returns a broker that scaling does not remove for each partition, or none if none is known. */
+  private static List<Integer> listCoordinatorOwnerIds(ClusterView view) {
+    List<Integer> brokerIds =
+        view.brokers().values().stream()
+            .filter(Broker::acceptsLoad)
+            .map(Broker::brokerId)
+            .filter(view.homes().coordinatorBrokerIds()::contains)
+            .toList();
+    return brokerIds.isEmpty()
+        ? List.of()
+        : IntStream.range(0, CoordinatorTopic.PARTITION_COUNT)
+            .mapToObj(index -> brokerIds.get(index % brokerIds.size()))
+            .toList();
+  }
+
   private TopicCommand.CreateTopics buildDefaultCreation(ClusterView view, String name) {
     new TopicNameValidator(view).validateName(name);
     boolean internal = CoordinatorTopic.isInternal(name);
@@ -129,7 +146,7 @@ public final class TopicCreator {
             name,
             internal ? CoordinatorTopic.PARTITION_COUNT : getDefaultPartitionCount(),
             internal ? INTERNAL_CONFIGS : Map.of(),
-            List.of(),
+            internal ? listCoordinatorOwnerIds(view) : List.of(),
             internal
                 ? Math.max(
                     getDefaultReplicationFactor(),

@@ -16,6 +16,9 @@ public final class FeatureLevel {
   /** {@code __consumer_offsets} may have a record of the members' timers. */
   public static final int LOADED_TIMERS = 1;
 
+  /** The placement of new partitions does not count those of the internal topics. */
+  public static final int USER_PARTITION_COUNTS = 2;
+
   /** A coordinator adds the topic id to each stored offset that has none. */
   public static final int OFFSET_TOPIC_IDS = 1;
 

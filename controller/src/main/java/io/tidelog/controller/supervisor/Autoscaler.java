@@ -3,10 +3,10 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
-import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * Computes the broker count that the load needs, and calls the provisioner while the fleet has
  * another size. The count rises at once, and falls in steps toward the highest demand of the last
  * delay. Accepted traffic understates the demand during a fault, so the count does not fall then.
- * Confined to the supervisor's scheduler.
+ * It never falls below a broker that has coordinators or is the home of a client. Confined to the
+ * supervisor's scheduler.
  */
 final class Autoscaler {
   private static final Logger LOG = LoggerFactory.getLogger(Autoscaler.class);
@@ -23,7 +24,7 @@ final class Autoscaler {
   private static final long CALL_INTERVAL_MS = 10_000;
 
   /** The fleet shrinks only to a size that also carries this much more load. */
-  private static final double SCALE_DOWN_HEADROOM = 1.1;
+  static final double SCALE_DOWN_HEADROOM = 1.1;
 
   /**
    * The largest fraction of the count that one step removes. A step removes at least one broker.
@@ -40,6 +41,7 @@ final class Autoscaler {
   private final LoadTracker loads;
   private final FailureDetector detector;
   private final CapacityEstimator capacities;
+  private final HomePlanner homes;
   private final Provisioner provisioner;
   private final int minBrokerCount;
   private final int maxBrokerCount;
@@ -59,7 +61,9 @@ final class Autoscaler {
       DegradationDetector symptoms,
       LoadTracker loads,
       CapacityEstimator capacities,
+      HomePlanner homes,
       Provisioner provisioner) {
+    this.homes = homes;
     this.detector = detector;
     this.capacities = capacities;
     this.context = context;
@@ -80,16 +84,28 @@ final class Autoscaler {
     return desiredBrokerCount;
   }
 
+  List<String> listWarnings() {
+    List<Broker> retained = homes.listBrokersUpToLastHome();
+    Demand demand = recentDemands.peekFirst();
+    return demand == null || clampBrokerCount(retained.size()) <= demand.brokerCount()
+        ? List.of()
+        : List.of(
+            "The load needs %d brokers, but autoscaling keeps %d, because broker %d is the home of connected clients. Stop those clients for two minutes, or drain that broker."
+                .formatted(
+                    demand.brokerCount(),
+                    clampBrokerCount(retained.size()),
+                    retained.getLast().brokerId()));
+  }
+
   void reconcileBrokerCount() {
     long nowMs = context.getTimeMs();
     double demand =
         Math.max(
             loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude(),
-            Math.max(
-                capacities.computeBrokerDemand(),
-                new CoordinatorCapacity(context.getFleet(), context.getPartitions())
-                    .computeBrokerDemand()));
-    int demandWithHeadroom = clampBrokerCount(demand * SCALE_DOWN_HEADROOM);
+            capacities.computeBrokerDemand());
+    int coordinatorBrokerCount = homes.getCoordinatorBrokerCount();
+    int demandWithHeadroom =
+        clampBrokerCount(Math.max(demand * SCALE_DOWN_HEADROOM, coordinatorBrokerCount));
     recentDemands.removeIf(
         earlier ->
             earlier.brokerCount() <= demandWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
@@ -113,7 +129,9 @@ final class Autoscaler {
           Math.max(recentDemands.getFirst().brokerCount(), desiredBrokerCount - maxStepCount);
       nextStepTimeMs = nowMs + downDelayMs;
     }
-    desiredBrokerCount = Math.max(desiredBrokerCount, clampBrokerCount(demand));
+    int retainedCount = Math.max(coordinatorBrokerCount, homes.listBrokersUpToLastHome().size());
+    desiredBrokerCount =
+        Math.max(desiredBrokerCount, clampBrokerCount(Math.max(demand, retainedCount)));
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;

@@ -2,8 +2,6 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.PartitionTable;
 import io.tidelog.metadata.state.Placement;
@@ -22,7 +20,7 @@ import java.util.SplittableRandom;
 /**
  * Plans the moves that empty the draining WALs and minimize the sum of the targets' squared
  * normalized loads, each divided by its weight, by local search. That objective moves traffic away
- * from a hot partition.
+ * from a hot partition. {@link CoordinatorPlacement} moves the partitions of the internal topics.
  *
  * <p>Hot partitions are separated first. The next pass moves only from above the mean to below it
  * and fills one target at a time, so it needs few moves and few pairs of brokers. Later passes
@@ -37,13 +35,6 @@ final class BalancePlanner {
 
   /** The normalized difference between source and target that must remain after a move. */
   private static final double MIN_MARGIN = 0.01;
-
-  /**
-   * The multiple of an even share of an internal topic's partitions that a broker keeps. A move of
-   * one fails asynchronous offset commits and costs each member a heartbeat, so only the surplus is
-   * moved for balance.
-   */
-  private static final double COORDINATOR_SHARE_FACTOR = 1.5;
 
   /** The normalized rate from which a partition is hot. */
   private static final double HOT_RATE = 0.1;
@@ -81,13 +72,12 @@ final class BalancePlanner {
   private static final class Item {
     final long partitionId;
     final Load load;
-    final boolean internal;
+
     final WalLoad origin;
     WalLoad owner;
     int indexInOrigin;
 
-    Item(long partitionId, Load load, boolean internal, WalLoad origin) {
-      this.internal = internal;
+    Item(long partitionId, Load load, WalLoad origin) {
       this.partitionId = partitionId;
       this.load = load;
       this.origin = origin;
@@ -104,7 +94,7 @@ final class BalancePlanner {
   private final Map<Long, Load> initialLoadsByWalEpoch = new HashMap<>();
   private final List<Item> items = new ArrayList<>();
   private final List<Move> moves = new ArrayList<>();
-  private final Map<Integer, Integer> keptCountByTopicNumber = new HashMap<>();
+
   private final Scope scope;
   private Load mean = Load.ZERO;
   private WalLoad fillingTarget;
@@ -128,11 +118,6 @@ final class BalancePlanner {
     fillingTarget = targets.getFirst();
     drainingWalEpochs.forEach(walEpoch -> unreadWals.add(new WalLoad(walEpoch, 1, 0)));
     unreadWals.addAll(targets);
-    for (Topic topic : context.listInternalTopics()) {
-      keptCountByTopicNumber.put(
-          topic.topicNumber(),
-          (int) Math.ceil(COORDINATOR_SHARE_FACTOR * topic.partitionCount() / targets.size()));
-    }
   }
 
   /** Does a bounded amount of work, and returns whether the plan is complete. */
@@ -204,22 +189,22 @@ final class BalancePlanner {
     PartitionTable partitions = context.getPartitions();
     boolean draining = drainingWalEpochs.contains(wal.walEpoch);
     int firstIndex = items.size();
-    Map<Integer, Integer> remainingKeptCounts = new HashMap<>(keptCountByTopicNumber);
+
     Load meanSparseLoad = computeMeanSparseLoad(wal);
     for (Long partitionId : partitions.getOwnedIds(wal.walEpoch)) {
       Load estimate = loads.getPartitionLoad(partitionId);
+      if (context.isInternalPartition(partitionId)) {
+        wal.load = wal.load.addLoad(estimate.withPartitions(0).divideByUnit(unit));
+        continue;
+      }
       Load load = (isSparse(estimate) ? meanSparseLoad : estimate).divideByUnit(unit);
       wal.load = wal.load.addLoad(load);
       wal.hotLoad += getHotRate(load);
-      Integer remainingKeptCount =
-          remainingKeptCounts.computeIfPresent(
-              PartitionIds.getTopicNumber(partitionId), (_, count) -> count - 1);
-      boolean kept = remainingKeptCount != null && remainingKeptCount >= 0;
+
       if (draining
           || (scope != Scope.DRAIN_ONLY
-              && !kept
               && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
-        items.add(new Item(partitionId, load, context.isInternalPartition(partitionId), wal));
+        items.add(new Item(partitionId, load, wal));
       }
     }
     // A sample in id order would move whole topics, and with them a skewed share of the traffic.
@@ -240,6 +225,7 @@ final class BalancePlanner {
   private Load computeMeanSparseLoad(WalLoad wal) {
     Load total =
         context.getPartitions().getOwnedIds(wal.walEpoch).stream()
+            .filter(partitionId -> !context.isInternalPartition(partitionId))
             .map(loads::getPartitionLoad)
             .filter(this::isSparse)
             .reduce(Load.ZERO, Load::addLoad);
@@ -258,7 +244,7 @@ final class BalancePlanner {
   private void separateHotItem(Item item) {
     double rate = getHotRate(item.load);
     if (rate > 0 && item.owner.hotLoad > MAX_HOT_LOAD * item.owner.weight) {
-      WalLoad target = Placement.chooseTarget(targets, item.internal, wal -> wal.hotLoad + rate);
+      WalLoad target = Placement.chooseTarget(targets, false, wal -> wal.hotLoad + rate);
       if (target != null
           && item.owner.hotLoad / item.owner.weight - (target.hotLoad + rate) / target.weight
               > HOT_RATE) {
@@ -280,8 +266,8 @@ final class BalancePlanner {
     }
     if (draining || getExcess(item.owner).computeProduct(item.load) > halfSquare) {
       if (-getExcess(fillingTarget).computeProduct(item.load) <= halfSquare
-          || !fillingTarget.canTakePartition(item.internal)) {
-        WalLoad target = WalLoad.chooseBestFit(targets, item.load, item.internal);
+          || !fillingTarget.canTakePartition(false)) {
+        WalLoad target = WalLoad.chooseBestFit(targets, item.load);
         if (target == null) {
           return;
         }
@@ -296,7 +282,7 @@ final class BalancePlanner {
   /** Prefers a target that the source has already, because each pair needs its own transfer. */
   private void improvePlacement(Item item) {
     for (List<WalLoad> candidates : List.of(item.origin.receivers, targets)) {
-      WalLoad target = WalLoad.chooseBestFit(candidates, item.load, item.internal);
+      WalLoad target = WalLoad.chooseBestFit(candidates, item.load);
       if (target != null && hasClearGain(item, target)) {
         moveItem(item, target);
         return;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class Balancer {
   private static final long FILL_DELAY_MS = 2_000;
 
   private static final long FILL_INTERVAL_MS = 1_000;
+  private static final long COORDINATOR_PLAN_INTERVAL_MS = 5_000;
 
   /** The wait ends earlier if the targets have not changed for this time. */
   private static final long JOIN_TIMEOUT_MS = 5_000;
@@ -57,6 +59,7 @@ final class Balancer {
   private final MoveQueue queue;
   private final CapacityEstimator capacities;
   private final ImbalanceDetector imbalances;
+  private final HomePlanner homes;
   private final boolean enabled;
   private Map<Long, Double> knownWeightsByWalEpoch = Map.of();
   private boolean planning;
@@ -71,6 +74,7 @@ final class Balancer {
   private long lastTargetChangeTimeMs;
   private int activeBrokerCount;
   private long nextFillTimeMs;
+  private long nextCoordinatorPlanTimeMs;
   private long imbalanceDeadlineMs = NEVER;
 
   Balancer(
@@ -79,7 +83,9 @@ final class Balancer {
       LoadTracker loads,
       AttemptMonitor attempts,
       MoveQueue queue,
-      CapacityEstimator capacities) {
+      CapacityEstimator capacities,
+      HomePlanner homes) {
+    this.homes = homes;
     this.context = context;
     this.detector = detector;
     this.loads = loads;
@@ -119,6 +125,9 @@ final class Balancer {
       if (targetChangeTimeMs != NEVER && nowMs >= nextFillTimeMs) {
         nextFillTimeMs = nowMs + FILL_INTERVAL_MS;
         fillEmptyTargets(targetWals);
+      } else if (balancing && nowMs >= nextCoordinatorPlanTimeMs) {
+        nextCoordinatorPlanTimeMs = nowMs + COORDINATOR_PLAN_INTERVAL_MS;
+        correctCoordinators(targets);
       }
       return;
     }
@@ -138,8 +147,31 @@ final class Balancer {
             targets,
             draining,
             balancing ? balancingScope : BalancePlanner.Scope.DRAIN_ONLY),
+        planCoordinatorDrains(draining, targets),
         draining,
         imbalance);
+  }
+
+  /** Waits for joining brokers, which may be the ones that should have the coordinators. */
+  private void correctCoordinators(List<WalLoad> targets) {
+    if (context.getTimeMs() - lastTargetChangeTimeMs >= JOIN_TIMEOUT_MS) {
+      List<Move> moves = new CoordinatorPlacement(context, homes, targets).planCorrections();
+      if (!moves.isEmpty()) {
+        LOG.info("Planned moveCount={} for the coordinators", moves.size());
+        queue.replacePlannedMoves(moves);
+      }
+    }
+  }
+
+  private List<Move> planCoordinatorDrains(List<Long> draining, List<WalLoad> targets) {
+    var placement = new CoordinatorPlacement(context, homes, targets);
+    List<Move> moves = new ArrayList<>();
+    for (long source : draining) {
+      for (long partitionId : context.getInternalIdsByWalEpoch().getOrDefault(source, List.of())) {
+        moves.add(new Move(partitionId, source, placement.assignTarget(partitionId).walEpoch));
+      }
+    }
+    return moves;
   }
 
   /** Overlaps a growth's moves with the attachments of the brokers that are still joining. */
@@ -157,6 +189,7 @@ final class Balancer {
       runPlanner(
           new BalancePlanner(
               context, loads, targets, List.of(), BalancePlanner.Scope.EMPTY_TARGETS),
+          List.of(),
           List.of(),
           null);
     }
@@ -225,18 +258,19 @@ final class Balancer {
 
   private void runPlanner(
       BalancePlanner planner,
+      List<Move> coordinatorMoves,
       List<Long> draining,
       ImbalanceDetector.@Nullable Imbalance imbalance) {
     if (!planner.runStep()) {
       // The delay lets the event loop poll its sockets between steps.
-      context.scheduleMs(1, () -> runPlanner(planner, draining, imbalance));
+      context.scheduleMs(1, () -> runPlanner(planner, coordinatorMoves, draining, imbalance));
       return;
     }
     planning = false;
     List<Move> moves =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions())
             .fitMoves(
-                planner.getMoves(),
+                Stream.concat(coordinatorMoves.stream(), planner.getMoves().stream()).toList(),
                 context.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList());
     if (!moves.isEmpty()
         && (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE)) {

@@ -89,6 +89,7 @@ final class ImbalanceDetector {
   private Load getReportedLoad(WalLoad target) {
     Wal wal = requireNonNull(context.getFleet().findWal(target.walEpoch));
     LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
-    return (report == null ? Load.ZERO : report.load()).withPartitions(context.getOwnedCount(wal));
+    return (report == null ? Load.ZERO : report.load())
+        .withPartitions(context.getUserPartitionCount(target.walEpoch));
   }
 }

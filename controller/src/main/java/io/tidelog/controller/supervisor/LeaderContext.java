@@ -2,6 +2,7 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
@@ -12,6 +13,7 @@ import io.tidelog.metadata.state.PartitionTable;
 import io.tidelog.metadata.state.Placement;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,8 @@ final class LeaderContext {
   private boolean reconciliationRequested;
   private long lastSubmitFailureTimeMs = Long.MIN_VALUE;
   private boolean closed;
+  private Map<Long, List<Long>> internalIdsByWalEpoch = Map.of();
+  private long internalIdsVersion;
 
   LeaderContext(
       Settings settings,
@@ -69,6 +73,24 @@ final class LeaderContext {
 
   int getOwnedCount(Wal wal) {
     return getPartitions().getOwnedIds(wal.walEpoch()).size();
+  }
+
+  /** Returns how many partitions a WAL owns, without those of the internal topics. */
+  int getUserPartitionCount(long walEpoch) {
+    return getPartitions().getOwnedIds(walEpoch).size()
+        - getInternalIdsByWalEpoch().getOrDefault(walEpoch, List.of()).size();
+  }
+
+  Map<Long, List<Long>> getInternalIdsByWalEpoch() {
+    if (internalIdsVersion != state.getVersion()) {
+      internalIdsVersion = state.getVersion();
+      internalIdsByWalEpoch = state.groupInternalIdsByWalEpoch();
+    }
+    return internalIdsByWalEpoch;
+  }
+
+  Homes getHomes() {
+    return state.getHomes();
   }
 
   boolean isInternalPartition(long partitionId) {

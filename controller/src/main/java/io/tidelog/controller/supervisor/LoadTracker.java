@@ -5,7 +5,9 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.PartitionLoad;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
@@ -63,7 +65,8 @@ final class LoadTracker {
       long walUsedBytes,
       Load load,
       BrokerHealth health,
-      List<Long> unloadedHolderEpochs) {}
+      List<Long> unloadedHolderEpochs,
+      HomeLoad homeLoad) {}
 
   /** The mean size of the state of the {@code partitionCount} partitions that a WAL had. */
   record StateReport(long meanBytes, int partitionCount) {}
@@ -111,7 +114,8 @@ final class LoadTracker {
             report.walUsedBytes(),
             total,
             report.health(),
-            report.unloadedHolderEpochs()));
+            report.unloadedHolderEpochs(),
+            report.homeLoad()));
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         updateEstimates(wal.walEpoch(), samples);
@@ -165,18 +169,19 @@ final class LoadTracker {
     return activities;
   }
 
-  /** Returns the WAL's rates as of its last report, and its current partition count. */
+  /** Returns the WAL's rates as of its last report, and its current count of user partitions. */
   Load getWalLoad(long walEpoch) {
     return loadsByWalEpoch
         .getOrDefault(walEpoch, Load.ZERO)
-        .withPartitions(context.getPartitions().getOwnedIds(walEpoch).size());
+        .withPartitions(context.getUserPartitionCount(walEpoch));
   }
 
-  /** Returns the load of all partitions. */
+  /** Returns the rates of all partitions, and the count of user partitions. */
   Load getTotalLoad() {
+    int internalCount = context.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum();
     return estimateSum
         .raiseTo(Load.ZERO)
-        .withPartitions(context.getPartitions().getPartitionCount());
+        .withPartitions(context.getPartitions().getPartitionCount() - internalCount);
   }
 
   /** Returns the load that one broker should carry. */

@@ -50,6 +50,7 @@ public final class Supervisor implements AutoCloseable {
   private final VolumeDriver volumeDriver;
   private final VolumeAuditor volumeAuditor;
   private final MoveQueue moveQueue;
+  private final HomePlanner homes;
   private final Balancer balancer;
   private final Autoscaler autoscaler;
   private final TopicDeletionMonitor deletions;
@@ -86,7 +87,9 @@ public final class Supervisor implements AutoCloseable {
     attempts = new AttemptMonitor(context, events);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
-    takeovers = new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities);
+    homes = new HomePlanner(context, loads);
+    takeovers =
+        new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities, homes);
     recoveries = new RecoveryManager(context, detector, loads, takeovers);
     var slowServices = new SlowVolumeServices(context, volumeManager);
     stalls = new StallReports(context);
@@ -102,11 +105,11 @@ public final class Supervisor implements AutoCloseable {
             context, detector, volumeDriver, new StandbyZones(context, volumeManager.isZonal()));
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
-    balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities);
+    balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes);
     deletions = new TopicDeletionMonitor(context);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
-    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, provisioner);
+    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);
   }
 
   /** {@code mayRecoverLostWal} returns false for a walEpoch whose loss awaits a backup. */
@@ -229,6 +232,7 @@ public final class Supervisor implements AutoCloseable {
       loads.removeObsoleteEntries();
       coordinatorStates.recordChanges();
       capacities.updateEstimates();
+      homes.reconcileHomes();
       autoscaler.reconcileBrokerCount();
       context.metrics.publishStatus(describeCluster());
     }
@@ -279,6 +283,7 @@ public final class Supervisor implements AutoCloseable {
                 uploads.listWarnings(),
                 networkCuts.listWarnings(),
                 stateRings.listWarnings(),
+                autoscaler.listWarnings(),
                 status.warnings())
             .flatMap(List::stream)
             .toList());

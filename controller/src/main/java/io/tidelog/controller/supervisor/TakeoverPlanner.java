@@ -3,7 +3,6 @@ package io.tidelog.controller.supervisor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
@@ -16,12 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Spreads the partitions of RETIRED and REVOKED WALs over all targets at once. They are not
@@ -46,7 +41,7 @@ final class TakeoverPlanner {
 
   private record SourceKey(long walEpoch) {}
 
-  private record Candidate(long partitionId, Load load, boolean internal) {}
+  private record Candidate(long partitionId, Load load) {}
 
   private final LeaderContext context;
   private final FailureDetector detector;
@@ -54,6 +49,7 @@ final class TakeoverPlanner {
   private final LoadTracker loads;
   private final AttemptMonitor attempts;
   private final CapacityEstimator capacities;
+  private final HomePlanner homes;
   private final RestartedWriters restartedWriters = new RestartedWriters();
 
   /** Since when each WAL has had partitions for which its plans found no target. */
@@ -70,7 +66,9 @@ final class TakeoverPlanner {
       DegradationDetector symptoms,
       LoadTracker loads,
       AttemptMonitor attempts,
-      CapacityEstimator capacities) {
+      CapacityEstimator capacities,
+      HomePlanner homes) {
+    this.homes = homes;
     this.capacities = capacities;
     this.context = context;
     this.detector = detector;
@@ -198,10 +196,23 @@ final class TakeoverPlanner {
     // One candidate more than fits shows that the WAL has unplaced partitions.
     List<Candidate> candidates =
         listCandidates(source, unit, Math.min(MAX_ATTEMPT_COUNT, freeCount + 1));
-    List<Move> moves = new ArrayList<>(candidates.size());
+    List<Long> internalIds =
+        context.getInternalIdsByWalEpoch().getOrDefault(source.walEpoch(), List.of()).stream()
+            .filter(this::hasNoAttempt)
+            .toList();
+    List<Move> moves = new ArrayList<>(internalIds.size() + candidates.size());
+    if (!targets.isEmpty() && !internalIds.isEmpty()) {
+      var placement = new CoordinatorPlacement(context, homes, targetsByRank.iterator().next());
+      for (long partitionId : internalIds) {
+        WalLoad target = placement.assignTarget(partitionId);
+        target.addPartition(
+            loads.getPartitionLoad(partitionId).withPartitions(0).divideByUnit(unit));
+        moves.add(new Move(partitionId, source.walEpoch(), target.walEpoch));
+      }
+    }
     for (Candidate candidate : candidates) {
       for (List<WalLoad> rankTargets : targetsByRank) {
-        WalLoad target = WalLoad.chooseBestFit(rankTargets, candidate.load(), candidate.internal());
+        WalLoad target = WalLoad.chooseBestFit(rankTargets, candidate.load());
         if (target != null) {
           target.addPartition(candidate.load());
           moves.add(new Move(candidate.partitionId(), source.walEpoch(), target.walEpoch));
@@ -212,7 +223,7 @@ final class TakeoverPlanner {
     moves =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions())
             .fitMoves(moves, targets.stream().map(target -> target.walEpoch).toList());
-    if (moves.size() < candidates.size()) {
+    if (moves.size() < internalIds.size() + candidates.size()) {
       unplacedTimeMsByWalEpoch.putIfAbsent(source.walEpoch(), context.getTimeMs());
     } else {
       unplacedTimeMsByWalEpoch.remove(source.walEpoch());
@@ -220,35 +231,19 @@ final class TakeoverPlanner {
     return moves;
   }
 
-  /**
-   * Returns the internal and {@code maxUserCount} other partitions without an attempt, heaviest
-   * first.
-   */
-  private List<Candidate> listCandidates(Wal source, Load unit, long maxUserCount) {
-    PartitionTable partitions = context.getPartitions();
-    Set<Long> ownedIds = partitions.getOwnedIds(source.walEpoch());
-    Predicate<Long> hasNoAttempt =
-        partitionId -> partitions.getPartition(partitionId).attempt() == null;
-    Stream<Long> internalIds =
-        context.listInternalTopics().stream()
-            .flatMap(
-                topic ->
-                    IntStream.range(0, topic.partitionCount())
-                        .mapToObj(index -> PartitionIds.of(topic.topicNumber(), index)))
-            .filter(ownedIds::contains)
-            .filter(hasNoAttempt);
-    Stream<Long> userIds =
-        ownedIds.stream()
-            .filter(hasNoAttempt)
-            .filter(partitionId -> !context.isInternalPartition(partitionId))
-            .limit(maxUserCount);
-    return Stream.concat(internalIds, userIds)
+  private boolean hasNoAttempt(long partitionId) {
+    return context.getPartitions().getPartition(partitionId).attempt() == null;
+  }
+
+  /** Returns up to {@code maxCount} user partitions without an attempt, heaviest first. */
+  private List<Candidate> listCandidates(Wal source, Load unit, long maxCount) {
+    return context.getPartitions().getOwnedIds(source.walEpoch()).stream()
+        .filter(this::hasNoAttempt)
+        .filter(partitionId -> !context.isInternalPartition(partitionId))
+        .limit(maxCount)
         .map(
             partitionId ->
-                new Candidate(
-                    partitionId,
-                    loads.getPartitionLoad(partitionId).divideByUnit(unit),
-                    context.isInternalPartition(partitionId)))
+                new Candidate(partitionId, loads.getPartitionLoad(partitionId).divideByUnit(unit)))
         .sorted(
             Comparator.comparingDouble(
                 candidate -> -candidate.load().computeProduct(candidate.load())))

@@ -19,12 +19,11 @@ final class WalLoad extends Placement.Target {
     super(walEpoch, weight, freeCount);
   }
 
-  /** Returns the target where a partition adds least to the sum of load² / weight, or null. */
-  static @Nullable WalLoad chooseBestFit(
-      List<WalLoad> targets, Load partitionLoad, boolean internal) {
+  /** Returns the target where a user partition adds least to the sum of load² / weight, or null. */
+  static @Nullable WalLoad chooseBestFit(List<WalLoad> targets, Load partitionLoad) {
     double halfSquare = partitionLoad.computeProduct(partitionLoad) / 2;
     return Placement.chooseTarget(
-        targets, internal, target -> target.load.computeProduct(partitionLoad) + halfSquare);
+        targets, false, target -> target.load.computeProduct(partitionLoad) + halfSquare);
   }
 
   void addPartition(Load partitionLoad) {

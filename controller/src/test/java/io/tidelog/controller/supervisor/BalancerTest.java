@@ -85,11 +85,11 @@ class BalancerTest {
     var fleet = new SimulatedFleet(1, 3, Map.of());
     List<Long> evenIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50, 0, 1, 2);
     List<Long> surplusIds = fleet.createTopic(Topic.TRANSACTION_STATE, 50, 0);
-    fleet.createTopic(150, 0);
+    List<Long> userIds = fleet.createTopic(150, 0);
     List<Integer> ownerIds = evenIds.stream().map(fleet::getOwnerId).toList();
 
     fleet.scheduler.runFor(60_000);
-    assertTrue(fleet.getPartitionCount(0) < 92);
+    assertEquals(50, userIds.stream().filter(id -> fleet.getOwnerId(id) == 0).count());
     assertEquals(ownerIds, evenIds.stream().map(fleet::getOwnerId).toList());
     assertTrue(surplusIds.stream().anyMatch(id -> fleet.getOwnerId(id) != 0));
   }

@@ -4,6 +4,8 @@ import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.CoordinatorState;
+import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Tail;
@@ -33,6 +35,8 @@ final class SimulatedBroker {
   final int brokerId;
   boolean paused;
   boolean warmingUp;
+  HomeLoad homeLoad = HomeLoad.EMPTY;
+  CoordinatorState coordinatorState = CoordinatorState.EMPTY;
   boolean cutOffFromController;
 
   /** Whether it never completes a recovery or a handoff, although it sends heartbeats. */
@@ -212,7 +216,12 @@ final class SimulatedBroker {
                 .map(peer -> peer.brokerId)
                 .collect(Collectors.toSet()),
             requestCount,
-            fleet.uploadsFailing));
+            fleet.uploadsFailing),
+        coordinatorState,
+        0,
+        List.of(),
+        0,
+        homeLoad);
   }
 
   private Map<Integer, Integer> measureClientRoundTrips() {

@@ -6,6 +6,7 @@ import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClockQuery;
@@ -21,6 +22,7 @@ import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,10 @@ public final class ClusterState {
     return tables.topics.findTopicById(topicId);
   }
 
+  public Homes getHomes() {
+    return Homes.readEntry(tables.topics.getEntries());
+  }
+
   /** Returns the topics whose deletion has begun. */
   public List<Topic> listDeletingTopics() {
     return tables.topics.getTopics().stream().filter(Topic::isDeleting).toList();
@@ -77,6 +83,11 @@ public final class ClusterState {
   /** Returns the topics whose partitions have the group and transaction coordinators. */
   public List<Topic> listInternalTopics() {
     return tables.topics.listInternalTopics();
+  }
+
+  /** Returns the partitions of the internal topics by their owner. */
+  public Map<Long, List<Long>> groupInternalIdsByWalEpoch() {
+    return tables.groupInternalIdsByWalEpoch();
   }
 
   public boolean isInternalPartition(long partitionId) {

@@ -10,14 +10,21 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** The capacity rules for the state of the internal partitions, which a move takes along. */
 public final class CoordinatorCapacity {
+  /**
+   * A broker's state stops growing at half of its capacity, and is near that from this fraction.
+   */
+  private static final double NEAR_LIMIT_FRACTION = 0.4;
+
   private final FleetTable fleet;
   private final PartitionTable partitions;
   private final CoordinatorState state;
+
+  /** Includes the moves that this instance has fitted or recorded. */
+  private final Map<Long, Long> freeBytesByWalEpoch = new HashMap<>();
 
   /** The result is valid until the next command. */
   public CoordinatorCapacity(FleetTable fleet, PartitionTable partitions) {
@@ -60,9 +67,7 @@ public final class CoordinatorCapacity {
    * targetWalEpochs} that has the most. Omits a move that fits nowhere.
    */
   public List<Move> fitMoves(List<Move> moves, List<Long> targetWalEpochs) {
-    Map<Long, Long> freeBytesByWalEpoch = new HashMap<>();
-    ToLongFunction<Long> getFreeBytes =
-        walEpoch -> freeBytesByWalEpoch.computeIfAbsent(walEpoch, this::computeFreeBytes);
+
     List<Move> fitted = new ArrayList<>(moves.size());
     for (Move move : moves) {
       Long sizeBytes = state.sizeBytesByPartitionId().get(move.partitionId());
@@ -71,14 +76,14 @@ public final class CoordinatorCapacity {
         continue;
       }
       long target = move.targetWalEpoch();
-      if (getFreeBytes.applyAsLong(target) < sizeBytes) {
+      if (getFreeBytes(target) < sizeBytes) {
         target =
             targetWalEpochs.stream()
                 .filter(walEpoch -> walEpoch != move.sourceWalEpoch())
-                .max(Comparator.comparingLong(getFreeBytes))
+                .max(Comparator.comparingLong(this::getFreeBytes))
                 .orElse(target);
       }
-      if (getFreeBytes.applyAsLong(target) >= sizeBytes) {
+      if (getFreeBytes(target) >= sizeBytes) {
         freeBytesByWalEpoch.merge(target, -sizeBytes, Long::sum);
         fitted.add(new Move(move.partitionId(), move.sourceWalEpoch(), target));
       }
@@ -92,9 +97,49 @@ public final class CoordinatorCapacity {
     return sizeBytes == null || computeFreeBytes(move.targetWalEpoch()) >= sizeBytes;
   }
 
-  private long computeFreeBytes(long walEpoch) {
+  /** Returns whether the state of the target can still grow after {@code move}. */
+  public boolean leavesHeadroom(Move move) {
+    return getHeadroomBytes(move.targetWalEpoch()) >= getSizeBytes(move);
+  }
+
+  /** Returns whether the source is near its limit, and the target stays further from its own. */
+  public boolean relievesSource(Move move) {
+    long sizeBytes = getSizeBytes(move);
+    long sourceHeadroomBytes = getHeadroomBytes(move.sourceWalEpoch());
+    return sizeBytes > 0
+        && sourceHeadroomBytes < 0
+        && getHeadroomBytes(move.targetWalEpoch()) - sizeBytes > sourceHeadroomBytes
+        && getFreeBytes(move.targetWalEpoch()) >= sizeBytes;
+  }
+
+  /** Makes the later results of this instance assume {@code move}. */
+  public void recordMove(Move move) {
+    freeBytesByWalEpoch.put(
+        move.sourceWalEpoch(), getFreeBytes(move.sourceWalEpoch()) + getSizeBytes(move));
+    freeBytesByWalEpoch.put(
+        move.targetWalEpoch(), getFreeBytes(move.targetWalEpoch()) - getSizeBytes(move));
+  }
+
+  private long getSizeBytes(Move move) {
+    return state.sizeBytesByPartitionId().getOrDefault(move.partitionId(), 0L);
+  }
+
+  private long getHeadroomBytes(long walEpoch) {
+    return getFreeBytes(walEpoch)
+        - (long) ((1 - NEAR_LIMIT_FRACTION) * (double) getHolderCapacityBytes(walEpoch));
+  }
+
+  private long getFreeBytes(long walEpoch) {
+    return freeBytesByWalEpoch.computeIfAbsent(walEpoch, this::computeFreeBytes);
+  }
+
+  private long getHolderCapacityBytes(long walEpoch) {
     Wal wal = fleet.findWal(walEpoch);
-    long freeBytes = wal == null ? 0 : getCapacityBytes(wal.holderBrokerId());
+    return wal == null ? 0 : getCapacityBytes(wal.holderBrokerId());
+  }
+
+  private long computeFreeBytes(long walEpoch) {
+    long freeBytes = getHolderCapacityBytes(walEpoch);
     for (Map.Entry<Long, Long> entry : state.sizeBytesByPartitionId().entrySet()) {
       if (partitions.getOwnedIds(walEpoch).contains(entry.getKey())
           || partitions.getIncomingIds(walEpoch).contains(entry.getKey())) {

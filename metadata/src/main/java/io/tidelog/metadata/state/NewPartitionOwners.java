@@ -3,6 +3,8 @@ package io.tidelog.metadata.state;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -35,9 +37,17 @@ final class NewPartitionOwners {
   static List<Long> chooseOwners(
       Tables tables, int count, List<Integer> preferredBrokerIds, boolean internal) {
     Map<Integer, Candidate> candidatesByBrokerId = new LinkedHashMap<>();
+    Map<Long, List<Long>> ignoredIds =
+        ActiveFeatureLevel.getLevel(tables.topics.getEntries())
+                >= FeatureLevel.USER_PARTITION_COUNTS
+            ? tables.groupInternalIdsByWalEpoch()
+            : Map.of();
     tables.fleet.getTargetWals().stream()
         .sorted(
-            Comparator.comparingInt(wal -> tables.partitions.getOwnedIds(wal.walEpoch()).size()))
+            Comparator.comparingInt(
+                wal ->
+                    tables.partitions.getOwnedIds(wal.walEpoch()).size()
+                        - ignoredIds.getOrDefault(wal.walEpoch(), List.of()).size()))
         .forEach(wal -> candidatesByBrokerId.put(wal.holderBrokerId(), new Candidate(tables, wal)));
     List<Candidate> candidates = List.copyOf(candidatesByBrokerId.values());
     requireCondition(!candidates.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");

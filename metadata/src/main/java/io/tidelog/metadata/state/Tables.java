@@ -13,6 +13,9 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,5 +88,16 @@ final class Tables implements HistoryHost {
   @Override
   public void advanceLogStartOffset(long partitionId, long offset) {
     partitions.raiseLogStartOffset(partitionId, offset);
+  }
+
+  Map<Long, List<Long>> groupInternalIdsByWalEpoch() {
+    return topics.listInternalTopics().stream()
+        .flatMap(topic -> getRows(topic).stream())
+        .map(PartitionTable.Row::partition)
+        .collect(
+            Collectors.groupingBy(
+                Partition::walEpoch,
+                TreeMap::new,
+                Collectors.mapping(Partition::partitionId, Collectors.toList())));
   }
 }

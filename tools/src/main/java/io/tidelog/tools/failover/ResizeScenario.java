@@ -2,6 +2,7 @@ package io.tidelog.tools.failover;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -46,6 +47,7 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
 
   private static void resizeFleet(
       ClusterHarness harness, int brokerCount, String name, Figures figures) {
+    Map<Integer, Long> internalCounts = countInternalPartitions(harness.getAdmin().fetchView());
     long startTimeNs = System.nanoTime();
     harness.getCluster().scaleBrokers(brokerCount);
     figures.addFigure(name + ": `scale` returns, s", (System.nanoTime() - startTimeNs) / 1e9);
@@ -58,7 +60,11 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
         window.removeFirst();
       }
       partitionDeviation =
-          computeDeviation(List.of(window.getFirst()), BrokerStatus::partitionCount);
+          computeDeviation(
+              List.of(window.getFirst()),
+              status ->
+                  status.partitionCount()
+                      - internalCounts.getOrDefault(status.broker().brokerId(), 0L));
       byteDeviation = computeDeviation(window, BrokerStatus::bytesInPerSecond);
       Polling.sleepFor(Duration.ofSeconds(1));
     } while (window.size() < WINDOW_SECONDS
@@ -70,6 +76,14 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
     figures.addFigure(
         name + ": deviation of batches, %",
         100 * computeDeviation(window, BrokerStatus::batchesPerSecond));
+  }
+
+  /** Returns the counts by broker id. A resize does not move these partitions. */
+  private static Map<Integer, Long> countInternalPartitions(ClusterView view) {
+    return view.topicsByNumber().values().stream()
+        .filter(topic -> topic.topic().isInternal())
+        .flatMap(topic -> topic.partitions().stream())
+        .collect(Collectors.groupingBy(view::getLeaderId, Collectors.counting()));
   }
 
   private static Sample sampleBrokers(ClusterHarness harness) {
