@@ -50,7 +50,8 @@ final class NodeSelector {
    * counter.
    */
   synchronized int selectNodeIndex(String clientToken, VolumePlacement placement) {
-    List<Integer> availableIndexes =
+    if (placement.requiredServiceId() != null) { return Integer.parseInt(placement.requiredServiceId()); }
+List<Integer> availableIndexes =
         preferNodes(
             IntStream.range(0, nodeCount).boxed().toList(),
             serviceId -> availabilityByServiceId.getOrDefault(serviceId, true));
@@ -84,7 +85,15 @@ final class NodeSelector {
     return nodeIndex;
   }
 
-  synchronized void setAvailable(int nodeIndex, boolean available) {
+  Map<String, String> getZoneByServiceId() {
+    Map<String, String> zoneByServiceId = new LinkedHashMap<>();
+    for (int index = 0; index < nodeCount; index++) {
+      zoneByServiceId.put(String.valueOf(index), zones.isEmpty() ? "" : zones.get(index));
+    }
+    return zoneByServiceId;
+  }
+
+synchronized void setAvailable(int nodeIndex, boolean available) {
     availabilityByServiceId.put(String.valueOf(nodeIndex), available);
   }
 

@@ -25,7 +25,10 @@ public final class FeatureLevel {
   /** A broker may forward a client's requests to another broker. */
   public static final int REQUEST_FORWARDING = 2;
 
-  private FeatureLevel() {}
+  /** A WAL may have several volumes, and a broker a second writable WAL. */
+  public static final int REPLICATED_WAL = 2;
+
+private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */
   public static int getSupportedLevel() {

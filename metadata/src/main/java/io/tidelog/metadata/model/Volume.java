@@ -1,5 +1,8 @@
 package io.tidelog.metadata.model;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
+
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param volumeNumber never reused; the client token of the create call is derived from it
  * @param volumeId null until the volume has been created
  * @param writerHostId the host whose broker writes, or will write, the WAL
+ * @param location null if the back end chooses the service
  */
 public record Volume(
     long volumeNumber,
@@ -19,7 +23,11 @@ public record Volume(
     long capacityBytes,
     String writerHostId,
     Phase phase,
-    Map<String, Attachment> attachments) {
+    Map<String, Attachment> attachments, @Nullable Location location) {
+  /** The volume service that the leader has chosen for a replica. */
+  @Since(FeatureLevel.REPLICATED_WAL)
+  public record Location(String serviceId) {}
+
   /** The life cycle of a volume. It only advances. */
   public enum Phase {
     SPARE,
@@ -44,6 +52,14 @@ public record Volume(
   }
 
   public Volume withPhase(Phase newPhase) {
-    return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, newPhase, attachments);
+    return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, newPhase, attachments, location);
+  }
+
+  public Volume withVolumeId(String newVolumeId) {
+    return new Volume(volumeNumber, newVolumeId, capacityBytes, writerHostId, phase, attachments, location);
+  }
+
+  public Volume withAttachments(Map<String, Attachment> newAttachments) {
+    return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, phase, newAttachments, location);
   }
 }

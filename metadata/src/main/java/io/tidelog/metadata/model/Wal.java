@@ -1,13 +1,24 @@
 package io.tidelog.metadata.model;
 
+import java.util.Set;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import io.tidelog.common.codec.Since;
+
+import io.tidelog.common.codec.FeatureLevel;
+
 /**
- * A WAL. It has a volume of its own, which is deleted with it and never reused.
+ * A WAL. It has volumes of its own, which are deleted with it and never reused.
  *
+ * @param volumeId the first volume. All replicas derive their checksum seeds from this id
  * @param holderBrokerId the writer, or once revoked the recoverer or {@link Broker#NO_BROKER}
  * @param holderEpoch the holder's reservation key and commit epoch; walEpoch for the writer
  * @param endPosition the end that the first recoverer committed, or {@link #UNKNOWN_END}
  * @param followerEpoch the brokerEpoch of the standby that follows the state ring, or {@link
  *     #NO_FOLLOWER}
+ * @param replicas null for a WAL that was assigned below {@link FeatureLevel#REPLICATED_WAL}
  */
 public record Wal(
     long walEpoch,
@@ -17,11 +28,12 @@ public record Wal(
     int holderBrokerId,
     long holderEpoch,
     long endPosition,
-    long followerEpoch) {
-  public static final long UNKNOWN_END = -1;
+    long followerEpoch,
+ @Nullable Replicas replicas) {
+ public static final long UNKNOWN_END = -1;
   public static final long NO_FOLLOWER = 0;
 
-  /** The endPosition of a WAL whose volume an operator has declared lost. */
+  /** The endPosition of a WAL that an operator has abandoned. */
   public static final long LOST_END = -2;
 
   /** The offsets that the open tail of a lost WAL spans, so that none is assigned twice. */
@@ -31,7 +43,7 @@ public record Wal(
   public enum Phase {
     /** Granted to its writer, which has not yet reserved the volume. */
     ASSIGNED,
-    /** Accepts appends and handoffs. A broker has at most one WAL that is ASSIGNED or OPEN. */
+    /** Accepts appends and handoffs. A broker has one WAL that is ASSIGNED or OPEN, or two while the older one hands off to its successor. */
     OPEN,
     /** Its writer has stopped writing, hands off at its confirmed end and uploads its tails. */
     RETIRED,
@@ -39,36 +51,73 @@ public record Wal(
     REVOKED
   }
 
-  /** Creates a WAL without a follower. */
-  public Wal(
-      long walEpoch,
-      String volumeId,
-      long capacityBytes,
-      Phase phase,
-      int holderBrokerId,
-      long holderEpoch,
-      long endPosition) {
-    this(
-        walEpoch,
-        volumeId,
-        capacityBytes,
-        phase,
-        holderBrokerId,
-        holderEpoch,
-        endPosition,
-        NO_FOLLOWER);
+  /**
+   * The volumes to which the writer sends each frame.
+   *
+   * @param droppedVolumeIds those known to receive no more frames. Only a hint, since the writer does not wait until a drop is recorded
+   * @param lostVolumeIds those whose contents an operator has declared permanently lost
+   */
+  @Since(FeatureLevel.REPLICATED_WAL)
+  public record Replicas(List<String> volumeIds, Set<String> droppedVolumeIds, Set<String> lostVolumeIds) {
+    public Replicas {
+      droppedVolumeIds = Collections.unmodifiableSet(new TreeSet<>(droppedVolumeIds));
+      lostVolumeIds = Collections.unmodifiableSet(new TreeSet<>(lostVolumeIds));
+    }
+
+    /** Creates replicas of which none has failed. */
+    public Replicas(List<String> volumeIds) {
+      this(volumeIds, Set.of(), Set.of());
+    }
+  }
+
+  /** Creates a WAL on one volume, without a follower. */
+  public Wal(long walEpoch, String volumeId, long capacityBytes, Phase phase, int holderBrokerId, long holderEpoch, long endPosition) {
+    this(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, endPosition, NO_FOLLOWER, null);
   }
 
   public Wal withFollower(long brokerEpoch) {
-    return new Wal(
-        walEpoch,
-        volumeId,
-        capacityBytes,
-        phase,
-        holderBrokerId,
-        holderEpoch,
-        endPosition,
-        brokerEpoch);
+    return new Wal(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, endPosition, brokerEpoch, replicas);
+  }
+
+  public Wal withPhase(Phase newPhase) {
+    return new Wal(walEpoch, volumeId, capacityBytes, newPhase, holderBrokerId, holderEpoch, endPosition, followerEpoch, replicas);
+  }
+
+  public Wal withHolder(int brokerId, long newHolderEpoch) {
+    return new Wal(walEpoch, volumeId, capacityBytes, phase, brokerId, newHolderEpoch, endPosition, followerEpoch, replicas);
+  }
+
+  public Wal withEndPosition(long newEndPosition) {
+    return new Wal(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, newEndPosition, followerEpoch, replicas);
+  }
+
+  public Wal withReplicas(Replicas newReplicas) {
+    return new Wal(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, endPosition, followerEpoch, newReplicas);
+  }
+
+  /** Returns the volumes of all replicas, including failed ones. The first is {@code volumeId}. */
+  public List<String> getVolumeIds() {
+    return replicas == null ? List.of(volumeId) : replicas.volumeIds();
+  }
+
+  /** Returns how many replicas must confirm a commit: a majority. */
+  public int getWriteQuorum() {
+    return getVolumeIds().size() / 2 + 1;
+  }
+
+  public Set<String> getDroppedVolumeIds() {
+    return replicas == null ? Set.of() : replicas.droppedVolumeIds();
+  }
+
+  public Set<String> getLostVolumeIds() {
+    return replicas == null ? Set.of() : replicas.lostVolumeIds();
+  }
+
+  /** Returns the volumes that are neither dropped nor declared lost. */
+  public List<String> listIntactVolumeIds() {
+    return getVolumeIds().stream()
+        .filter(id -> !getDroppedVolumeIds().contains(id) && !getLostVolumeIds().contains(id))
+        .toList();
   }
 
   /** Returns whether the WAL is REVOKED and no recoverer has committed its end. */
@@ -76,7 +125,7 @@ public record Wal(
     return phase == Phase.REVOKED && endPosition == UNKNOWN_END;
   }
 
-  /** Returns whether an operator has declared the volume lost. */
+  /** Returns whether an operator has abandoned the WAL, which discards its tails. */
   public boolean isLost() {
     return endPosition == LOST_END;
   }

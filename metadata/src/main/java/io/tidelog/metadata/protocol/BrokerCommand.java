@@ -1,5 +1,9 @@
 package io.tidelog.metadata.protocol;
 
+import java.util.Set;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
+
 import io.tidelog.common.Address;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.BrokerConfiguration;
@@ -73,7 +77,12 @@ public sealed interface BrokerCommand extends Command {
   @Tag(104)
   record RetireSlowWal(long walEpoch) implements BrokerCommand {}
 
-  /** Records the end of a REVOKED WAL, unless it has one. */
+  /** Records that the replicas on {@code volumeIds} receive no more frames. The leader then replaces the WAL. */
+  @Tag(155)
+  @Since(FeatureLevel.REPLICATED_WAL)
+  record DropWalReplicas(long walEpoch, Set<String> volumeIds) implements BrokerCommand {}
+
+/** Records the end of a REVOKED WAL, unless it has one. */
   @Tag(105)
   record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) implements BrokerCommand {}
 

@@ -1,5 +1,9 @@
 package io.tidelog.metadata.protocol;
 
+import java.util.Set;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
+
 import io.tidelog.common.codec.Tag;
 import java.util.List;
 
@@ -52,4 +56,11 @@ public sealed interface OperatorCommand extends Command {
       return new CancelDrains(brokerIds, newPrecondition);
     }
   }
+
+  /**
+   * Declares that the contents of {@code volumeIds} are permanently lost, so that no recovery waits for them. It discards no tail: a recovery that needs one of them fails. The controller never submits this by itself.
+   */
+  @Tag(355)
+  @Since(FeatureLevel.REPLICATED_WAL)
+  record DeclareVolumesLost(Set<String> volumeIds) implements OperatorCommand {}
 }

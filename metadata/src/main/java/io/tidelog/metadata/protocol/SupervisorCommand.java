@@ -1,5 +1,8 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
+
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Degradation;
@@ -44,7 +47,19 @@ public sealed interface SupervisorCommand extends Command {
   record AssignWal(int brokerId, long brokerEpoch, long volumeNumber)
       implements SupervisorCommand {}
 
-  /** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
+  /**
+   * Creates an ASSIGNED WAL with a replica on each of the SPARE volumes. The result's value is the walEpoch.
+   *
+   * @param predecessorWalEpoch the broker's only writable WAL, which must be OPEN and stays so, or {@link #NO_PREDECESSOR} if it has none
+   */
+  @Tag(455)
+  @Since(FeatureLevel.REPLICATED_WAL)
+  record AssignReplicatedWal(int brokerId, long brokerEpoch, List<Long> volumeNumbers, long predecessorWalEpoch)
+      implements SupervisorCommand {
+    public static final long NO_PREDECESSOR = 0;
+  }
+
+/** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
   @Tag(405)
   record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch)
       implements SupervisorCommand {}
@@ -53,7 +68,7 @@ public sealed interface SupervisorCommand extends Command {
   @Tag(420)
   record AssignFollowers(Map<Long, Long> brokerEpochByWalEpoch) implements SupervisorCommand {}
 
-  /** Removes a WAL that is not OPEN and has no partition or tail, and releases its volume. */
+  /** Removes a WAL that is not OPEN and has no partition or tail, and releases its volumes. */
   @Tag(406)
   record RemoveWal(long walEpoch) implements SupervisorCommand {}
 
@@ -80,7 +95,12 @@ public sealed interface SupervisorCommand extends Command {
   record RequestVolume(String hostId, long capacityBytes, boolean allowsSecondSpare)
       implements VolumeCommand {}
 
-  /** Records the id that the cloud gave to a volume. */
+  /** Adds a SPARE volume on {@code serviceId} for a host that has none there. The result's value is the volumeNumber. */
+  @Tag(456)
+  @Since(FeatureLevel.REPLICATED_WAL)
+  record RequestReplicaVolume(String hostId, long capacityBytes, String serviceId) implements VolumeCommand {}
+
+/** Records the id that the cloud gave to a volume. */
   @Tag(409)
   record RecordVolumeId(long volumeNumber, String volumeId) implements VolumeCommand {}
 

@@ -212,7 +212,8 @@ public final class ClusterState {
           new WalTransitions(tables).retireWal(walEpoch, failed);
       case BrokerCommand.RetireSlowWal(long walEpoch) ->
           new WalTransitions(tables).retireSlowWal(walEpoch);
-      case BrokerCommand.AbortHandoffs abort ->
+      case BrokerCommand.DropWalReplicas(long walEpoch, Set<String> volumeIds) -> new WalTransitions(tables).dropReplicas(walEpoch, volumeIds);
+case BrokerCommand.AbortHandoffs abort ->
           new HandoffTransitions(tables).abortHandoffs(abort.handoffs());
     }
     return 0;
@@ -226,7 +227,8 @@ public final class ClusterState {
       case SupervisorCommand.AssignWal assign -> {
         return new WalTransitions(tables).assignWal(assign);
       }
-      case SupervisorCommand.BeginHandoffs begin -> {
+      case SupervisorCommand.AssignReplicatedWal assign -> { return new WalTransitions(tables).assignReplicatedWal(assign); }
+case SupervisorCommand.BeginHandoffs begin -> {
         return new HandoffTransitions(tables).beginHandoffs(begin.moves());
       }
       case SupervisorCommand.FenceBroker fence -> new BrokerTransitions(tables).fenceBroker(fence);
@@ -262,7 +264,8 @@ public final class ClusterState {
         new BrokerTransitions(tables).cancelDrains(brokerIds);
         tables.drains.recordCancellations(brokerIds);
       }
-      case OperatorCommand.AbandonWal(long walEpoch, _) ->
+      case OperatorCommand.DeclareVolumesLost(Set<String> volumeIds) -> new WalTransitions(tables).declareVolumesLost(volumeIds);
+case OperatorCommand.AbandonWal(long walEpoch, _) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }
     return tables.createResult(0);

@@ -97,11 +97,26 @@ public final class FleetTable {
     return List.copyOf(walsByHolderId.getRows(brokerId));
   }
 
+  /** Returns the broker's newest OPEN WAL. */
   public @Nullable Wal findOpenWal(int brokerId) {
-    return getHeldWals(brokerId).stream()
-        .filter(wal -> wal.phase() == Wal.Phase.OPEN)
-        .findAny()
-        .orElse(null);
+    Wal newest = null;
+    for (Wal wal : walsByHolderId.getRows(brokerId)) {
+      if (wal.phase() == Wal.Phase.OPEN) {
+        newest = wal;
+      }
+    }
+    return newest;
+  }
+
+  /** Returns the OPEN WAL of the same broker to which the OPEN {@code wal} hands off. */
+  public @Nullable Wal findSuccessor(Wal wal) {
+    Wal newest = wal.phase() == Wal.Phase.OPEN ? findOpenWal(wal.holderBrokerId()) : null;
+    return newest != null && newest.walEpoch() != wal.walEpoch() ? newest : null;
+  }
+
+  /** Returns the broker's ASSIGNED and OPEN WALs, a predecessor before its successor. */
+  public List<Wal> getWritableWals(int brokerId) {
+    return walsByHolderId.getRows(brokerId).stream().filter(Wal::isWritable).toList();
   }
 
   /** Returns whether the broker has an ASSIGNED or OPEN WAL. */
@@ -120,18 +135,23 @@ public final class FleetTable {
     return holder != null && holder.phase() == phase;
   }
 
-  /** Returns the OPEN WALs of ACTIVE brokers, which are those that should receive partitions. */
+  /** Returns the newest OPEN WAL of each ACTIVE broker: those that should receive partitions. */
   public List<Wal> getTargetWals() {
     return wals.values().stream()
-        .filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE))
+        .filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE)).filter(wal -> findSuccessor(wal) == null)
         .toList();
   }
 
-  /** Returns the running brokers, other than the holder, to which the WAL's volume is attached. */
+  /** Returns whether the host has attached a majority of the WAL's volumes, or all that remain. */
+  public boolean isQuorumAttached(Wal wal, String hostId) {
+    List<Volume> remaining = getWalVolumes(wal).stream().filter(volume -> !wal.getLostVolumeIds().contains(volume.volumeId())).toList();
+    return remaining.stream().filter(volume -> volume.isAttached(hostId)).count() >= Math.clamp(remaining.size(), 1, wal.getWriteQuorum());
+  }
+
+  /** Returns the running brokers, other than the holder, with {@link #isQuorumAttached}. */
   public List<Broker> getStandbys(Wal wal) {
-    Volume volume = getVolume(wal);
-    return volume.attachments().keySet().stream()
-        .filter(volume::isAttached)
+    return getWalVolumes(wal).stream().flatMap(volume -> volume.attachments().keySet().stream()).distinct()
+        .filter(hostId -> isQuorumAttached(wal, hostId))
         .flatMap(hostId -> brokersByHostId.getRows(hostId).stream())
         .filter(broker -> broker.isRunning() && broker.brokerId() != wal.holderBrokerId())
         .sorted(Comparator.comparingInt(Broker::brokerId))
@@ -146,16 +166,23 @@ public final class FleetTable {
     return volumes.get(volumeNumber);
   }
 
+  /** Returns the WAL's first volume. */
   public Volume getVolume(Wal wal) {
     return requireNonNull(volumesById.get(wal.volumeId()));
   }
 
-  /** Returns the host's spare volumes: two while an overdue attachment races a second one. */
+  public List<Volume> getWalVolumes(Wal wal) {
+    return wal.getVolumeIds().stream().map(id -> requireNonNull(volumesById.get(id))).toList();
+  }
+
+  /** Returns the WAL that has a replica on {@code volume}. */
+  public @Nullable Wal findVolumeWal(Volume volume) {
+    return walsByVolumeId.get(volume.volumeId());
+  }
+
+  /** Returns the volumes that are reserved for the host's next WAL. */
   public List<Volume> getSpareVolumes(String hostId) {
-    return volumes.values().stream()
-        .filter(
-            volume -> volume.phase() == Volume.Phase.SPARE && volume.writerHostId().equals(hostId))
-        .toList();
+    return volumesByWriterHostId.getRows(hostId).stream().filter(volume -> volume.phase() == Volume.Phase.SPARE).toList();
   }
 
   /** Returns the host's attached spare volume, or else its oldest one. */
@@ -251,14 +278,14 @@ public final class FleetTable {
 
   void putWal(Wal wal) {
     walsByHolderId.replaceRow(wals.put(wal.walEpoch(), wal), wal);
-    walsByVolumeId.put(wal.volumeId(), wal);
+    wal.getVolumeIds().forEach(volumeId -> walsByVolumeId.put(volumeId, wal));
     changes.recordWalChange(wal.walEpoch());
   }
 
   void removeWal(long walEpoch) {
     Wal wal = requireNonNull(wals.remove(walEpoch));
     walsByHolderId.replaceRow(wal, null);
-    walsByVolumeId.remove(wal.volumeId());
+    wal.getVolumeIds().forEach(walsByVolumeId::remove);
     changes.recordWalChange(walEpoch);
   }
 

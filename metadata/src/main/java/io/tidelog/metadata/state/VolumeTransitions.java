@@ -1,5 +1,9 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.Broker;
+import org.jspecify.annotations.Nullable;
+import io.tidelog.metadata.model.Wal;
+
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
@@ -9,6 +13,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.RecordVolumeId;
 import io.tidelog.metadata.protocol.SupervisorCommand.ReleaseVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.RemoveVolume;
+import io.tidelog.metadata.protocol.SupervisorCommand.RequestReplicaVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.RequestVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import java.util.Map;
@@ -27,7 +32,8 @@ final class VolumeTransitions {
     Volume volume =
         switch (command) {
           case RequestVolume request -> requestVolume(request);
-          case RecordVolumeId(long volumeNumber, String volumeId) ->
+          case RequestReplicaVolume request -> requestReplicaVolume(request);
+case RecordVolumeId(long volumeNumber, String volumeId) ->
               recordVolumeId(requireVolume(volumeNumber), volumeId);
           case UpdateAttachment update ->
               updateAttachment(requireVolume(update.volumeNumber()), update);
@@ -44,22 +50,29 @@ final class VolumeTransitions {
   }
 
   private Volume requestVolume(RequestVolume command) {
-    requireCondition(
-        command.capacityBytes() > 0,
-        Status.INVALID,
-        "capacityBytes=%d is not positive",
-        command.capacityBytes());
+    requirePositiveCapacity(command.capacityBytes());
     Volume spare = fleet.findSpareVolume(command.hostId());
     int maxSpareCount = command.allowsSecondSpare() ? 2 : 1;
     return spare != null && fleet.getSpareVolumes(command.hostId()).size() >= maxSpareCount
         ? spare
-        : new Volume(
-            fleet.allocateEpoch(),
-            null,
-            command.capacityBytes(),
-            command.hostId(),
-            Volume.Phase.SPARE,
-            Map.of(command.hostId(), Volume.Attachment.ATTACHING));
+        : createSpare(command.hostId(), command.capacityBytes(), null);
+  }
+
+  private Volume requestReplicaVolume(RequestReplicaVolume command) {
+    requirePositiveCapacity(command.capacityBytes());
+    var location = new Volume.Location(command.serviceId());
+    return fleet.getSpareVolumes(command.hostId()).stream()
+        .filter(spare -> location.equals(spare.location()))
+        .findFirst()
+        .orElseGet(() -> createSpare(command.hostId(), command.capacityBytes(), location));
+  }
+
+  private Volume createSpare(String hostId, long capacityBytes, Volume.@Nullable Location location) {
+    return new Volume(fleet.allocateEpoch(), null, capacityBytes, hostId, Volume.Phase.SPARE, Map.of(hostId, Volume.Attachment.ATTACHING), location);
+  }
+
+  private static void requirePositiveCapacity(long capacityBytes) {
+    requireCondition(capacityBytes > 0, Status.INVALID, "capacityBytes=%d is not positive", capacityBytes);
   }
 
   private Volume recordVolumeId(Volume volume, String volumeId) {
@@ -70,13 +83,7 @@ final class VolumeTransitions {
         "volumeNumber=%d has another id, or volumeId=%s is in use",
         volume.volumeNumber(),
         volumeId);
-    return new Volume(
-        volume.volumeNumber(),
-        volumeId,
-        volume.capacityBytes(),
-        volume.writerHostId(),
-        volume.phase(),
-        volume.attachments());
+    return volume.withVolumeId(volumeId);
   }
 
   private Volume updateAttachment(Volume volume, UpdateAttachment command) {
@@ -104,20 +111,13 @@ final class VolumeTransitions {
         hostId,
         volume.volumeId());
     attachments.compute(hostId, (_, _) -> command.updated());
-    return new Volume(
-        volume.volumeNumber(),
-        volume.volumeId(),
-        volume.capacityBytes(),
-        volume.writerHostId(),
-        volume.phase(),
-        attachments);
+    return volume.withAttachments(attachments);
   }
 
   private boolean isHolderHost(Volume volume, String hostId) {
-    return fleet.getWals().stream()
-        .filter(wal -> wal.volumeId().equals(volume.volumeId()))
-        .map(wal -> fleet.findBroker(wal.holderBrokerId()))
-        .anyMatch(holder -> holder != null && holder.hostId().equals(hostId));
+    Wal wal = fleet.findVolumeWal(volume);
+    Broker holder = wal == null ? null : fleet.findBroker(wal.holderBrokerId());
+    return holder != null && holder.hostId().equals(hostId);
   }
 
   private Volume requirePhase(long volumeNumber, Volume.Phase phase) {

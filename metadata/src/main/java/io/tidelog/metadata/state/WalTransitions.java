@@ -1,5 +1,10 @@
 package io.tidelog.metadata.state;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.TreeSet;
+
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
@@ -10,6 +15,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand.CommitWalEnd;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignRecoverer;
+import io.tidelog.metadata.protocol.SupervisorCommand.AssignReplicatedWal;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignWal;
 import java.util.Map;
 
@@ -33,34 +39,79 @@ final class WalTransitions {
 
   long assignWal(AssignWal command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
+    return addWal(broker, List.of(command.volumeNumber()), AssignReplicatedWal.NO_PREDECESSOR, false);
+  }
+
+  long assignReplicatedWal(AssignReplicatedWal command) {
+    Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
+    List<Long> volumeNumbers = command.volumeNumbers();
+    requireCondition(
+        !volumeNumbers.isEmpty() && Set.copyOf(volumeNumbers).size() == volumeNumbers.size(),
+        Status.INVALID, "volumeNumbers=%s is empty or has duplicates", volumeNumbers);
+    return addWal(broker, volumeNumbers, command.predecessorWalEpoch(), true);
+  }
+
+  private long addWal(Broker broker, List<Long> volumeNumbers, long predecessorWalEpoch, boolean recordsReplicas) {
+    List<Wal> writableWals = fleet.getWritableWals(broker.brokerId());
     requireCondition(
         broker.phase() == Broker.Phase.ACTIVE
             && !broker.isEvacuated()
-            && !fleet.hasWritableWal(broker.brokerId()),
+            && writableWals.stream().allMatch(wal -> wal.walEpoch() == predecessorWalEpoch && wal.phase() == Wal.Phase.OPEN),
         Status.INVALID,
         "brokerId=%d is not ACTIVE, is evacuated or already has a WAL",
         broker.brokerId());
-    Volume volume =
-        requireFound(
-            fleet.findVolume(command.volumeNumber()), "volumeNumber", command.volumeNumber());
+    List<Volume> volumes = volumeNumbers.stream().map(number -> requireAttachedSpare(number, broker)).toList();
+    long capacityBytes = volumes.getFirst().capacityBytes();
+    requireCondition(
+        volumes.stream().allMatch(volume -> volume.capacityBytes() == capacityBytes),
+        Status.INVALID, "volumeNumbers=%s differ in capacityBytes", volumeNumbers);
+    List<String> volumeIds = volumes.stream().map(volume -> requireNonNull(volume.volumeId())).toList();
+    long walEpoch = fleet.allocateEpoch();
+    volumes.forEach(volume -> fleet.putVolume(volume.withPhase(Volume.Phase.IN_USE)));
+    var wal = new Wal(walEpoch, volumeIds.getFirst(), capacityBytes, Wal.Phase.ASSIGNED, broker.brokerId(), walEpoch, Wal.UNKNOWN_END);
+    fleet.putWal(recordsReplicas ? wal.withReplicas(new Wal.Replicas(volumeIds)) : wal);
+    return walEpoch;
+  }
+
+  private Volume requireAttachedSpare(long volumeNumber, Broker broker) {
+    Volume volume = requireFound(fleet.findVolume(volumeNumber), "volumeNumber", volumeNumber);
     requireCondition(
         volume.phase() == Volume.Phase.SPARE && volume.isAttached(broker.hostId()),
         Status.INVALID,
         "volumeNumber=%d is not SPARE or not attached to hostId=%s",
-        volume.volumeNumber(),
+        volumeNumber,
         broker.hostId());
-    long walEpoch = fleet.allocateEpoch();
-    fleet.putVolume(volume.withPhase(Volume.Phase.IN_USE));
-    fleet.putWal(
-        new Wal(
-            walEpoch,
-            requireNonNull(volume.volumeId()),
-            volume.capacityBytes(),
-            Wal.Phase.ASSIGNED,
-            broker.brokerId(),
-            walEpoch,
-            Wal.UNKNOWN_END));
-    return walEpoch;
+    return volume;
+  }
+
+  void dropReplicas(long walEpoch, Set<String> volumeIds) {
+    Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
+    requireCondition(
+        wal.replicas() != null && wal.getVolumeIds().containsAll(volumeIds),
+        Status.INVALID, "walEpoch=%d has no replicas on volumeIds=%s", walEpoch, new TreeSet<>(volumeIds));
+    if (!wal.getDroppedVolumeIds().containsAll(volumeIds)) {
+      fleet.putWal(wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), mergeVolumeIds(wal, wal.getDroppedVolumeIds(), volumeIds), wal.getLostVolumeIds())));
+    }
+  }
+
+  /** A recovery without an end restarts under a new holderEpoch, so its recoverer sees the loss. */
+  void declareVolumesLost(Set<String> volumeIds) {
+    for (Wal wal : List.copyOf(fleet.getWals())) {
+      Set<String> lostIds = mergeVolumeIds(wal, wal.getLostVolumeIds(), volumeIds);
+      if (wal.getVolumeIds().size() > 1 && !lostIds.equals(wal.getLostVolumeIds())) {
+        Wal updated = wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), mergeVolumeIds(wal, wal.getDroppedVolumeIds(), lostIds), lostIds));
+        if (wal.awaitsRecovery()) {
+          replaceHolder(updated, wal.holderBrokerId(), wal.endPosition());
+        } else {
+          fleet.putWal(updated);
+        }
+      }
+    }
+  }
+
+  /** Returns the volumes of {@code wal} that are in either set. */
+  private static Set<String> mergeVolumeIds(Wal wal, Set<String> firstIds, Set<String> secondIds) {
+    return wal.getVolumeIds().stream().filter(id -> firstIds.contains(id) || secondIds.contains(id)).collect(Collectors.toSet());
   }
 
   void openWal(long walEpoch) {
@@ -68,7 +119,7 @@ final class WalTransitions {
     requireCondition(
         wal.isWritable(), Status.STALE_EPOCH, "walEpoch=%d is %s", walEpoch, wal.phase());
     if (wal.phase() == Wal.Phase.ASSIGNED) {
-      setPhase(wal, Wal.Phase.OPEN);
+      fleet.putWal(wal.withPhase(Wal.Phase.OPEN));
     }
   }
 
@@ -81,7 +132,7 @@ final class WalTransitions {
           "No WAL other than walEpoch=%d can take partitions",
           walEpoch);
       handoffs.abortAttemptsTo(walEpoch);
-      setPhase(wal, Wal.Phase.RETIRED);
+      fleet.putWal(wal.withPhase(Wal.Phase.RETIRED));
     }
   }
 
@@ -120,7 +171,7 @@ final class WalTransitions {
         wal.holderEpoch(),
         command.holderEpoch());
     requireCondition(
-        broker.isRunning() && (wal.isLost() || fleet.getVolume(wal).isAttached(broker.hostId())),
+        broker.isRunning() && (wal.isLost() || fleet.isQuorumAttached(wal, broker.hostId())),
         Status.INVALID,
         "brokerId=%d is not running or not attached to volumeId=%s",
         broker.brokerId(),
@@ -162,15 +213,7 @@ final class WalTransitions {
     if (wal.endPosition() != Wal.UNKNOWN_END) {
       return wal.endPosition();
     }
-    fleet.putWal(
-        new Wal(
-            wal.walEpoch(),
-            wal.volumeId(),
-            wal.capacityBytes(),
-            wal.phase(),
-            wal.holderBrokerId(),
-            wal.holderEpoch(),
-            command.endPosition()));
+    fleet.putWal(wal.withEndPosition(command.endPosition()));
     return command.endPosition();
   }
 
@@ -196,7 +239,7 @@ final class WalTransitions {
         Status.INVALID,
         "walEpoch=%d is OPEN or has tails",
         walEpoch);
-    fleet.putVolume(fleet.getVolume(wal).withPhase(Volume.Phase.RELEASED));
+    fleet.getWalVolumes(wal).forEach(volume -> fleet.putVolume(volume.withPhase(Volume.Phase.RELEASED)));
     fleet.removeWal(walEpoch);
   }
 
@@ -216,29 +259,11 @@ final class WalTransitions {
     handoffs.abortAttemptsTo(wal.walEpoch());
     handoffs.abortAttemptsFrom(wal.walEpoch());
     fleet.putWal(
-        new Wal(
-            wal.walEpoch(),
-            wal.volumeId(),
-            wal.capacityBytes(),
-            Wal.Phase.REVOKED,
-            brokerId,
-            fleet.allocateEpoch(),
-            endPosition,
+        wal.withPhase(Wal.Phase.REVOKED).withHolder(brokerId, fleet.allocateEpoch()).withEndPosition(endPosition).withFollower(
             brokerId == Broker.NO_BROKER ? wal.followerEpoch() : Wal.NO_FOLLOWER));
     partitions.resendPartitions(wal.walEpoch(), wal.holderBrokerId());
     partitions.resendPartitions(wal.walEpoch(), brokerId);
   }
 
-  private void setPhase(Wal wal, Wal.Phase phase) {
-    fleet.putWal(
-        new Wal(
-            wal.walEpoch(),
-            wal.volumeId(),
-            wal.capacityBytes(),
-            phase,
-            wal.holderBrokerId(),
-            wal.holderEpoch(),
-            wal.endPosition(),
-            wal.followerEpoch()));
-  }
+  
 }
