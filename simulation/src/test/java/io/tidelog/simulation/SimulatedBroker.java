@@ -272,7 +272,8 @@ final class SimulatedBroker {
         wal.holderBrokerId(),
         wal.holderEpoch(),
         wal.endPosition(),
-        wal.followerEpoch());
+        wal.followerEpoch(),
+        wal.replicas());
   }
 
   private void checkPartitions() {

@@ -51,7 +51,8 @@ class UnresponsiveBrokerDetectorTest {
             leaderId,
             1,
             Wal.UNKNOWN_END,
-            Wal.NO_FOLLOWER, null);
+            Wal.NO_FOLLOWER,
+            null);
     var partition = new Partition(PartitionIds.of(1, 0), 0, walEpoch, null, 0, List.of());
     return new ClusterView(
         version,

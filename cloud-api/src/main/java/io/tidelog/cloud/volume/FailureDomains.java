@@ -1,14 +1,16 @@
 package io.tidelog.cloud.volume;
 
-import java.util.Set;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Groups the volume services into the units that may fail together. Each zone is one domain if there are at least three zones. Otherwise each service is one, since no majority of replicas survives the loss of either zone.
+ * Groups the volume services into the units that may fail together. Each zone is one domain if
+ * there are at least three zones. Otherwise each service is one, since no majority of replicas
+ * survives the loss of either zone.
  */
 public final class FailureDomains {
   private static final int MIN_ZONE_COUNT = 3;
@@ -32,7 +34,8 @@ public final class FailureDomains {
   }
 
   /**
-   * Returns up to {@code replicaCount} of {@code candidateIds}, no two in one domain, and in as many zones as possible.
+   * Returns up to {@code replicaCount} of {@code candidateIds}, no two in one domain, and in as
+   * many zones as possible.
    *
    * @param candidateIds the most preferred first
    */

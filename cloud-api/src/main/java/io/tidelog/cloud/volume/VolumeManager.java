@@ -78,13 +78,14 @@ public interface VolumeManager extends AutoCloseable {
   }
 
   /**
-   * Returns, without I/O, the services that may receive new volumes, each with its zone or an empty string. Empty for a back end without a choice of services.
+   * Returns, without I/O, the services that may receive new volumes, each with its zone or an empty
+   * string. Empty for a back end without a choice of services.
    */
   default Map<String, String> getZoneByServiceId() {
     return Map.of();
   }
 
-/** Returns whether a volume attaches only to the hosts of one zone. */
+  /** Returns whether a volume attaches only to the hosts of one zone. */
   default boolean isZonal() {
     return false;
   }

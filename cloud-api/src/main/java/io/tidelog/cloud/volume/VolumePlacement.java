@@ -1,8 +1,7 @@
 package io.tidelog.cloud.volume;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a new volume should be.
@@ -10,9 +9,11 @@ import java.util.Set;
  * @param hostId the writer's host, which must be able to attach the volume
  * @param zone that host's node.zone, or empty if unknown
  * @param avoidedServiceIds values of {@link VolumeManager#getServiceId} that were recently slow
- * @param requiredServiceId the only service that may create the volume, or null to let the back end choose
+ * @param requiredServiceId the only service that may create the volume, or null to let the back end
+ *     choose
  */
-public record VolumePlacement(String hostId, String zone, Set<String> avoidedServiceIds, @Nullable String requiredServiceId) {
+public record VolumePlacement(
+    String hostId, String zone, Set<String> avoidedServiceIds, @Nullable String requiredServiceId) {
   /** Creates a placement whose service the back end chooses. */
   public VolumePlacement(String hostId, String zone, Set<String> avoidedServiceIds) {
     this(hostId, zone, avoidedServiceIds, null);

@@ -50,8 +50,10 @@ final class NodeSelector {
    * counter.
    */
   synchronized int selectNodeIndex(String clientToken, VolumePlacement placement) {
-    if (placement.requiredServiceId() != null) { return Integer.parseInt(placement.requiredServiceId()); }
-List<Integer> availableIndexes =
+    if (placement.requiredServiceId() != null) {
+      return Integer.parseInt(placement.requiredServiceId());
+    }
+    List<Integer> availableIndexes =
         preferNodes(
             IntStream.range(0, nodeCount).boxed().toList(),
             serviceId -> availabilityByServiceId.getOrDefault(serviceId, true));
@@ -93,7 +95,7 @@ List<Integer> availableIndexes =
     return zoneByServiceId;
   }
 
-synchronized void setAvailable(int nodeIndex, boolean available) {
+  synchronized void setAvailable(int nodeIndex, boolean available) {
     availabilityByServiceId.put(String.valueOf(nodeIndex), available);
   }
 

@@ -95,7 +95,8 @@ public class RemoteVolumeManager implements VolumeManager {
 
   @Override
   public Map<String, Boolean> getAvailabilityByServiceId() {
-    return selector.getAvailabilityByServiceId(); }
+    return selector.getAvailabilityByServiceId();
+  }
 
   @Override
   public Map<String, String> getZoneByServiceId() {

@@ -28,7 +28,7 @@ public final class FeatureLevel {
   /** A WAL may have several volumes, and a broker a second writable WAL. */
   public static final int REPLICATED_WAL = 2;
 
-private FeatureLevel() {}
+  private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */
   public static int getSupportedLevel() {

@@ -3,6 +3,7 @@ package io.tidelog.cloud.service;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.volume.model.FaultInjector;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  * those of {@link VolumeModelSettings}.
  */
 public final class FakeVolumeService extends RemoteVolumeManager {
-  /** The number of nodes that clients see. They share one service, and each lists its own ids. */
+  /** The number of nodes. They share the injected faults, and have volume.service.zones. */
   public static final String NODE_COUNT_KEY = "simulation.volume.node.count";
 
   private static final long MAX_NETWORK_DELAY_NS = 100_000;
@@ -35,7 +36,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
   private final Scheduler scheduler;
   private final RandomGenerator random;
 
-  private final Node node;
+  private final Fleet fleet;
   private final Map<VolumeRequest.OpenVolume, FakeHost> lockOwners = new HashMap<>();
 
   public FakeVolumeService(Scheduler scheduler, RandomGenerator random) {
@@ -44,22 +45,28 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   public FakeVolumeService(
       Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
-    var node = new Node(scheduler, random, modelSettings);
+    var fleet = new Fleet(scheduler, random, modelSettings);
     super(
         new VolumeRouter(
-            IntStream.range(0, Integer.parseInt(modelSettings.getOrDefault(NODE_COUNT_KEY, "1")))
-                .mapToObj(node::createChannel)
-                .toList()),
-        List.of());
+            IntStream.range(0, fleet.nodes.size()).mapToObj(fleet::createChannel).toList()),
+        new Settings(modelSettings).getValue(VolumeSettings.SERVICE_ZONES));
     this.scheduler = scheduler;
     this.random = random;
-    this.node = node;
+    this.fleet = fleet;
   }
 
   /** Replaces the service by one that starts with {@code volumes}, which read as zeros. */
   public void restartService(List<VolumeState> volumes) {
-    volumes.forEach(node.storage::saveState);
-    node.service = node.createService(volumes);
+    volumes.forEach(fleet.storage::saveState);
+    fleet.nodes.forEach(FakeVolumeNode::restartProcess);
+  }
+
+  public FakeVolumeNode getNode(int nodeIndex) {
+    return fleet.nodes.get(nodeIndex);
+  }
+
+  public FakeVolumeNode getNode(String volumeId) {
+    return getNode(Integer.parseInt(getServiceId(volumeId)));
   }
 
   /** Returns the view of a new process on {@code hostId}. */
@@ -69,61 +76,69 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   /** The requests to an unavailable node fail at once, or time out if it is {@code frozen}. */
   public void stopNode(int nodeIndex, boolean frozen) {
-    node.frozenByStoppedIndex.put(nodeIndex, frozen);
+    fleet.frozenByStoppedIndex.put(nodeIndex, frozen);
   }
 
   public void startNode(int nodeIndex) {
-    node.frozenByStoppedIndex.remove(nodeIndex);
-    node.failingTypeByNodeIndex.remove(nodeIndex);
+    fleet.frozenByStoppedIndex.remove(nodeIndex);
+    fleet.failingTypeByNodeIndex.remove(nodeIndex);
   }
 
   /** Fails each creation whose clientToken matches, as for an incomplete RBD image. */
   public void failCreations(Predicate<String> isFailingToken) {
-    node.isFailingToken = isFailingToken;
+    fleet.isFailingToken = isFailingToken;
   }
 
   /** Fails a node's device commands of one type. The node answers all other requests. */
   public void failCommands(int nodeIndex, Class<?> commandType) {
-    node.failingTypeByNodeIndex.put(nodeIndex, commandType);
+    fleet.failingTypeByNodeIndex.put(nodeIndex, commandType);
   }
 
   public FaultInjector getFaults() {
-    return node.service.getFaults();
+    return fleet.faults;
   }
 
   public MemoryVolumeStorage getStorage() {
-    return node.storage;
+    return fleet.storage;
   }
 
   /** Returns the volumes at once, for checking invariants. */
   public List<VolumeDescription> getVolumes() {
-    return node.service.listVolumes();
+    return fleet.nodes.stream().flatMap(each -> each.getService().listVolumes().stream()).toList();
   }
 
   public void destroyVolume(String volumeId) {
     try {
-      node.service.destroyVolume(volumeId);
+      getNode(volumeId).getService().destroyVolume(volumeId);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static final class Node {
+  private static final class Fleet {
+    final List<FakeVolumeNode> nodes = new ArrayList<>();
+    final FaultInjector faults;
     final MemoryVolumeStorage storage;
     final Map<Integer, Boolean> frozenByStoppedIndex = new HashMap<>();
     final Map<Integer, Class<?>> failingTypeByNodeIndex = new HashMap<>();
     Predicate<String> isFailingToken = _ -> false;
-    VolumeService service;
     private final Scheduler scheduler;
-    private final RandomGenerator random;
-    private final Settings settings;
 
-    Node(Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
+    Fleet(Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
       this.scheduler = scheduler;
-      this.random = random;
-      settings = new Settings(modelSettings);
+      var settings = new Settings(modelSettings);
       storage = new MemoryVolumeStorage(scheduler, random);
-      service = createService(List.of());
+      faults = new FaultInjector(random);
+      int nodeCount = Integer.parseInt(modelSettings.getOrDefault(NODE_COUNT_KEY, "1"));
+      for (int index = 0; index < nodeCount; index++) {
+        nodes.add(
+            new FakeVolumeNode(
+                index,
+                scheduler,
+                storage,
+                (disk, volumes) ->
+                    new VolumeService(settings, scheduler, random, disk, volumes, faults)));
+      }
     }
 
     VolumeChannel createChannel(int nodeIndex) {
@@ -150,7 +165,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
               && submission.command().getClass().equals(failingTypeByNodeIndex.get(nodeIndex)))
           && !(request instanceof VolumeRequest.CreateVolume creation
               && isFailingToken.test(creation.clientToken()))) {
-        return service.handleRequest(request);
+        return nodes.get(nodeIndex).handleRequest(request);
       }
       request.releaseData();
       var result = new CompletableFuture<VolumeResponse>();
@@ -160,10 +175,6 @@ public final class FakeVolumeService extends RemoteVolumeManager {
               result.completeExceptionally(
                   new IOException("Injected failure of nodeIndex=" + nodeIndex)));
       return result;
-    }
-
-    VolumeService createService(List<VolumeState> volumes) {
-      return new VolumeService(settings, scheduler, random, storage, volumes);
     }
   }
 
@@ -218,7 +229,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
       transmitMessage(
           () ->
               scheduler.onCompletion(
-                  node.handleRequest(nodeIndex, request),
+                  fleet.handleRequest(nodeIndex, request),
                   response ->
                       transmitMessage(
                           () -> {

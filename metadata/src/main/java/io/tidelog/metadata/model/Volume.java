@@ -2,7 +2,6 @@ package io.tidelog.metadata.model;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
-
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +22,8 @@ public record Volume(
     long capacityBytes,
     String writerHostId,
     Phase phase,
-    Map<String, Attachment> attachments, @Nullable Location location) {
+    Map<String, Attachment> attachments,
+    @Nullable Location location) {
   /** The volume service that the leader has chosen for a replica. */
   @Since(FeatureLevel.REPLICATED_WAL)
   public record Location(String serviceId) {}
@@ -52,14 +52,17 @@ public record Volume(
   }
 
   public Volume withPhase(Phase newPhase) {
-    return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, newPhase, attachments, location);
+    return new Volume(
+        volumeNumber, volumeId, capacityBytes, writerHostId, newPhase, attachments, location);
   }
 
   public Volume withVolumeId(String newVolumeId) {
-    return new Volume(volumeNumber, newVolumeId, capacityBytes, writerHostId, phase, attachments, location);
+    return new Volume(
+        volumeNumber, newVolumeId, capacityBytes, writerHostId, phase, attachments, location);
   }
 
   public Volume withAttachments(Map<String, Attachment> newAttachments) {
-    return new Volume(volumeNumber, volumeId, capacityBytes, writerHostId, phase, newAttachments, location);
+    return new Volume(
+        volumeNumber, volumeId, capacityBytes, writerHostId, phase, newAttachments, location);
   }
 }

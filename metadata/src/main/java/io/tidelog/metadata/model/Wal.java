@@ -1,13 +1,12 @@
 package io.tidelog.metadata.model;
 
-import java.util.Set;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import io.tidelog.common.codec.Since;
-
-import io.tidelog.common.codec.FeatureLevel;
 
 /**
  * A WAL. It has volumes of its own, which are deleted with it and never reused.
@@ -29,8 +28,8 @@ public record Wal(
     long holderEpoch,
     long endPosition,
     long followerEpoch,
- @Nullable Replicas replicas) {
- public static final long UNKNOWN_END = -1;
+    @Nullable Replicas replicas) {
+  public static final long UNKNOWN_END = -1;
   public static final long NO_FOLLOWER = 0;
 
   /** The endPosition of a WAL that an operator has abandoned. */
@@ -43,7 +42,10 @@ public record Wal(
   public enum Phase {
     /** Granted to its writer, which has not yet reserved the volume. */
     ASSIGNED,
-    /** Accepts appends and handoffs. A broker has one WAL that is ASSIGNED or OPEN, or two while the older one hands off to its successor. */
+    /**
+     * Accepts appends and handoffs. A broker has one WAL that is ASSIGNED or OPEN, or two while the
+     * older one hands off to its successor.
+     */
     OPEN,
     /** Its writer has stopped writing, hands off at its confirmed end and uploads its tails. */
     RETIRED,
@@ -54,11 +56,13 @@ public record Wal(
   /**
    * The volumes to which the writer sends each frame.
    *
-   * @param droppedVolumeIds those known to receive no more frames. Only a hint, since the writer does not wait until a drop is recorded
+   * @param droppedVolumeIds those known to receive no more frames. Only a hint, since the writer
+   *     does not wait until a drop is recorded
    * @param lostVolumeIds those whose contents an operator has declared permanently lost
    */
   @Since(FeatureLevel.REPLICATED_WAL)
-  public record Replicas(List<String> volumeIds, Set<String> droppedVolumeIds, Set<String> lostVolumeIds) {
+  public record Replicas(
+      List<String> volumeIds, Set<String> droppedVolumeIds, Set<String> lostVolumeIds) {
     public Replicas {
       droppedVolumeIds = Collections.unmodifiableSet(new TreeSet<>(droppedVolumeIds));
       lostVolumeIds = Collections.unmodifiableSet(new TreeSet<>(lostVolumeIds));
@@ -71,28 +75,89 @@ public record Wal(
   }
 
   /** Creates a WAL on one volume, without a follower. */
-  public Wal(long walEpoch, String volumeId, long capacityBytes, Phase phase, int holderBrokerId, long holderEpoch, long endPosition) {
-    this(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, endPosition, NO_FOLLOWER, null);
+  public Wal(
+      long walEpoch,
+      String volumeId,
+      long capacityBytes,
+      Phase phase,
+      int holderBrokerId,
+      long holderEpoch,
+      long endPosition) {
+    this(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        holderBrokerId,
+        holderEpoch,
+        endPosition,
+        NO_FOLLOWER,
+        null);
   }
 
   public Wal withFollower(long brokerEpoch) {
-    return new Wal(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, endPosition, brokerEpoch, replicas);
+    return new Wal(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        holderBrokerId,
+        holderEpoch,
+        endPosition,
+        brokerEpoch,
+        replicas);
   }
 
   public Wal withPhase(Phase newPhase) {
-    return new Wal(walEpoch, volumeId, capacityBytes, newPhase, holderBrokerId, holderEpoch, endPosition, followerEpoch, replicas);
+    return new Wal(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        newPhase,
+        holderBrokerId,
+        holderEpoch,
+        endPosition,
+        followerEpoch,
+        replicas);
   }
 
   public Wal withHolder(int brokerId, long newHolderEpoch) {
-    return new Wal(walEpoch, volumeId, capacityBytes, phase, brokerId, newHolderEpoch, endPosition, followerEpoch, replicas);
+    return new Wal(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        brokerId,
+        newHolderEpoch,
+        endPosition,
+        followerEpoch,
+        replicas);
   }
 
   public Wal withEndPosition(long newEndPosition) {
-    return new Wal(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, newEndPosition, followerEpoch, replicas);
+    return new Wal(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        holderBrokerId,
+        holderEpoch,
+        newEndPosition,
+        followerEpoch,
+        replicas);
   }
 
   public Wal withReplicas(Replicas newReplicas) {
-    return new Wal(walEpoch, volumeId, capacityBytes, phase, holderBrokerId, holderEpoch, endPosition, followerEpoch, newReplicas);
+    return new Wal(
+        walEpoch,
+        volumeId,
+        capacityBytes,
+        phase,
+        holderBrokerId,
+        holderEpoch,
+        endPosition,
+        followerEpoch,
+        newReplicas);
   }
 
   /** Returns the volumes of all replicas, including failed ones. The first is {@code volumeId}. */

@@ -1,14 +1,13 @@
 package io.tidelog.metadata.protocol;
 
-import java.util.Set;
+import io.tidelog.common.Address;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
-
-import io.tidelog.common.Address;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** Commands that a broker submits about itself and the WALs that it holds. */
@@ -77,12 +76,15 @@ public sealed interface BrokerCommand extends Command {
   @Tag(104)
   record RetireSlowWal(long walEpoch) implements BrokerCommand {}
 
-  /** Records that the replicas on {@code volumeIds} receive no more frames. The leader then replaces the WAL. */
+  /**
+   * Records that the replicas on {@code volumeIds} receive no more frames. The leader then replaces
+   * the WAL.
+   */
   @Tag(155)
   @Since(FeatureLevel.REPLICATED_WAL)
   record DropWalReplicas(long walEpoch, Set<String> volumeIds) implements BrokerCommand {}
 
-/** Records the end of a REVOKED WAL, unless it has one. */
+  /** Records the end of a REVOKED WAL, unless it has one. */
   @Tag(105)
   record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) implements BrokerCommand {}
 

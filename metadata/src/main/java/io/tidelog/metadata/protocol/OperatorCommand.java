@@ -1,11 +1,10 @@
 package io.tidelog.metadata.protocol;
 
-import java.util.Set;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
-
 import io.tidelog.common.codec.Tag;
 import java.util.List;
+import java.util.Set;
 
 /** Commands behind the administrative command line and the console. */
 public sealed interface OperatorCommand extends Command {
@@ -58,7 +57,9 @@ public sealed interface OperatorCommand extends Command {
   }
 
   /**
-   * Declares that the contents of {@code volumeIds} are permanently lost, so that no recovery waits for them. It discards no tail: a recovery that needs one of them fails. The controller never submits this by itself.
+   * Declares that the contents of {@code volumeIds} are permanently lost, so that no recovery waits
+   * for them. It discards no tail: a recovery that needs one of them fails. The controller never
+   * submits this by itself.
    */
   @Tag(355)
   @Since(FeatureLevel.REPLICATED_WAL)

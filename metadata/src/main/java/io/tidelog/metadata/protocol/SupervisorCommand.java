@@ -2,7 +2,6 @@ package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
-
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Degradation;
@@ -48,18 +47,21 @@ public sealed interface SupervisorCommand extends Command {
       implements SupervisorCommand {}
 
   /**
-   * Creates an ASSIGNED WAL with a replica on each of the SPARE volumes. The result's value is the walEpoch.
+   * Creates an ASSIGNED WAL with a replica on each of the SPARE volumes. The result's value is the
+   * walEpoch.
    *
-   * @param predecessorWalEpoch the broker's only writable WAL, which must be OPEN and stays so, or {@link #NO_PREDECESSOR} if it has none
+   * @param predecessorWalEpoch the broker's only writable WAL, which must be OPEN and stays so, or
+   *     {@link #NO_PREDECESSOR} if it has none
    */
   @Tag(455)
   @Since(FeatureLevel.REPLICATED_WAL)
-  record AssignReplicatedWal(int brokerId, long brokerEpoch, List<Long> volumeNumbers, long predecessorWalEpoch)
+  record AssignReplicatedWal(
+      int brokerId, long brokerEpoch, List<Long> volumeNumbers, long predecessorWalEpoch)
       implements SupervisorCommand {
     public static final long NO_PREDECESSOR = 0;
   }
 
-/** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
+  /** Makes a broker the holder of a REVOKED WAL, if {@code holderEpoch} is still current. */
   @Tag(405)
   record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch)
       implements SupervisorCommand {}
@@ -95,12 +97,16 @@ public sealed interface SupervisorCommand extends Command {
   record RequestVolume(String hostId, long capacityBytes, boolean allowsSecondSpare)
       implements VolumeCommand {}
 
-  /** Adds a SPARE volume on {@code serviceId} for a host that has none there. The result's value is the volumeNumber. */
+  /**
+   * Adds a SPARE volume on {@code serviceId} for a host that has none there. The result's value is
+   * the volumeNumber.
+   */
   @Tag(456)
   @Since(FeatureLevel.REPLICATED_WAL)
-  record RequestReplicaVolume(String hostId, long capacityBytes, String serviceId) implements VolumeCommand {}
+  record RequestReplicaVolume(String hostId, long capacityBytes, String serviceId)
+      implements VolumeCommand {}
 
-/** Records the id that the cloud gave to a volume. */
+  /** Records the id that the cloud gave to a volume. */
   @Tag(409)
   record RecordVolumeId(long volumeNumber, String volumeId) implements VolumeCommand {}
 

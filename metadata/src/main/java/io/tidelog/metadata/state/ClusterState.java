@@ -212,8 +212,9 @@ public final class ClusterState {
           new WalTransitions(tables).retireWal(walEpoch, failed);
       case BrokerCommand.RetireSlowWal(long walEpoch) ->
           new WalTransitions(tables).retireSlowWal(walEpoch);
-      case BrokerCommand.DropWalReplicas(long walEpoch, Set<String> volumeIds) -> new WalTransitions(tables).dropReplicas(walEpoch, volumeIds);
-case BrokerCommand.AbortHandoffs abort ->
+      case BrokerCommand.DropWalReplicas(long walEpoch, Set<String> volumeIds) ->
+          new WalTransitions(tables).dropReplicas(walEpoch, volumeIds);
+      case BrokerCommand.AbortHandoffs abort ->
           new HandoffTransitions(tables).abortHandoffs(abort.handoffs());
     }
     return 0;
@@ -227,8 +228,10 @@ case BrokerCommand.AbortHandoffs abort ->
       case SupervisorCommand.AssignWal assign -> {
         return new WalTransitions(tables).assignWal(assign);
       }
-      case SupervisorCommand.AssignReplicatedWal assign -> { return new WalTransitions(tables).assignReplicatedWal(assign); }
-case SupervisorCommand.BeginHandoffs begin -> {
+      case SupervisorCommand.AssignReplicatedWal assign -> {
+        return new WalTransitions(tables).assignReplicatedWal(assign);
+      }
+      case SupervisorCommand.BeginHandoffs begin -> {
         return new HandoffTransitions(tables).beginHandoffs(begin.moves());
       }
       case SupervisorCommand.FenceBroker fence -> new BrokerTransitions(tables).fenceBroker(fence);
@@ -264,8 +267,9 @@ case SupervisorCommand.BeginHandoffs begin -> {
         new BrokerTransitions(tables).cancelDrains(brokerIds);
         tables.drains.recordCancellations(brokerIds);
       }
-      case OperatorCommand.DeclareVolumesLost(Set<String> volumeIds) -> new WalTransitions(tables).declareVolumesLost(volumeIds);
-case OperatorCommand.AbandonWal(long walEpoch, _) ->
+      case OperatorCommand.DeclareVolumesLost(Set<String> volumeIds) ->
+          new WalTransitions(tables).declareVolumesLost(volumeIds);
+      case OperatorCommand.AbandonWal(long walEpoch, _) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }
     return tables.createResult(0);

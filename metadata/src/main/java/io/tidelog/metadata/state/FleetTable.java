@@ -138,19 +138,26 @@ public final class FleetTable {
   /** Returns the newest OPEN WAL of each ACTIVE broker: those that should receive partitions. */
   public List<Wal> getTargetWals() {
     return wals.values().stream()
-        .filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE)).filter(wal -> findSuccessor(wal) == null)
+        .filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE))
+        .filter(wal -> findSuccessor(wal) == null)
         .toList();
   }
 
   /** Returns whether the host has attached a majority of the WAL's volumes, or all that remain. */
   public boolean isQuorumAttached(Wal wal, String hostId) {
-    List<Volume> remaining = getWalVolumes(wal).stream().filter(volume -> !wal.getLostVolumeIds().contains(volume.volumeId())).toList();
-    return remaining.stream().filter(volume -> volume.isAttached(hostId)).count() >= Math.clamp(remaining.size(), 1, wal.getWriteQuorum());
+    List<Volume> remaining =
+        getWalVolumes(wal).stream()
+            .filter(volume -> !wal.getLostVolumeIds().contains(volume.volumeId()))
+            .toList();
+    return remaining.stream().filter(volume -> volume.isAttached(hostId)).count()
+        >= Math.clamp(remaining.size(), 1, wal.getWriteQuorum());
   }
 
   /** Returns the running brokers, other than the holder, with {@link #isQuorumAttached}. */
   public List<Broker> getStandbys(Wal wal) {
-    return getWalVolumes(wal).stream().flatMap(volume -> volume.attachments().keySet().stream()).distinct()
+    return getWalVolumes(wal).stream()
+        .flatMap(volume -> volume.attachments().keySet().stream())
+        .distinct()
         .filter(hostId -> isQuorumAttached(wal, hostId))
         .flatMap(hostId -> brokersByHostId.getRows(hostId).stream())
         .filter(broker -> broker.isRunning() && broker.brokerId() != wal.holderBrokerId())
@@ -182,7 +189,9 @@ public final class FleetTable {
 
   /** Returns the volumes that are reserved for the host's next WAL. */
   public List<Volume> getSpareVolumes(String hostId) {
-    return volumesByWriterHostId.getRows(hostId).stream().filter(volume -> volume.phase() == Volume.Phase.SPARE).toList();
+    return volumesByWriterHostId.getRows(hostId).stream()
+        .filter(volume -> volume.phase() == Volume.Phase.SPARE)
+        .toList();
   }
 
   /** Returns the host's attached spare volume, or else its oldest one. */

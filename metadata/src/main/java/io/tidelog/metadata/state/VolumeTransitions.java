@@ -1,13 +1,11 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.model.Broker;
-import org.jspecify.annotations.Nullable;
-import io.tidelog.metadata.model.Wal;
-
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.RecordVolumeId;
@@ -18,6 +16,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand.RequestVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The life cycle of volumes and their attachments. */
 final class VolumeTransitions {
@@ -33,7 +32,7 @@ final class VolumeTransitions {
         switch (command) {
           case RequestVolume request -> requestVolume(request);
           case RequestReplicaVolume request -> requestReplicaVolume(request);
-case RecordVolumeId(long volumeNumber, String volumeId) ->
+          case RecordVolumeId(long volumeNumber, String volumeId) ->
               recordVolumeId(requireVolume(volumeNumber), volumeId);
           case UpdateAttachment update ->
               updateAttachment(requireVolume(update.volumeNumber()), update);
@@ -67,12 +66,21 @@ case RecordVolumeId(long volumeNumber, String volumeId) ->
         .orElseGet(() -> createSpare(command.hostId(), command.capacityBytes(), location));
   }
 
-  private Volume createSpare(String hostId, long capacityBytes, Volume.@Nullable Location location) {
-    return new Volume(fleet.allocateEpoch(), null, capacityBytes, hostId, Volume.Phase.SPARE, Map.of(hostId, Volume.Attachment.ATTACHING), location);
+  private Volume createSpare(
+      String hostId, long capacityBytes, Volume.@Nullable Location location) {
+    return new Volume(
+        fleet.allocateEpoch(),
+        null,
+        capacityBytes,
+        hostId,
+        Volume.Phase.SPARE,
+        Map.of(hostId, Volume.Attachment.ATTACHING),
+        location);
   }
 
   private static void requirePositiveCapacity(long capacityBytes) {
-    requireCondition(capacityBytes > 0, Status.INVALID, "capacityBytes=%d is not positive", capacityBytes);
+    requireCondition(
+        capacityBytes > 0, Status.INVALID, "capacityBytes=%d is not positive", capacityBytes);
   }
 
   private Volume recordVolumeId(Volume volume, String volumeId) {

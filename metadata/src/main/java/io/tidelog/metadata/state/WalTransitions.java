@@ -1,10 +1,5 @@
 package io.tidelog.metadata.state;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.TreeSet;
-
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
@@ -17,7 +12,11 @@ import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignRecoverer;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignReplicatedWal;
 import io.tidelog.metadata.protocol.SupervisorCommand.AssignWal;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** The life cycle of WALs. */
 final class WalTransitions {
@@ -39,7 +38,8 @@ final class WalTransitions {
 
   long assignWal(AssignWal command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
-    return addWal(broker, List.of(command.volumeNumber()), AssignReplicatedWal.NO_PREDECESSOR, false);
+    return addWal(
+        broker, List.of(command.volumeNumber()), AssignReplicatedWal.NO_PREDECESSOR, false);
   }
 
   long assignReplicatedWal(AssignReplicatedWal command) {
@@ -47,28 +47,45 @@ final class WalTransitions {
     List<Long> volumeNumbers = command.volumeNumbers();
     requireCondition(
         !volumeNumbers.isEmpty() && Set.copyOf(volumeNumbers).size() == volumeNumbers.size(),
-        Status.INVALID, "volumeNumbers=%s is empty or has duplicates", volumeNumbers);
+        Status.INVALID,
+        "volumeNumbers=%s is empty or has duplicates",
+        volumeNumbers);
     return addWal(broker, volumeNumbers, command.predecessorWalEpoch(), true);
   }
 
-  private long addWal(Broker broker, List<Long> volumeNumbers, long predecessorWalEpoch, boolean recordsReplicas) {
+  private long addWal(
+      Broker broker, List<Long> volumeNumbers, long predecessorWalEpoch, boolean recordsReplicas) {
     List<Wal> writableWals = fleet.getWritableWals(broker.brokerId());
     requireCondition(
         broker.phase() == Broker.Phase.ACTIVE
             && !broker.isEvacuated()
-            && writableWals.stream().allMatch(wal -> wal.walEpoch() == predecessorWalEpoch && wal.phase() == Wal.Phase.OPEN),
+            && writableWals.stream()
+                .allMatch(
+                    wal -> wal.walEpoch() == predecessorWalEpoch && wal.phase() == Wal.Phase.OPEN),
         Status.INVALID,
         "brokerId=%d is not ACTIVE, is evacuated or already has a WAL",
         broker.brokerId());
-    List<Volume> volumes = volumeNumbers.stream().map(number -> requireAttachedSpare(number, broker)).toList();
+    List<Volume> volumes =
+        volumeNumbers.stream().map(number -> requireAttachedSpare(number, broker)).toList();
     long capacityBytes = volumes.getFirst().capacityBytes();
     requireCondition(
         volumes.stream().allMatch(volume -> volume.capacityBytes() == capacityBytes),
-        Status.INVALID, "volumeNumbers=%s differ in capacityBytes", volumeNumbers);
-    List<String> volumeIds = volumes.stream().map(volume -> requireNonNull(volume.volumeId())).toList();
+        Status.INVALID,
+        "volumeNumbers=%s differ in capacityBytes",
+        volumeNumbers);
+    List<String> volumeIds =
+        volumes.stream().map(volume -> requireNonNull(volume.volumeId())).toList();
     long walEpoch = fleet.allocateEpoch();
     volumes.forEach(volume -> fleet.putVolume(volume.withPhase(Volume.Phase.IN_USE)));
-    var wal = new Wal(walEpoch, volumeIds.getFirst(), capacityBytes, Wal.Phase.ASSIGNED, broker.brokerId(), walEpoch, Wal.UNKNOWN_END);
+    var wal =
+        new Wal(
+            walEpoch,
+            volumeIds.getFirst(),
+            capacityBytes,
+            Wal.Phase.ASSIGNED,
+            broker.brokerId(),
+            walEpoch,
+            Wal.UNKNOWN_END);
     fleet.putWal(recordsReplicas ? wal.withReplicas(new Wal.Replicas(volumeIds)) : wal);
     return walEpoch;
   }
@@ -88,9 +105,17 @@ final class WalTransitions {
     Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
     requireCondition(
         wal.replicas() != null && wal.getVolumeIds().containsAll(volumeIds),
-        Status.INVALID, "walEpoch=%d has no replicas on volumeIds=%s", walEpoch, new TreeSet<>(volumeIds));
+        Status.INVALID,
+        "walEpoch=%d has no replicas on volumeIds=%s",
+        walEpoch,
+        new TreeSet<>(volumeIds));
     if (!wal.getDroppedVolumeIds().containsAll(volumeIds)) {
-      fleet.putWal(wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), mergeVolumeIds(wal, wal.getDroppedVolumeIds(), volumeIds), wal.getLostVolumeIds())));
+      fleet.putWal(
+          wal.withReplicas(
+              new Wal.Replicas(
+                  wal.getVolumeIds(),
+                  mergeVolumeIds(wal, wal.getDroppedVolumeIds(), volumeIds),
+                  wal.getLostVolumeIds())));
     }
   }
 
@@ -99,7 +124,12 @@ final class WalTransitions {
     for (Wal wal : List.copyOf(fleet.getWals())) {
       Set<String> lostIds = mergeVolumeIds(wal, wal.getLostVolumeIds(), volumeIds);
       if (wal.getVolumeIds().size() > 1 && !lostIds.equals(wal.getLostVolumeIds())) {
-        Wal updated = wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), mergeVolumeIds(wal, wal.getDroppedVolumeIds(), lostIds), lostIds));
+        Wal updated =
+            wal.withReplicas(
+                new Wal.Replicas(
+                    wal.getVolumeIds(),
+                    mergeVolumeIds(wal, wal.getDroppedVolumeIds(), lostIds),
+                    lostIds));
         if (wal.awaitsRecovery()) {
           replaceHolder(updated, wal.holderBrokerId(), wal.endPosition());
         } else {
@@ -111,7 +141,9 @@ final class WalTransitions {
 
   /** Returns the volumes of {@code wal} that are in either set. */
   private static Set<String> mergeVolumeIds(Wal wal, Set<String> firstIds, Set<String> secondIds) {
-    return wal.getVolumeIds().stream().filter(id -> firstIds.contains(id) || secondIds.contains(id)).collect(Collectors.toSet());
+    return wal.getVolumeIds().stream()
+        .filter(id -> firstIds.contains(id) || secondIds.contains(id))
+        .collect(Collectors.toSet());
   }
 
   void openWal(long walEpoch) {
@@ -239,7 +271,9 @@ final class WalTransitions {
         Status.INVALID,
         "walEpoch=%d is OPEN or has tails",
         walEpoch);
-    fleet.getWalVolumes(wal).forEach(volume -> fleet.putVolume(volume.withPhase(Volume.Phase.RELEASED)));
+    fleet
+        .getWalVolumes(wal)
+        .forEach(volume -> fleet.putVolume(volume.withPhase(Volume.Phase.RELEASED)));
     fleet.removeWal(walEpoch);
   }
 
@@ -259,11 +293,11 @@ final class WalTransitions {
     handoffs.abortAttemptsTo(wal.walEpoch());
     handoffs.abortAttemptsFrom(wal.walEpoch());
     fleet.putWal(
-        wal.withPhase(Wal.Phase.REVOKED).withHolder(brokerId, fleet.allocateEpoch()).withEndPosition(endPosition).withFollower(
-            brokerId == Broker.NO_BROKER ? wal.followerEpoch() : Wal.NO_FOLLOWER));
+        wal.withPhase(Wal.Phase.REVOKED)
+            .withHolder(brokerId, fleet.allocateEpoch())
+            .withEndPosition(endPosition)
+            .withFollower(brokerId == Broker.NO_BROKER ? wal.followerEpoch() : Wal.NO_FOLLOWER));
     partitions.resendPartitions(wal.walEpoch(), wal.holderBrokerId());
     partitions.resendPartitions(wal.walEpoch(), brokerId);
   }
-
-  
 }

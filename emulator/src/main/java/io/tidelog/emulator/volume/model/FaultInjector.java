@@ -26,7 +26,7 @@ public final class FaultInjector {
   private final Map<VolumeFault, Long> injectionCounts = new EnumMap<>(VolumeFault.class);
   private final List<HeldTask> heldTasks = new ArrayList<>();
 
-  FaultInjector(RandomGenerator random) {
+  public FaultInjector(RandomGenerator random) {
     this.random = random;
   }
 

@@ -49,10 +49,21 @@ public final class VolumeService {
       RandomGenerator random,
       VolumeStorage storage,
       List<VolumeState> existingVolumes) {
+    this(settings, scheduler, random, storage, existingVolumes, new FaultInjector(random));
+  }
+
+  /** Creates a node that may share {@code faults} with others on the same scheduler. */
+  public VolumeService(
+      Settings settings,
+      Scheduler scheduler,
+      RandomGenerator random,
+      VolumeStorage storage,
+      List<VolumeState> existingVolumes,
+      FaultInjector faults) {
     this.scheduler = scheduler;
     this.random = random;
     latencyModel = new LatencyModel(settings, random);
-    faults = new FaultInjector(random);
+    this.faults = faults;
     catalog = new VolumeCatalog(settings, random, storage, latencyModel, existingVolumes);
     managementApi = new ManagementApi(settings, scheduler, random, catalog);
     ioExecutor = new IoExecutor(scheduler, random, storage, faults, latencyModel);
