@@ -3,6 +3,7 @@ package io.tidelog.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.state.KeyedRecords;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the tails of a WAL that an operator has declared lost, as {@link LostRange} describes.
@@ -52,13 +54,18 @@ final class LostTails implements SegmentSource {
   @Override
   public void releaseSegments(long number) {}
 
-  WalTail createTail(long partitionId, Tail bounds, long endOffset, boolean internal) {
+  WalTail createTail(
+      long partitionId, Tail bounds, long endOffset, @Nullable KeyedRecords keyedRecords) {
     List<OpenTransaction> transactions = bounds.listTransactionsToAbort();
     var tail =
         WalTail.createOpen(
             new TailKey(partitionId, bounds.leaderEpoch()),
-            PartitionState.createAfterLoss(bounds.startOffset(), internal, transactions));
-    transactions.forEach(open -> appendBatch(tail, createMarker(open, tail.state.getEndOffset())));
+            PartitionState.createAfterLoss(bounds.startOffset(), keyedRecords, transactions));
+    for (OpenTransaction open : transactions) {
+      // The offset of a transaction that may have aborted would make its group skip records.
+      boolean committed = open.committedIfLost() && keyedRecords == null;
+      appendBatch(tail, createMarker(open, committed, tail.state.getEndOffset()));
+    }
     if (tail.state.getEndOffset() < endOffset) {
       appendBatch(
           tail,
@@ -79,7 +86,7 @@ final class LostTails implements SegmentSource {
     tail.applyBatch(0, entries, batchIndex);
   }
 
-  private static ByteBuf createMarker(OpenTransaction open, long offset) {
+  private static ByteBuf createMarker(OpenTransaction open, boolean committed, long offset) {
     return Unpooled.wrappedBuffer(
         MemoryRecords.withEndTransactionMarker(
                 offset,
@@ -88,8 +95,7 @@ final class LostTails implements SegmentSource {
                 open.producerId(),
                 open.producerEpoch(),
                 new EndTransactionMarker(
-                    open.committedIfLost() ? ControlRecordType.COMMIT : ControlRecordType.ABORT,
-                    -1))
+                    committed ? ControlRecordType.COMMIT : ControlRecordType.ABORT, -1))
             .buffer());
   }
 }

@@ -36,7 +36,7 @@ final class TailManager {
   private final TailReader reader;
   private final HandoffSender handoffSender;
   private final Flusher flusher;
-  private final Version1TransactionScanner transactionScanner;
+  private final LostStateScanner lostStateScanner;
   private boolean backlogShrank;
 
   TailManager(
@@ -54,8 +54,8 @@ final class TailManager {
     reader = new TailReader(context, tails, segments, hotCache);
     handoffSender = new HandoffSender(context, wal, holder);
     flusher = new Flusher(context, wal, tails, segments);
-    transactionScanner =
-        new Version1TransactionScanner(
+    lostStateScanner =
+        new LostStateScanner(
             context,
             holder::isClosed,
             partition -> {
@@ -135,17 +135,17 @@ final class TailManager {
             && broker.phase() == Broker.Phase.ACTIVE);
   }
 
-  /** Returns null while the open transactions of a lost tail are unknown. */
+  /** Returns null while the state at the start of a lost tail is unknown. */
   private @Nullable WalTail createTail(Partition partition, Tail bounds) {
     long partitionId = partition.partitionId();
     Topic topic = requireNonNull(context.getView().findTopic(partitionId));
     if (segments instanceof LostTails lostTails) {
-      Tail completed = transactionScanner.completeTail(topic, partition, bounds);
+      LostStateScanner.Result scanned = lostStateScanner.findResult(topic, partition, bounds);
       long endOffset =
-          partition.getLostEndOffset(bounds, transactionScanner.mayHaveVersion1(topic, bounds));
-      return completed == null
+          partition.getLostEndOffset(bounds, lostStateScanner.mayHaveVersion1(topic, bounds));
+      return scanned == null
           ? null
-          : lostTails.createTail(partitionId, completed, endOffset, topic.isInternal());
+          : lostTails.createTail(partitionId, scanned.bounds(), endOffset, scanned.keyedRecords());
     }
     checkState(
         bounds.leaderEpoch() == topic.firstLeaderEpoch(),

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.cloud.object.FakeObjectStore;
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.format.ObjectFooter;
@@ -58,6 +57,7 @@ import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens what earlier releases stored. Each fixture is a directory with a {@link StoredCluster}, and
@@ -205,18 +205,21 @@ class StoredClusterTest {
     }
   }
 
-  @Test
-  void abandoningAnOpenTailOfVersion1AbortsItsUploadedTransactions() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandoningATailOfVersion1AbortsItsUploadedTransactions(boolean sealed) throws IOException {
     SimulatedCluster cluster =
         StoredCluster.readFile(FIXTURE_DIRECTORY.resolve("0.1.0").resolve(DATA_FILE_NAME))
             .loadCluster();
     Partition stored = cluster.getState().getPartitions().getPartition(PartitionIds.of(1, 0));
-    long startOffset = stored.tails().getLast().startOffset();
+    Tail lostTail = sealed ? stored.tails().getFirst() : stored.tails().getLast();
+    assertEquals(sealed, lostTail.endOffset() != Tail.OPEN_END);
+    long startOffset = lostTail.startOffset();
     List<Command> commands = new ArrayList<>();
     for (Broker broker : cluster.getState().getFleet().getBrokers()) {
       commands.add(new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch()));
     }
-    commands.add(new OperatorCommand.AbandonWal(stored.walEpoch()));
+    commands.add(new OperatorCommand.AbandonWal(lostTail.walEpoch()));
     cluster.getController().electLeader();
     for (Command command : commands) {
       CommandResult applied =
@@ -226,7 +229,7 @@ class StoredClusterTest {
     startBrokers(cluster);
     cluster.runUntil(
         "the WAL is removed",
-        () -> cluster.getState().getFleet().findWal(stored.walEpoch()) == null);
+        () -> cluster.getState().getFleet().findWal(lostTail.walEpoch()) == null);
     cluster.getScheduler().runFor(10_000);
 
     assertEquals(
@@ -244,36 +247,6 @@ class StoredClusterTest {
             .filter(aborted -> aborted.markerOffset() >= startOffset)
             .map(AbortedTransaction::producerId)
             .collect(Collectors.toSet()));
-  }
-
-  /** If its WAL is abandoned, a sealed tail aborts only the transactions that it lists. */
-  @Test
-  @ExpectedFailure(bug = "recovery-5")
-  void aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart() throws IOException {
-    SimulatedCluster cluster =
-        StoredCluster.readFile(FIXTURE_DIRECTORY.resolve("0.1.0").resolve(DATA_FILE_NAME))
-            .loadCluster();
-    List<Partition> storedPartitions =
-        cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics().stream()
-            .map(
-                topic ->
-                    cluster
-                        .getState()
-                        .getPartitions()
-                        .getPartition(PartitionIds.of(topic.topicNumber(), 0)))
-            .toList();
-    cluster.getController().electLeader();
-    startBrokers(cluster);
-    FinalChecks.waitUntilFleetIsStable(cluster);
-    cluster.getScheduler().runFor(10_000);
-
-    for (Partition stored : storedPartitions) {
-      for (Tail tail : stored.tails().subList(0, stored.tails().size() - 1)) {
-        assertEquals(
-            listOpenProducerIds(cluster, stored, tail.startOffset()),
-            tail.openAtStart().stream().map(open -> open.producerId()).collect(Collectors.toSet()));
-      }
-    }
   }
 
   private static Set<Long> listOpenProducerIds(

@@ -8,6 +8,7 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
@@ -52,7 +53,20 @@ public final class BrokerInspection {
       Map<Long, OffsetRange> rangeByPartitionId, Map<String, Map<Long, Long>> committedOffsets) {}
 
   /** The offsets that consumers can read; {@code endOffset} is exclusive. */
-  public record OffsetRange(long startOffset, long endOffset) {}
+  public record OffsetRange(long startOffset, long endOffset, List<LostRange> lostRanges) {
+    /** Returns the number of offsets from {@code firstOffset} on, without the lost ones. */
+    public long countOffsets(long firstOffset) {
+      long fromOffset = Math.max(startOffset, firstOffset);
+      long count = Math.max(0, endOffset - fromOffset);
+      for (LostRange lost : lostRanges) {
+        count -=
+            Math.max(
+                0,
+                Math.min(endOffset, lost.endOffset()) - Math.max(fromOffset, lost.startOffset()));
+      }
+      return count;
+    }
+  }
 
   private BrokerInspection() {}
 
@@ -97,7 +111,8 @@ public final class BrokerInspection {
             .rangeByPartitionId()
             .put(
                 partition.partitionId(),
-                new OffsetRange(leader.getLogStartOffset(), leader.getHighWatermark()));
+                new OffsetRange(
+                    leader.getLogStartOffset(), leader.getHighWatermark(), leader.getLostRanges()));
         records.forEach(record -> addCommittedOffset(record, view, offsets));
       }
     }

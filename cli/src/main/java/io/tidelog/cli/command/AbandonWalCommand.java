@@ -209,7 +209,7 @@ public final class AbandonWalCommand implements Runnable {
     return "every record from offset %d and its %s; it continues at offset %d"
         .formatted(
             range.startOffset(),
-            topic.isInternal() ? "groups' offsets or its transactions" : "producer state",
+            topic.isInternal() ? "groups' later commits or its transactions" : "producer state",
             range.endOffset());
   }
 

@@ -203,8 +203,8 @@ final class OffsetSampler {
       }
       OffsetRange previousRange = previousRanges.getOrDefault(partition.partitionId(), range);
       hasRate &= previousRanges.containsKey(partition.partitionId());
-      recordCount += range.endOffset() - range.startOffset();
-      appendedCount += Math.max(0, range.endOffset() - previousRange.endOffset());
+      recordCount += range.countOffsets(0);
+      appendedCount += range.countOffsets(previousRange.endOffset());
     }
     return new TopicRow(
         topic.name(),
@@ -253,7 +253,7 @@ final class OffsetSampler {
     if (range == null) {
       return new LagRow(topic.name(), index, committedOffset, null, null);
     }
-    long lag = TopicLagCalculator.computeLag(range, committedOffset == null ? 0 : committedOffset);
+    long lag = range.countOffsets(committedOffset == null ? 0 : committedOffset);
     return new LagRow(topic.name(), index, committedOffset, range.endOffset(), lag);
   }
 }

@@ -27,13 +27,9 @@ final class TopicLagCalculator {
     partitions.stream()
         .map(Partition::partitionId)
         .filter(ranges::containsKey)
-        .sorted(Comparator.comparingLong(id -> -computeLag(requireNonNull(ranges.get(id)), 0)))
+        .sorted(Comparator.comparingLong(id -> -requireNonNull(ranges.get(id)).countOffsets(0)))
         .forEachOrdered(id -> sortedRanges.put(id, requireNonNull(ranges.get(id))));
-    recordCount = sortedRanges.values().stream().mapToLong(range -> computeLag(range, 0)).sum();
-  }
-
-  static long computeLag(OffsetRange range, long committedOffset) {
-    return Math.max(0, range.endOffset() - Math.max(range.startOffset(), committedOffset));
+    recordCount = sortedRanges.values().stream().mapToLong(range -> range.countOffsets(0)).sum();
   }
 
   /** {@code offsetByPartitionId} has the group's committed offsets in this topic. */
@@ -45,14 +41,14 @@ final class TopicLagCalculator {
     long maxLag =
         sortedRanges.entrySet().stream()
             .filter(range -> !offsetByPartitionId.containsKey(range.getKey()))
-            .mapToLong(range -> computeLag(range.getValue(), 0))
+            .mapToLong(range -> range.getValue().countOffsets(0))
             .findFirst()
             .orElse(0);
     for (Map.Entry<Long, Long> offset : offsetByPartitionId.entrySet()) {
       OffsetRange range = sortedRanges.get(offset.getKey());
       if (range != null) {
-        long partitionLag = computeLag(range, offset.getValue());
-        lag += partitionLag - computeLag(range, 0);
+        long partitionLag = range.countOffsets(offset.getValue());
+        lag += partitionLag - range.countOffsets(0);
         maxLag = Math.max(maxLag, partitionLag);
       }
     }

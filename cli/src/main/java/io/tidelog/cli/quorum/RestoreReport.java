@@ -68,7 +68,11 @@ final class RestoreReport {
         addTransactions(topic.name() + "-" + index, partition);
       }
     }
-    if (lostPartitionCount == topic.partitionCount()) {
+    if (lostPartitionCount > 0 && topic.name().equals(Topic.CONSUMER_OFFSETS)) {
+      lines.add(
+          "%s returns to the uploaded commits in %d partitions."
+              .formatted(topic.name(), lostPartitionCount));
+    } else if (lostPartitionCount == topic.partitionCount()) {
       lines.add(topic.name() + " restarts without its state.");
     } else if (lostPartitionCount > 0) {
       lines.add(

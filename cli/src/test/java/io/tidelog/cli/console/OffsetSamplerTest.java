@@ -14,6 +14,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -50,7 +51,7 @@ class OffsetSamplerTest {
       for (int index = 0; index < PARTITION_COUNT; index++) {
         long partitionId = PartitionIds.of(number, index);
         partitions.add(new Partition(partitionId, 0, 1, null, 0, List.of()));
-        offsets.rangeByPartitionId().put(partitionId, new OffsetRange(0, 10));
+        offsets.rangeByPartitionId().put(partitionId, new OffsetRange(0, 10, List.of()));
       }
     }
   }
@@ -76,6 +77,21 @@ class OffsetSamplerTest {
   }
 
   @Test
+  void countsNoLostOffsetAsLag() {
+    long partitionId = PartitionIds.of(1, 0);
+    offsets
+        .rangeByPartitionId()
+        .put(
+            partitionId,
+            new OffsetRange(2, 1005, List.of(new LostRange(1, 0, 4), new LostRange(2, 10, 1000))));
+    offsets.committedOffsets().put("group", Map.of(partitionId, 8L));
+
+    assertEquals(7, sampler.describeGroup("group").getFirst().lag());
+    assertEquals(990 + 7, sampler.listTopicLags(10).getFirst().lag());
+    assertEquals(990 + 11, sampler.getSummary().topics().getFirst().recordCount());
+  }
+
+  @Test
   void groupTotalsEqualThoseOfThePartitionRows() {
     var random = new Random(1);
     for (int iteration = 0; iteration < 300; iteration++) {
@@ -90,7 +106,7 @@ class OffsetSamplerTest {
               .rangeByPartitionId()
               .put(
                   partition.partitionId(),
-                  new OffsetRange(random.nextLong(300), random.nextLong(300, 1000)));
+                  new OffsetRange(random.nextLong(300), random.nextLong(300, 1000), List.of()));
         }
         if (random.nextDouble() < commitProbability) {
           committed.put(partition.partitionId(), random.nextLong(1100));
@@ -100,7 +116,7 @@ class OffsetSamplerTest {
       committed.put(PartitionIds.of(1, PARTITION_COUNT), 1L);
       offsets
           .rangeByPartitionId()
-          .put(PartitionIds.of(1, PARTITION_COUNT), new OffsetRange(0, 5000));
+          .put(PartitionIds.of(1, PARTITION_COUNT), new OffsetRange(0, 5000, List.of()));
       nowMs += 3000;
 
       List<Long> lags = sampler.describeGroup("group").stream().map(LagRow::lag).toList();

@@ -19,9 +19,6 @@ public final class FeatureLevel {
   /** The placement of new partitions does not count those of the internal topics. */
   public static final int USER_PARTITION_COUNTS = 2;
 
-  /** A coordinator adds the topic id to each stored offset that has none. */
-  public static final int OFFSET_TOPIC_IDS = 1;
-
   /** A broker may forward a client's requests to another broker. */
   public static final int REQUEST_FORWARDING = 2;
 

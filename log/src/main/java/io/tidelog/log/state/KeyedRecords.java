@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * transactions, so that a coordinator loads without reading a log. A batch takes effect when it is
  * confirmed.
  */
-final class KeyedRecords {
+public final class KeyedRecords {
   /**
    * The stored form.
    *
@@ -48,7 +48,7 @@ final class KeyedRecords {
   private final ArrayDeque<byte[]> unconfirmedBatches = new ArrayDeque<>();
   private long pendingBytes;
 
-  KeyedRecords() {
+  public KeyedRecords() {
     this(new byte[0]);
   }
 
@@ -88,6 +88,14 @@ final class KeyedRecords {
   void recordBatch(ByteBuf buffer, int index) {
     unconfirmedBatches.add(
         ByteBufUtil.getBytes(buffer, index, RecordBatches.getSizeBytes(buffer, index)));
+  }
+
+  /** Applies the next uploaded batch, of which key compaction may have removed every record. */
+  public void replayBatch(ByteBuf buffer, int index) {
+    RecordBatch batch = RecordBatches.wrapBatch(buffer, index);
+    if (batch.iterator().hasNext()) {
+      applyBatch(batch);
+    }
   }
 
   void confirmOffsets(long highWatermark) {

@@ -77,11 +77,12 @@ public final class PartitionState {
 
   /** Creates a state that knows no producer's sequence, for the start of a lost tail. */
   public static PartitionState createAfterLoss(
-      long endOffset, boolean internal, List<OpenTransaction> openTransactions) {
+      long endOffset, @Nullable KeyedRecords keyedRecords, List<OpenTransaction> openTransactions) {
     var transactions = new TransactionIndex();
     openTransactions.forEach(
         open -> transactions.recordBatch(open.producerId(), open.firstOffset()));
-    PartitionState state = createEmpty(endOffset, internal, Long.MAX_VALUE);
+    PartitionState state = createEmpty(endOffset, false, Long.MAX_VALUE);
+    state.keyedRecords = keyedRecords;
     state.transactions = transactions;
     return state;
   }

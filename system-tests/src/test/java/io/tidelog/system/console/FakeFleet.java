@@ -234,7 +234,7 @@ final class FakeFleet implements ConsoleBackend {
               for (Partition partition : topic.partitions()) {
                 offsets
                     .rangeByPartitionId()
-                    .put(partition.partitionId(), new OffsetRange(0, END_OFFSET));
+                    .put(partition.partitionId(), new OffsetRange(0, END_OFFSET, List.of()));
                 committedOffsets.put(partition.partitionId(), END_OFFSET - topicNumber);
               }
               if (topicNumber <= GROUP_COUNT) {

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
@@ -36,6 +37,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -331,6 +333,48 @@ class AbandonWalTest {
         consumer.waitForOutput("replaced");
         consumer.assertErrorContains("Offset out of range");
       }
+    }
+  }
+
+  @Test
+  void keepsUploadedCommitsAndDropsPendingOnes() throws Exception {
+    var partition = new TopicPartition(TOPIC, 0);
+    try (var fixture = new FailoverFixture(3, Map.of("flush.interval.ms", "200"));
+        var producer =
+            KafkaClients.createProducer(
+                fixture.cluster.getBootstrap(), Map.of("transactional.id", "pipeline"));
+        var consumer =
+            KafkaClients.createConsumer(
+                fixture.cluster.getBootstrap(), Map.of("group.id", "group"))) {
+      fixture.restoreBrokers();
+      var _ = fixture.createTopic(TOPIC, 1, 0);
+      consumer.commitSync(Map.of(partition, new OffsetAndMetadata(5)));
+      fixture.moveTopic(Topic.CONSUMER_OFFSETS, 2);
+      ConsumerGroupMetadata group = consumer.groupMetadata();
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(7)), group);
+      producer.commitTransaction();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(9)), group);
+      TestCluster.waitUntil(
+          "three commits and one marker are uploaded",
+          () ->
+              fixture.admin.listWalPartitions(fixture.getWal(2).wal().walEpoch()).stream()
+                  .filter(
+                      owned ->
+                          fixture
+                              .admin
+                              .fetchView()
+                              .findTopic(owned.partitionId())
+                              .name()
+                              .equals(Topic.CONSUMER_OFFSETS))
+                  .anyMatch(owned -> owned.tails().getFirst().startOffset() >= 4));
+
+      var _ = abandonWalOfBroker2(fixture);
+
+      assertEquals(7, consumer.committed(Set.of(partition)).get(partition).offset());
+      producer.close(Duration.ZERO);
     }
   }
 

@@ -139,7 +139,6 @@ final class CorrectedShardBuilder
             snapshots,
             offsets,
             timer,
-            featureLevel,
             () -> budget.hasSpareCapacity(partitionIndex),
             topicIdLookup));
   }

@@ -2,7 +2,6 @@ package org.apache.kafka.coordinator.group;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.common.codec.FeatureLevel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
@@ -25,9 +23,9 @@ import org.apache.kafka.timeline.TimelineHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the topic id to the offsets that the previous release stored without one, which match any
- * topic of their name. Each batch is built from the current offsets in the event that writes it, so
- * it cannot undo a commit or a deletion. Confined to the events of one offsets partition.
+ * Adds the topic id to the offsets that release 0.2.0 stored without one, which match any topic of
+ * their name. Each batch is built from the current offsets in the event that writes it, so it
+ * cannot undo a commit or a deletion. Confined to the events of one offsets partition.
  */
 final class OffsetTopicIdMigration {
   static final String TIMER_KEY = "store-topic-ids";
@@ -41,7 +39,6 @@ final class OffsetTopicIdMigration {
 
   private final OffsetMetadataManager offsets;
   private final CoordinatorTimer<CoordinatorRecord> timer;
-  private final IntSupplier featureLevel;
   private final BooleanSupplier hasSpareCapacity;
 
   /** Returns a topic's id in the broker's view, or zero. */
@@ -60,12 +57,10 @@ final class OffsetTopicIdMigration {
       SnapshotRegistry snapshots,
       OffsetMetadataManager offsets,
       CoordinatorTimer<CoordinatorRecord> timer,
-      IntSupplier featureLevel,
       BooleanSupplier hasSpareCapacity,
       Function<String, Uuid> topicIdLookup) {
     this.offsets = offsets;
     this.timer = timer;
-    this.featureLevel = featureLevel;
     this.hasSpareCapacity = hasSpareCapacity;
     this.topicIdLookup = topicIdLookup;
     groupIds = new TimelineHashSet<>(snapshots, 0);
@@ -97,9 +92,8 @@ final class OffsetTopicIdMigration {
 
   private CoordinatorResult<Void, CoordinatorRecord> createBatch() {
     scheduleBatch(INTERVAL_MS);
-    boolean enabled =
-        featureLevel.getAsInt() >= FeatureLevel.OFFSET_TOPIC_IDS && hasSpareCapacity.getAsBoolean();
-    return new CoordinatorResult<>(enabled ? createRecords() : List.of(), /* isAtomic= */ false);
+    return new CoordinatorResult<>(
+        hasSpareCapacity.getAsBoolean() ? createRecords() : List.of(), /* isAtomic= */ false);
   }
 
   private List<CoordinatorRecord> createRecords() {

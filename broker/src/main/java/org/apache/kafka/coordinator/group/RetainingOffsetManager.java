@@ -91,8 +91,7 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
 
   /**
    * A requested retention applies only if it exceeds the cluster's. It is then stored as an expiry
-   * time, which the previous release honors too, and postpones the commit's timestamp, to which the
-   * retention margin applies.
+   * time.
    */
   @Override
   public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
@@ -101,20 +100,22 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       return super.commitOffset(context, request);
     }
     long retentionMs = Math.clamp(request.retentionTimeMs(), 0, MAX_REQUESTED_RETENTION_MS);
-    long extensionMs =
-        Math.max(0, retentionMs - RetentionMarginConfig.getConfiguredRetentionMs(config));
-    var result =
-        super.commitOffset(
-            context,
-            request
-                .duplicate()
-                .setRetentionTimeMs(
-                    extensionMs > 0 ? retentionMs : OffsetCommitRequest.DEFAULT_RETENTION_TIME));
-    for (CoordinatorRecord record : result.records()) {
-      var value = (OffsetCommitValue) record.value().message();
-      value.setCommitTimestamp(value.commitTimestamp() + extensionMs);
-    }
-    return result;
+    return super.commitOffset(
+        context,
+        request
+            .duplicate()
+            .setRetentionTimeMs(
+                retentionMs > RetentionMarginConfig.getConfiguredRetentionMs(config)
+                    ? retentionMs
+                    : OffsetCommitRequest.DEFAULT_RETENTION_TIME));
+  }
+
+  /** Returns the time from which the cluster's retention and its margin count. */
+  private long getRetentionStartMs(OffsetAndMetadata offset) {
+    return Math.max(
+        offset.commitTimestampMs,
+        offset.expireTimestampMs.orElse(0)
+            - RetentionMarginConfig.getConfiguredRetentionMs(config));
   }
 
   /**
@@ -151,7 +152,7 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
         tombstones.removeIf(
             tombstone ->
                 tombstone.key() instanceof OffsetCommitKey key
-                    && offset(groupId, key.topic(), key.partition()).commitTimestampMs
+                    && getRetentionStartMs(offset(groupId, key.topic(), key.partition()))
                         > expiredUntilMs);
     records.addAll(tombstones);
     return allExpired && !anyRetained;

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -153,6 +152,14 @@ class CorrectedShardTest {
     assertExpiresAfter(3 * RETENTION_MS);
   }
 
+  @Test
+  void storesTheTimeOfACommitWithARequestedRetention() {
+    fixture.commitOffset(7, 3 * RETENTION_MS);
+
+    var value = (OffsetCommitValue) fixture.records.getLast().value().message();
+    assertEquals(fixture.timeMs, value.commitTimestamp());
+  }
+
   /** The previous release has Kafka's decoder, and counts from the time of the last departure. */
   @Test
   void keepsARequestedRetentionAfterARollback() {
@@ -283,7 +290,6 @@ class CorrectedShardTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "coordinators-10")
   void hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel() {
     fixture.featureLevel = FeatureLevel.INITIAL;
     assertRecreatedTopicHasNoOffsetAfterMove();

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.codec.FeatureLevel;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -29,11 +28,8 @@ class OffsetTopicIdMigrationTest {
   }
 
   @Test
-  void waitsForTheFeatureLevelAndForSpareCapacity() {
+  void waitsForSpareCapacity() {
     loadOffsets(1);
-    fixture.featureLevel = FeatureLevel.INITIAL;
-    assertEquals(List.of(), runBatch());
-    fixture.featureLevel = FeatureLevel.OFFSET_TOPIC_IDS;
     fixture.budget.spareCapacity = false;
     assertEquals(List.of(), runBatch());
 

@@ -3,11 +3,11 @@ package io.tidelog.log;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.state.KeyedRecords;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.Wal;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,15 +19,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Derives {@link Tail#openAtStart} of a lost open tail from the partition's objects, because format
- * version 1 did not store it. Confined to the log's thread.
+ * Derives the state at the start of a lost tail from the partition's objects: the groups and
+ * offsets of {@code __consumer_offsets}, and {@link Tail#openAtStart}, which format version 1 did
+ * not store. {@code __transaction_state} restarts empty, because its older records would lower
+ * producer epochs and repeat finished decisions. Confined to the log's thread.
  */
-final class Version1TransactionScanner {
-  private static final Logger LOG = LoggerFactory.getLogger(Version1TransactionScanner.class);
+final class LostStateScanner {
+  private static final Logger LOG = LoggerFactory.getLogger(LostStateScanner.class);
   private static final int MAX_READ_BYTES = 1 << 20;
   private static final long RETRY_DELAY_MS = 1_000;
 
+  /**
+   * {@code bounds} lists all open transactions. Only an internal topic has {@code keyedRecords}.
+   */
+  record Result(Tail bounds, @Nullable KeyedRecords keyedRecords) {}
+
   private static final class Scan {
+    @Nullable KeyedRecords keyedRecords;
     final Map<Long, OpenTransaction> openByProducerId = new LinkedHashMap<>();
     long nextOffset;
     boolean finished;
@@ -38,43 +46,44 @@ final class Version1TransactionScanner {
   private final Consumer<Partition> onFinished;
   private final Map<TailKey, Scan> scansByKey = new HashMap<>();
 
-  Version1TransactionScanner(
-      LogContext context, BooleanSupplier isClosed, Consumer<Partition> onFinished) {
+  LostStateScanner(LogContext context, BooleanSupplier isClosed, Consumer<Partition> onFinished) {
     this.context = context;
     this.isClosed = isClosed;
     this.onFinished = onFinished;
   }
 
-  /** Returns {@code tail} with all its open transactions, or null until {@code onFinished} runs. */
-  @Nullable Tail completeTail(Topic topic, Partition partition, Tail tail) {
+  /** Returns null while {@code tail} cannot be replaced. {@code onFinished} runs after a scan. */
+  @Nullable Result findResult(Topic topic, Partition partition, Tail tail) {
     var key = new TailKey(partition.partitionId(), tail.leaderEpoch());
     Scan scan = scansByKey.get(key);
     if (scan == null) {
-      // The state of an internal topic is not loaded from its objects.
-      if (topic.isInternal()
-          || !wasOpenWhenLost(partition, tail)
-          || !mayHaveVersion1(topic, tail)) {
-        return tail;
+      // After a sealed tail, the next owner has the groups.
+      boolean hasLostGroups =
+          topic.name().equals(Topic.CONSUMER_OFFSETS) && tail.endOffset() == Tail.OPEN_END;
+      if (hasLostGroups || (!topic.isInternal() && mayHaveVersion1(topic, tail))) {
+        startScan(key, hasLostGroups);
+        return null;
       }
-      startScan(key);
-      return null;
+      return new Result(tail, topic.isInternal() ? new KeyedRecords() : null);
     }
     if (!scan.finished) {
       return null;
     }
     Map<Long, OpenTransaction> openByProducerId = new LinkedHashMap<>();
     tail.openAtStart().forEach(open -> openByProducerId.put(open.producerId(), open));
-    scan.openByProducerId.forEach(openByProducerId::putIfAbsent);
-    return tail.withStart(tail.startOffset(), List.copyOf(openByProducerId.values()));
-  }
-
-  /** A sealed tail also lacks openAtEnd, and a later tail may commit its open transactions. */
-  private static boolean wasOpenWhenLost(Partition partition, Tail tail) {
-    return partition.lostRanges().stream()
-        .anyMatch(
-            range ->
-                range.leaderEpoch() == tail.leaderEpoch()
-                    && range.endOffset() - range.startOffset() == Wal.LOST_OFFSET_COUNT);
+    if (partition.logStartOffset() < tail.startOffset()) {
+      scan.openByProducerId.forEach(openByProducerId::putIfAbsent);
+    }
+    Tail bounds = tail.withStart(tail.startOffset(), List.copyOf(openByProducerId.values()));
+    if (bounds.listTransactionsToAbort().size() > bounds.endOffset() - bounds.startOffset()) {
+      LOG.error(
+          "The lost {} of partitionId={} stays unreadable, because it has fewer offsets than transactions that may have aborted in it. Delete the records below its startOffset",
+          bounds,
+          key.partitionId());
+      return null;
+    }
+    scansByKey.remove(key);
+    return new Result(bounds, scan.keyedRecords);
   }
 
   /**
@@ -90,9 +99,10 @@ final class Version1TransactionScanner {
                 broker -> broker.partitionCapacity() > 0 && broker.brokerEpoch() < tail.walEpoch());
   }
 
-  private void startScan(TailKey key) {
+  private void startScan(TailKey key, boolean readsKeyedRecords) {
     LOG.info("Scanning the batches before the lost {}, once all earlier tails are uploaded", key);
     var scan = new Scan();
+    scan.keyedRecords = readsKeyedRecords ? new KeyedRecords() : null;
     scansByKey.put(key, scan);
     context.scheduler.execute(() -> continueScan(key, scan));
   }
@@ -139,6 +149,9 @@ final class Version1TransactionScanner {
       for (int index = batches.readerIndex();
           index < batches.writerIndex();
           index += RecordBatches.getSizeBytes(batches, index)) {
+        if (scan.keyedRecords != null) {
+          scan.keyedRecords.replayBatch(batches, index);
+        }
         long producerId = RecordBatches.getProducerId(batches, index);
         if (RecordBatches.isControl(batches, index)) {
           scan.openByProducerId.remove(producerId);
