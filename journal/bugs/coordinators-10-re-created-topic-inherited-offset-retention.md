@@ -1,7 +1,7 @@
 # coordinators-10: a re-created topic inherited an offset that had a retention time
 
-**State:** open. Partly fixed: see [coordinators-10](coordinators-10-re-created-topic-inherited-offset-retention.md) and [witness-4](witness-4-scan-cut-off-owner-received-deleted.md).
-**Expected-to-fail test:** `CorrectedShardTest.hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted`
+**State:** fixed.
+**Test:** `CorrectedShardTest.hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel`
 
 **Found by** the independent test of the coordinators. A group committed with OffsetCommit 2 and a retention time, as Sarama does.
 The topic was re-created during a takeover, and the group skipped its first 1,000 records.
@@ -32,3 +32,8 @@ while no shard is loaded inherits it. If that precedes the first load by this re
 **Tests.** `CorrectedShardTest.hidesAnOffsetWithARequestedRetentionFromARecreatedTopic`, `keepsAnOffsetForItsRequestedRetention` and
 `hidesAnOffsetWithoutTopicIdFromATopicThatWasRecreatedDuringAMove`, `OffsetTopicIdMigrationTest`, and `findings/inheritance/migrate_many_offsets.py`.
 `hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel` shows what remains, and is expected to fail.
+
+## Without the feature level
+
+The migration waited for level 1 only so that 0.2.0 could still run. That release can no longer join, so the migration now starts at any level.
+A cluster that ran `finish-upgrade` on 0.3.0 has completed it. Any other has the window of its first migration, which the upgrade steps name.

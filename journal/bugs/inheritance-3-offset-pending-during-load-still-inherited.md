@@ -1,7 +1,7 @@
 # inheritance-3: an offset that was pending during the load was still inherited
 
-**State:** open. Partly fixed: see [coordinators-10](coordinators-10-re-created-topic-inherited-offset-retention.md) and [witness-4](witness-4-scan-cut-off-owner-received-deleted.md).
-**Expected-to-fail test:** `CorrectedShardTest.hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted`
+**State:** fixed.
+**Test:** `OffsetTopicIdMigrationTest.waitsForAPendingOffset`
 
 **Found by** the independent check of the first attempt at [coordinators-10](coordinators-10-re-created-topic-inherited-offset-retention.md). It was seen once.
 
@@ -11,3 +11,5 @@
 
 **Tests.** `OffsetTopicIdMigrationTest.waitsForAPendingOffset` and `findings/inheritance/migrate_many_offsets.py`. The reported script, `aborted_transaction_delays_topic_id.py`,
 does not test the fix, because it omits `finish-upgrade`. It can pass because one of its groups has an offset with the topic id, by which a load detects the deletion.
+
+The migration no longer waits for `finish-upgrade`.

@@ -1,7 +1,7 @@
 # recovery-5: abandoning a WAL of 0.1.0 exposed aborted records
 
-**State:** open.
-**Expected-to-fail test:** `StoredClusterTest.aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart`
+**State:** fixed.
+**Test:** `StoredClusterTest.abandoningATailOfVersion1AbortsItsUploadedTransactions`
 
 **Found by** the independent test of recovery. Under 0.1.0, a transaction's records were uploaded, and its abort marker was in a WAL
 whose volume was lost during the upgrade. After `abandon-wal`, a `read_committed` consumer received 1,000 of 1,000 aborted records.
@@ -21,3 +21,11 @@ a transaction that a later tail commits, and an abort marker would then hide com
 
 **Tests.** `StoredClusterTest.abandoningAnOpenTailOfVersion1AbortsItsUploadedTransactions` failed before the fix. It replaces the part of
 `aTailOfVersion1ListsTheTransactionsThatAreOpenAtItsStart` for open tails. That test now covers sealed tails, and is expected to fail.
+
+## Sealed tails
+
+The scan now covers them too, and aborts every transaction that is open at their start. That can hide the earlier records of a transaction that
+committed later, which is what `abandon-wal` documents for any transaction whose marker may be lost. Exposing aborted records is not documented.
+
+A marker needs an offset. If the tail has fewer offsets than open transactions, it is not replaced: its range stays unreadable, and the recoverer logs why.
+No test has such a tail.

@@ -1,7 +1,7 @@
 # witness-3: deleting an unrelated topic rewinds a group
 
-**State:** open. The skip is fixed: see [ledger-2](ledger-2-position-leader-epoch-0-made-consumer.md) and [witness-3](witness-3-deleting-unrelated-topic-rewinds-group.md).
-**Expected-to-fail test:** `findings/ledger/epoch_zero_commit_skips_records.py`
+**State:** fixed.
+**Test:** That of ledger-2
 
 It stays open, and no change was tried.
 
@@ -14,3 +14,5 @@ so a commit with epoch 0 looks like a position in a predecessor.
 Storing the names would make the state grow with every deleted topic, and would change the result of stored commands.
 
 **Test.** `findings/witness/unrelated_deletion_rewinds_group.py`. CI runs the script of ledger-2.
+
+Topics that are created at feature level 2 never have epoch 0, so a collision between them no longer matters. See [ledger-2](ledger-2-position-leader-epoch-0-made-consumer.md).

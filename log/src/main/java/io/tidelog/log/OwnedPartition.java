@@ -16,6 +16,7 @@ import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionLoad;
+import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -307,5 +308,11 @@ final class OwnedPartition implements LeaderPartition {
   @Override
   public List<LostRange> getLostRanges() {
     return lostRanges;
+  }
+
+  @Override
+  public boolean isUnspecifiedEpoch(int clientEpoch) {
+    Topic topic = clientEpoch == 0 ? context.getView().findTopic(partitionId) : null;
+    return clientEpoch < 0 || (topic != null && topic.ignoresEpochZero());
   }
 }

@@ -77,7 +77,7 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
       return OffsetLookups.NOT_FOUND;
     }
     // As on Kafka, an epoch before the first ends at the log's start, where the consumer continues.
-    return leaderEpoch < topic.firstLeaderEpoch()
+    return leaderEpoch < topic.firstLeaderEpoch() && !leader.isUnspecifiedEpoch(leaderEpoch)
         ? new TimestampedOffset(leader.getLogStartOffset(), -1, leaderEpoch)
         : new TimestampedOffset(
             leader.getLostRanges().stream()

@@ -26,7 +26,7 @@ public final class PartitionDirectory implements Log.Listener {
 
   /** Returns the error for a request that expects {@code leaderEpoch}, where -1 matches any. */
   public static Errors checkLeaderEpoch(ReadablePartition partition, int leaderEpoch) {
-    if (leaderEpoch < 0 || leaderEpoch == partition.getLeaderEpoch()) {
+    if (leaderEpoch == partition.getLeaderEpoch() || partition.isUnspecifiedEpoch(leaderEpoch)) {
       return Errors.NONE;
     }
     return leaderEpoch < partition.getLeaderEpoch()

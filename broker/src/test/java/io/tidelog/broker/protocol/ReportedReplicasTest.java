@@ -71,7 +71,8 @@ class ReportedReplicasTest {
       boolean spansZones, int leaderId, int replicationFactor) {
     var factors = new ReplicationFactors(replicationFactor, Map.of());
     var topic =
-        new Topic(1, new UUID(1, 2), "events", 1, Map.of(), 0, false, 0, Map.of(), factors, 0, 0);
+        new Topic(
+            1, new UUID(1, 2), "events", 1, Map.of(), 0, false, 0, Map.of(), factors, 0, 0, false);
     return new ReportedReplicas(VIEW, spansZones).getReplicas(leaderId, topic, 0).all();
   }
 

@@ -13,6 +13,9 @@ public final class FeatureLevel {
   /** A new partition may start above offset 0. A lossy restore activates this level. */
   public static final int NONZERO_FIRST_OFFSET = 1;
 
+  /** A new topic starts above leader epoch 0, which some clients send for an unknown epoch. */
+  public static final int NONZERO_FIRST_LEADER_EPOCH = 2;
+
   /** {@code __consumer_offsets} may have a record of the members' timers. */
   public static final int LOADED_TIMERS = 1;
 

@@ -38,6 +38,9 @@ public interface ReadablePartition {
   /** Returns the offsets that were lost with abandoned WALs. */
   List<LostRange> getLostRanges();
 
+  /** Returns whether a client that sends {@code leaderEpoch} knows no epoch of this partition. */
+  boolean isUnspecifiedEpoch(int leaderEpoch);
+
   /** Returns the end of the confirmed records. */
   long getHighWatermark();
 

@@ -16,6 +16,8 @@ import java.util.UUID;
  * @param firstLeaderEpoch exceeds the leader epochs of earlier topics of this name, because
  *     librdkafka ignores a lower epoch even with a new topic id
  * @param firstOffset where a new partition starts: above any offset that a lossy restore discarded
+ * @param ignoresEpochZero whether no topic of this name has had leader epoch 0, which is then only
+ *     a client's default value
  */
 public record Topic(
     int topicNumber,
@@ -29,7 +31,8 @@ public record Topic(
     Map<String, String> defaultConfigs,
     ReplicationFactors replicationFactors,
     int firstLeaderEpoch,
-    long firstOffset) {
+    long firstOffset,
+    boolean ignoresEpochZero) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
 
@@ -48,7 +51,8 @@ public record Topic(
         Map.of(),
         new ReplicationFactors(1, Map.of()),
         0,
-        0);
+        0,
+        false);
   }
 
   public Topic withFirstOffset(long offset) {
@@ -64,7 +68,8 @@ public record Topic(
         defaultConfigs,
         replicationFactors,
         firstLeaderEpoch,
-        offset);
+        offset,
+        ignoresEpochZero);
   }
 
   public Topic withPartitionCount(int count) {
@@ -80,7 +85,8 @@ public record Topic(
         defaultConfigs,
         replicationFactors,
         firstLeaderEpoch,
-        firstOffset);
+        firstOffset,
+        ignoresEpochZero);
   }
 
   public Topic withConfigs(Map<String, String> newConfigs) {
@@ -100,7 +106,8 @@ public record Topic(
         newDefaults,
         replicationFactors,
         firstLeaderEpoch,
-        firstOffset);
+        firstOffset,
+        ignoresEpochZero);
   }
 
   public Topic withDeletionVersion(long version) {
@@ -116,7 +123,8 @@ public record Topic(
         defaultConfigs,
         replicationFactors,
         firstLeaderEpoch,
-        firstOffset);
+        firstOffset,
+        ignoresEpochZero);
   }
 
   public Topic withReplicationFactors(ReplicationFactors newFactors) {
@@ -132,7 +140,8 @@ public record Topic(
         defaultConfigs,
         newFactors,
         firstLeaderEpoch,
-        firstOffset);
+        firstOffset,
+        ignoresEpochZero);
   }
 
   /** Returns {@link #defaultConfigs} overridden by {@link #configs}. */

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -9,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,8 @@ final class TopicTable {
       int lastTopicNumber,
       List<Topic> topics,
       Map<String, byte[]> entries,
-      Map<Integer, Integer> firstLeaderEpochsByNameHash) {}
+      Map<Integer, Integer> firstLeaderEpochsByNameHash,
+      Set<Integer> nameHashesWithoutEpochZero) {}
 
   /** Bounds what deleted topics leave behind. A collision only raises a first leader epoch. */
   private static final int NAME_HASH_COUNT = 1 << 16;
@@ -32,6 +36,10 @@ final class TopicTable {
   private final Map<String, Topic> topicsByName = new HashMap<>();
   private Map<String, byte[]> entries = Map.of();
   private final Map<Integer, Integer> firstLeaderEpochsByNameHash = new TreeMap<>();
+
+  /** The keys of that map whose deleted topics have all ignored epoch 0. */
+  private final Set<Integer> nameHashesWithoutEpochZero = new TreeSet<>();
+
   private int lastTopicNumber;
   private long totalSizeBytes;
 
@@ -73,11 +81,25 @@ final class TopicTable {
 
   /** Returns the first leader epoch for a new topic of this name. */
   int getFirstLeaderEpoch(String name) {
-    return firstLeaderEpochsByNameHash.getOrDefault(hashName(name), 0);
+    return firstLeaderEpochsByNameHash.getOrDefault(
+        hashName(name), canIgnoreEpochZero(name) ? 1 : 0);
   }
 
-  void raiseFirstLeaderEpoch(String name, int leaderEpoch) {
-    firstLeaderEpochsByNameHash.merge(hashName(name), leaderEpoch, Math::max);
+  /** Returns {@link Topic#ignoresEpochZero} for a new topic of this name. */
+  boolean canIgnoreEpochZero(String name) {
+    return ActiveFeatureLevel.getLevel(entries) >= FeatureLevel.NONZERO_FIRST_LEADER_EPOCH
+        && (!firstLeaderEpochsByNameHash.containsKey(hashName(name))
+            || nameHashesWithoutEpochZero.contains(hashName(name)));
+  }
+
+  void raiseFirstLeaderEpoch(Topic deleted, int leaderEpoch) {
+    int nameHash = hashName(deleted.name());
+    if (deleted.ignoresEpochZero() && canIgnoreEpochZero(deleted.name())) {
+      nameHashesWithoutEpochZero.add(nameHash);
+    } else {
+      nameHashesWithoutEpochZero.remove(nameHash);
+    }
+    firstLeaderEpochsByNameHash.merge(nameHash, leaderEpoch, Math::max);
   }
 
   int allocateTopicNumber() {
@@ -126,7 +148,8 @@ final class TopicTable {
         lastTopicNumber,
         List.copyOf(getTopics()),
         entries,
-        new TreeMap<>(firstLeaderEpochsByNameHash));
+        new TreeMap<>(firstLeaderEpochsByNameHash),
+        new TreeSet<>(nameHashesWithoutEpochZero));
   }
 
   void loadSnapshot(Snapshot snapshot) {
@@ -134,6 +157,7 @@ final class TopicTable {
     snapshot.topics().forEach(this::putTopic);
     replaceEntries(snapshot.entries());
     firstLeaderEpochsByNameHash.putAll(snapshot.firstLeaderEpochsByNameHash());
+    nameHashesWithoutEpochZero.addAll(snapshot.nameHashesWithoutEpochZero());
   }
 
   private static int hashName(String name) {

@@ -119,7 +119,8 @@ final class TopicTransitions {
             defaultConfigs,
             new ReplicationFactors(newTopic.replicationFactor(), Map.of()),
             topics.getFirstLeaderEpoch(name),
-            /* firstOffset= */ 0),
+            /* firstOffset= */ 0,
+            topics.canIgnoreEpochZero(name)),
         owners);
   }
 
@@ -191,7 +192,7 @@ final class TopicTransitions {
         long partitionId = PartitionIds.of(topic.topicNumber(), index);
         if (topic.isDeleting()) {
           topics.raiseFirstLeaderEpoch(
-              topic.name(), partitions.getPartition(partitionId).leaderEpoch() + 1);
+              topic, partitions.getPartition(partitionId).leaderEpoch() + 1);
         }
         partitions.removePartition(partitionId);
       }

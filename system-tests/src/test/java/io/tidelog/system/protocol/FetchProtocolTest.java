@@ -415,10 +415,12 @@ class FetchProtocolTest {
     try (WireClient client = FIXTURE.createTopic("successor", 1)) {
       assertAppended(0, produceBatch(client, "successor", createBatch("value")));
 
-      EpochEndOffset result = findEpochEnd(client, "successor", -1, 0);
+      EpochEndOffset result = findEpochEnd(client, "successor", -1, 1);
 
-      assertEquals(0, result.leaderEpoch());
+      assertEquals(1, result.leaderEpoch());
       assertEquals(0, result.endOffset());
+      // Neither topic has had epoch 0, so a position with that default value is not truncated.
+      assertEquals(1, findEpochEnd(client, "successor", 0, 0).endOffset());
       assertEquals(-1, findEpochEnd(client, "successor", -1, -1).endOffset());
     }
   }

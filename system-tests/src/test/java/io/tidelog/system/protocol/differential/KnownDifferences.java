@@ -9,6 +9,9 @@ final class KnownDifferences {
   private static final List<Difference> DIFFERENCES =
       List.of(
           new Difference(
+              "(DESCRIBE_TOPIC_PARTITIONS|LIST_OFFSETS|METADATA) .*leaderEpoch: Tidelog 1, Kafka 0",
+              "a new topic starts at leader epoch 1"),
+          new Difference(
               "PRODUCE .*logStartOffset: Tidelog -1, .*",
               "an invalid batch gets no log start offset"),
           new Difference(
