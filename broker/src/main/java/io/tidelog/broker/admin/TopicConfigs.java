@@ -38,14 +38,17 @@ public final class TopicConfigs {
   static void validateOverrides(Map<String, String> overrides) {
     overrides.forEach(
         (key, value) -> {
-          if (value.length() > MAX_VALUE_LENGTH) {
+          // These lists name every replica. No response can carry a longer string.
+          int maxLength =
+              key.endsWith(".replication.throttled.replicas") ? Short.MAX_VALUE : MAX_VALUE_LENGTH;
+          if (value.length() > maxLength) {
             throw new InvalidConfigurationException(
                 "The value of "
                     + key
                     + " has "
                     + value.length()
                     + " characters; the limit is "
-                    + MAX_VALUE_LENGTH);
+                    + maxLength);
           }
         });
     LogConfig.validateNames(overrides);

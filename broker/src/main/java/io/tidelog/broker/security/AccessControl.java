@@ -3,52 +3,39 @@ package io.tidelog.broker.security;
 import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.AclSet;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.internals.Plugin;
-import org.apache.kafka.common.metadata.AccessControlEntryRecord;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import org.apache.kafka.metadata.authorizer.StandardAcl;
-import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
 import org.apache.kafka.security.authorizer.AclEntry;
-import org.apache.kafka.server.AuthHelper;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.slf4j.LoggerFactory;
 
-/**
- * Decides with Kafka's authorizer what a client may do. Allows everything if ACLs are off.
- * Thread-safe.
- */
+/** Decides what a client may do. Allows everything if ACLs are off. Thread-safe. */
 public final class AccessControl {
-  static final EntryFormat<AccessControlEntryRecord> FORMAT =
-      new EntryFormat<>("acl.v1/", AccessControlEntryRecord::new, UnaryOperator.identity());
+  /** Every client's principal has the type User, so none can use the ACLs of this one. */
+  public static final String CONSOLE_PRINCIPAL = "Console:operator";
 
   private static final RateLimitedLogger DENIAL_LOGGER =
       new RateLimitedLogger(LoggerFactory.getLogger("kafka.authorizer.logger"));
 
   private final boolean enabled;
-  private final StandardAuthorizer authorizer = new StandardAuthorizer();
+  private final Supplier<ClusterView> view;
+  private final AclAuthorizer authorizer;
   private final Optional<Plugin<Authorizer>> plugin;
-  private final AuthHelper helper;
-  private final EntryCache<AccessControlEntryRecord, Long> generation;
-
-  /** Confined to {@link #loadAcls}, whose calls the cache serializes. */
-  private long loadCount;
 
   AccessControl(Settings settings, Supplier<ClusterView> view) {
     enabled =
@@ -57,24 +44,23 @@ public final class AccessControl {
           case ON -> true;
           case OFF -> false;
         };
-    if (enabled) {
-      configureAuthorizer(settings);
-    }
+    this.view = view;
+    authorizer =
+        new AclAuthorizer(
+            () -> view.get().acls(),
+            listSuperUsers(settings),
+            settings.getValue(SecuritySettings.ALLOW_WITHOUT_ACL));
     plugin =
         enabled
             ? Optional.of(Plugin.wrapInstance(authorizer, new Metrics(), "authorizer"))
             : Optional.empty();
-    helper = new AuthHelper(plugin);
-    generation = new EntryCache<>(view, FORMAT, this::loadAcls);
   }
 
   public boolean isEnabled() {
     return enabled;
   }
 
-  /**
-   * Returns the authorizer for the group coordinator. Every check of this class updates its ACLs.
-   */
+  /** Returns the authorizer for the group coordinator. */
   public Optional<Plugin<Authorizer>> getPlugin() {
     return plugin;
   }
@@ -102,7 +88,13 @@ public final class AccessControl {
   /** Checks an operation without logging, for filtering a listing or trying an alternative. */
   public boolean isAllowed(
       RequestContext context, AclOperation operation, ResourceType type, String name) {
-    return !enabled || getHelper().authorize(context, operation, type, name, false, false, 1);
+    return !enabled
+        || authorizer.isAllowed(
+            context.principal.toString(),
+            context.clientAddress.getHostAddress(),
+            operation,
+            type,
+            name);
   }
 
   public boolean isAllowedOnCluster(RequestContext context, AclOperation operation) {
@@ -116,7 +108,7 @@ public final class AccessControl {
 
   public boolean mayWriteAnyTopic(RequestContext context) {
     return !enabled
-        || getHelper().authorizeByResourceType(context, AclOperation.WRITE, ResourceType.TOPIC);
+        || authorizer.isAllowedOnAnyResource(context, AclOperation.WRITE, ResourceType.TOPIC);
   }
 
   /** Returns the bit set that Kafka's responses call authorized operations. */
@@ -134,44 +126,28 @@ public final class AccessControl {
         : 0;
   }
 
-  /** Returns a number that changes whenever the ACLs do. */
-  long getGeneration() {
-    return generation.getValue();
+  /** The console's host is 0.0.0.0, since a broker does not know the browser's address. */
+  public boolean mayConsoleReadTopic(String name) {
+    return !enabled
+        || authorizer.isAllowed(
+            CONSOLE_PRINCIPAL, "0.0.0.0", AclOperation.READ, ResourceType.TOPIC, name);
+  }
+
+  /** See {@link AclSet#getGeneration}. */
+  Object getGeneration() {
+    return view.get().acls().getGeneration();
   }
 
   Iterable<AclBinding> findAcls(AclBindingFilter filter) {
-    generation.getValue();
     return authorizer.acls(filter);
   }
 
-  private AuthHelper getHelper() {
-    generation.getValue();
-    return helper;
-  }
-
-  private void configureAuthorizer(Settings settings) {
+  private static Set<String> listSuperUsers(Settings settings) {
     List<KafkaPrincipal> superUsers =
         new ArrayList<>(settings.getValue(SecuritySettings.SUPER_USERS));
-    if (SecuritySettings.hasAdminUser(settings)
-        && ListenerSecurity.listListeners(settings).stream().anyMatch(ListenerSecurity::usesSasl)) {
+    if (SecuritySettings.hasAdminUser(settings)) {
       superUsers.add(new KafkaPrincipal(KafkaPrincipal.USER_TYPE, Credentials.ADMIN_USER));
     }
-    authorizer.configure(
-        Map.of(
-            StandardAuthorizer.SUPER_USERS_CONFIG,
-            superUsers.stream().map(KafkaPrincipal::toString).collect(Collectors.joining(";")),
-            StandardAuthorizer.ALLOW_EVERYONE_IF_NO_ACL_IS_FOUND_CONFIG,
-            settings.getValue(SecuritySettings.ALLOW_WITHOUT_ACL)));
-  }
-
-  private long loadAcls(List<AccessControlEntryRecord> records) {
-    Map<Uuid, StandardAcl> aclsById = new HashMap<>();
-    records.forEach(
-        record -> aclsById.put(new Uuid(1, aclsById.size()), StandardAcl.fromRecord(record)));
-    authorizer.loadSnapshot(aclsById);
-    if (loadCount == 0) {
-      authorizer.completeInitialLoad();
-    }
-    return ++loadCount;
+    return superUsers.stream().map(KafkaPrincipal::toString).collect(Collectors.toSet());
   }
 }

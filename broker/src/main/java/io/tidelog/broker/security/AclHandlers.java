@@ -1,12 +1,29 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.control.ChangeSubmitter;
+import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Decision;
+import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.controller.client.ControllerProtocol;
+import io.tidelog.metadata.model.Acl;
+import io.tidelog.metadata.model.AclEntries;
+import io.tidelog.metadata.model.AclSet;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ConditionalCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -31,18 +48,27 @@ import org.apache.kafka.common.utils.internals.SecurityUtils;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 import org.apache.kafka.server.authorizer.internals.CidrUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Answers DescribeAcls, CreateAcls and DeleteAcls. */
 final class AclHandlers {
-  /** Bounds the product of filters and ACLs, which one task matches. */
+  private static final EntryFormat<AccessControlEntryRecord> ENTRY_FORMAT =
+      new EntryFormat<>(
+          AclEntries.KEY_PREFIX, AccessControlEntryRecord::new, UnaryOperator.identity());
+
+  /** A larger deletion takes several commands. */
+  private static final int MAX_DELETION_BYTES = ControllerProtocol.MAX_COMMAND_SIZE_BYTES * 3 / 4;
+
   private static final int MAX_FILTER_COUNT = 10_000;
 
-  private final AccessControl access;
-  private final EntryStore store;
+  private record Deletion(DeleteAclsResponseData response, List<Acl> remainingAcls) {}
 
-  AclHandlers(AccessControl access, EntryStore store) {
+  private final AccessControl access;
+  private final ControllerAccess controller;
+
+  AclHandlers(AccessControl access, ControllerAccess controller) {
     this.access = access;
-    this.store = store;
+    this.controller = controller;
   }
 
   CompletableFuture<DescribeAclsResponseData> describeAcls(KafkaRequest request) {
@@ -53,32 +79,32 @@ final class AclHandlers {
             .setResources(DescribeAclsResponse.aclsResources(access.findAcls(filter))));
   }
 
+  /** The DENY ACLs are stored first, so that they have effect even if the others do not fit. */
   CompletableFuture<CreateAclsResponseData> createAcls(KafkaRequest request) {
     requireAcls();
-    List<AccessControlEntryRecord> records = new ArrayList<>();
-    List<ApiError> errors = new ArrayList<>();
+    List<Acl> denials = new ArrayList<>();
+    List<Acl> grants = new ArrayList<>();
+    List<BinaryOperator<ApiError>> errorSelectors = new ArrayList<>();
     for (var creation : request.getBody(CreateAclsRequest.class).aclCreations()) {
       try {
-        records.add(toRecord(validateAcl(CreateAclsRequest.aclBinding(creation))));
-        errors.add(ApiError.NONE);
+        Acl acl = AclFinder.fromBinding(validateAcl(CreateAclsRequest.aclBinding(creation)));
+        (acl.isDenial() ? denials : grants).add(acl);
+        errorSelectors.add((denialError, grantError) -> acl.isDenial() ? denialError : grantError);
       } catch (IllegalArgumentException e) {
-        errors.add(new ApiError(Errors.INVALID_REQUEST, e.getMessage()));
+        var error = new ApiError(Errors.INVALID_REQUEST, e.getMessage());
+        errorSelectors.add((_, _) -> error);
       }
     }
-    return store
-        .changeRecords(request, AccessControl.FORMAT, records, List.of())
-        .thenApply(
-            outcome ->
-                new CreateAclsResponseData()
-                    .setResults(
-                        errors.stream()
-                            .map(error -> error.isFailure() ? error : outcome)
-                            .map(
-                                error ->
-                                    new AclCreationResult()
-                                        .setErrorCode(error.error().code())
-                                        .setErrorMessage(error.message()))
-                            .toList()));
+    if (denials.isEmpty() && grants.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          buildResponse(errorSelectors, ApiError.NONE, ApiError.NONE));
+    }
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+    CompletableFuture<ApiError> denialOutcome = addAcls(submitter, denials);
+    return denialOutcome.thenCombine(
+        denialOutcome.thenCompose(
+            error -> error.isFailure() ? denialOutcome : addAcls(submitter, grants)),
+        (denialError, grantError) -> buildResponse(errorSelectors, denialError, grantError));
   }
 
   CompletableFuture<DeleteAclsResponseData> deleteAcls(KafkaRequest request) {
@@ -88,35 +114,100 @@ final class AclHandlers {
       throw new InvalidRequestException(
           "The request has " + filters.size() + " filters; the maximum is " + MAX_FILTER_COUNT);
     }
-    return store.changeRecords(
-        request, entries -> deleteMatches(AccessControl.FORMAT.readRecords(entries), filters));
+    return submitDeletion(
+        request, controller.createSubmitter(request), view -> findMatches(view.acls(), filters));
   }
 
-  private static Decision<DeleteAclsResponseData> deleteMatches(
-      List<AccessControlEntryRecord> records, List<AclBindingFilter> filters) {
-    List<AclBinding> acls =
-        records.stream().map(record -> StandardAcl.fromRecord(record).toBinding()).toList();
-    Set<AclBinding> removed = new LinkedHashSet<>();
+  /** Returns null if both lists are empty. */
+  static @Nullable ConditionalCommand buildCommand(
+      ClusterView view, List<Acl> added, List<Acl> removed) {
+    if (added.isEmpty() && removed.isEmpty()) {
+      return null;
+    }
+    return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.ACL_TABLE
+        ? new TopicCommand.UpdateAcls(added, removed)
+        : ENTRY_FORMAT.buildCommand(
+            added.stream().map(AclHandlers::toRecord).toList(),
+            removed.stream().map(AclHandlers::toRecord).toList());
+  }
+
+  private static CreateAclsResponseData buildResponse(
+      List<BinaryOperator<ApiError>> errorSelectors, ApiError denialError, ApiError grantError) {
+    return new CreateAclsResponseData()
+        .setResults(
+            errorSelectors.stream()
+                .map(selector -> selector.apply(denialError, grantError))
+                .map(
+                    error ->
+                        new AclCreationResult()
+                            .setErrorCode(error.error().code())
+                            .setErrorMessage(error.message()))
+                .toList());
+  }
+
+  private static CompletableFuture<ApiError> addAcls(ChangeSubmitter submitter, List<Acl> acls) {
+    return acls.isEmpty()
+        ? CompletableFuture.completedFuture(ApiError.NONE)
+        : Futures.captureApiError(
+            () ->
+                submitter.submitChange(
+                    ControllerAccess.DEFAULT_TIMEOUT_MS,
+                    view ->
+                        Decision.createDecision(
+                            buildCommand(view, acls, List.of()), ApiError.NONE)));
+  }
+
+  private CompletableFuture<DeleteAclsResponseData> submitDeletion(
+      KafkaRequest request,
+      ChangeSubmitter submitter,
+      Function<ClusterView, Deletion> computeDeletion) {
+    return submitter
+        .submitChange(
+            ControllerAccess.DEFAULT_TIMEOUT_MS,
+            view -> decideNextCommand(view, computeDeletion.apply(view)))
+        .thenCompose(
+            rest ->
+                rest.remainingAcls().isEmpty()
+                    ? CompletableFuture.completedFuture(rest.response())
+                    : submitDeletion(
+                        request, controller.createDependentSubmitter(request), _ -> rest));
+  }
+
+  private static Decision<Deletion> decideNextCommand(ClusterView view, Deletion deletion) {
+    List<Acl> acls = deletion.remainingAcls();
+    int count = 0;
+    for (long sizeBytes = 0; count < acls.size() && sizeBytes < MAX_DELETION_BYTES; count++) {
+      sizeBytes += acls.get(count).computeSizeBytes();
+    }
+    return Decision.createDecision(
+        buildCommand(view, List.of(), acls.subList(0, count)),
+        new Deletion(deletion.response(), acls.subList(count, acls.size())));
+  }
+
+  private static Deletion findMatches(AclSet acls, List<AclBindingFilter> filters) {
+    var finder = new AclFinder(acls);
+    Set<Acl> removed = new TreeSet<>();
+    Set<AclBindingFilter> appliedFilters = new HashSet<>();
     var response = new DeleteAclsResponseData();
     for (AclBindingFilter filter : filters) {
       // An ACL is reported under the first filter that matches it, which bounds the response.
-      List<AclBinding> matches =
-          acls.stream().filter(acl -> filter.matches(acl) && !removed.contains(acl)).toList();
-      removed.addAll(matches);
+      List<Acl> matches = appliedFilters.add(filter) ? finder.findMatches(filter) : List.of();
       response
           .filterResults()
           .add(
               new DeleteAclsResponseData.DeleteAclsFilterResult()
                   .setMatchingAcls(
                       matches.stream()
-                          .map(acl -> DeleteAclsResponse.matchingAcl(acl, ApiError.NONE))
+                          .filter(removed::add)
+                          .map(
+                              acl ->
+                                  DeleteAclsResponse.matchingAcl(
+                                      AclFinder.toBinding(acl), ApiError.NONE))
                           .toList()));
     }
-    return EntryStore.createDecision(
-        AccessControl.FORMAT,
-        List.of(),
-        removed.stream().map(AclHandlers::toRecord).toList(),
-        response);
+    // DENY ACLs go last, so that no state between two commands allows more.
+    return new Deletion(
+        response, removed.stream().sorted(Comparator.comparing(Acl::isDenial)).toList());
   }
 
   private void requireAcls() {
@@ -148,7 +239,9 @@ final class AclHandlers {
     return acl;
   }
 
-  private static AccessControlEntryRecord toRecord(AclBinding acl) {
-    return new StandardAclWithId(Uuid.ZERO_UUID, StandardAcl.fromAclBinding(acl)).toRecord();
+  private static AccessControlEntryRecord toRecord(Acl acl) {
+    return new StandardAclWithId(
+            Uuid.ZERO_UUID, StandardAcl.fromAclBinding(AclFinder.toBinding(acl)))
+        .toRecord();
   }
 }

@@ -105,7 +105,7 @@ public final class BrokerSecurity implements AutoCloseable {
   /** Registers the APIs that administer ACLs, credentials and quotas. */
   public void registerHandlers(ApiRegistry registry, ControllerAccess controller) {
     var store = new EntryStore(controller);
-    var acls = new AclHandlers(access, store);
+    var acls = new AclHandlers(access, controller);
     registry.registerHandler(ApiKeys.DESCRIBE_ACLS, 1, 3, acls::describeAcls);
     registry.registerHandler(ApiKeys.CREATE_ACLS, 1, 3, acls::createAcls);
     registry.registerHandler(ApiKeys.DELETE_ACLS, 1, 3, acls::deleteAcls);

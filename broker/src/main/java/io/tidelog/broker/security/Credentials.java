@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.EntrySizes;
 import java.nio.charset.StandardCharsets;
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
@@ -34,7 +35,7 @@ final class Credentials {
   static final int MIN_ITERATIONS = 4096;
   static final EntryFormat<UserScramCredentialRecord> FORMAT =
       new EntryFormat<>(
-          "scram.v1/",
+          EntrySizes.CREDENTIAL_KEY_PREFIX,
           UserScramCredentialRecord::new,
           record ->
               new UserScramCredentialRecord()

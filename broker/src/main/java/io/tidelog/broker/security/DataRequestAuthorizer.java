@@ -48,7 +48,7 @@ public final class DataRequestAuthorizer {
   private @Nullable String allowedTransactionalId;
   private @Nullable WireTopic lastUnknownTopic;
   private boolean lastUnknownTopicAllowed;
-  private long aclGeneration;
+  private @Nullable Object aclGeneration;
 
   DataRequestAuthorizer(
       AccessControl access, Quotas quotas, Connection connection, ApiKeys apiKey) {
@@ -78,8 +78,9 @@ public final class DataRequestAuthorizer {
       session = new Session(context.principal, context.clientAddress);
     }
     if (aclsEnabled) {
-      long generation = access.getGeneration();
-      if (generation != aclGeneration || decisionsByTopicNumber.size() > MAX_CACHED_TOPIC_COUNT) {
+      Object generation = access.getGeneration();
+      if (!generation.equals(aclGeneration)
+          || decisionsByTopicNumber.size() > MAX_CACHED_TOPIC_COUNT) {
         aclGeneration = generation;
         decisionsByTopicNumber.clear();
         allowedTransactionalId = null;

@@ -9,9 +9,9 @@ import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.broker.security.authorization.ApiAuthorizer;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.AclSet;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.protocol.TopicCommand;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +50,7 @@ import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -139,9 +140,7 @@ class ApiAuthorizerTest {
             .setHost("")
             .setOperation(AclOperation.READ.code())
             .setPermissionType(AclPermissionType.ALLOW.code());
-    var handlers =
-        new AclHandlers(
-            createAccessControl(ClusterView.EMPTY), new EntryStore(/* controller= */ null));
+    var handlers = new AclHandlers(createAccessControl(ClusterView.EMPTY), /* controller= */ null);
 
     CreateAclsResponseData response =
         handlers
@@ -287,8 +286,14 @@ class ApiAuthorizerTest {
             Map.of(),
             Map.of(VISIBLE.name(), VISIBLE, HIDDEN.name(), HIDDEN),
             Map.of(VISIBLE.topicId(), VISIBLE, HIDDEN.topicId(), HIDDEN),
-            ((TopicCommand.UpdateEntries) AccessControl.FORMAT.buildCommand(acls, List.of()))
-                .updates());
+            Map.of(),
+            ClusterView.EMPTY.homes(),
+            AclSet.EMPTY.applyChanges(
+                acls.stream()
+                    .map(
+                        record -> AclFinder.fromBinding(StandardAcl.fromRecord(record).toBinding()))
+                    .toList(),
+                List.of()));
     return (R)
         new ApiAuthorizer(createAccessControl(view), () -> view)
             .guardHandler(ApiKeys.forId(data.apiKey()), handler)

@@ -104,7 +104,9 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Returns the current topics and owners. Later calls transfer only the changes. */
   public synchronized ClusterView fetchView() {
-    view = view.applyUpdate(runQuery(new ClusterQuery.GetUpdate(view.version())));
+    view =
+        view.applyUpdate(
+            runQuery(new ClusterQuery.GetUpdate(view.version(), /* omitsAcls= */ true)));
     return view;
   }
 

@@ -28,6 +28,12 @@ public final class FeatureLevel {
   /** A WAL may have several volumes, and a broker a second writable WAL. */
   public static final int REPLICATED_WAL = 2;
 
+  /** ACLs are not entries, and an update has only the changed ones. */
+  public static final int ACL_TABLE = 2;
+
+  /** A topic's configs have room for both lists of throttled replicas at their longest. */
+  public static final int LONG_TOPIC_CONFIGS = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

@@ -2,6 +2,7 @@ package io.tidelog.metadata.model;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.common.codec.FeatureLevel;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,10 +27,12 @@ public record ClusterView(
     Map<String, Topic> topicsByName,
     Map<UUID, Topic> topicsById,
     Map<String, byte[]> entries,
-    Homes homes) {
+    Homes homes,
+    AclSet acls) {
   public static final ClusterView EMPTY =
       new ClusterView(0, "", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
+  /** Creates a view without ACLs. */
   public ClusterView(
       long version,
       String clusterId,
@@ -48,7 +51,8 @@ public record ClusterView(
         topicsByName,
         topicsById,
         entries,
-        Homes.readEntry(entries));
+        Homes.readEntry(entries),
+        AclSet.EMPTY);
   }
 
   /** Returns the view after {@code update}. */
@@ -83,7 +87,8 @@ public record ClusterView(
         allTopics == null ? topicsByName : indexBy(allTopics, Topic::name),
         allTopics == null ? topicsById : indexBy(allTopics, Topic::topicId),
         update.entries() == null ? entries : update.entries(),
-        update.entries() == null ? homes : Homes.readEntry(update.entries()));
+        update.entries() == null ? homes : Homes.readEntry(update.entries()),
+        mergeAcls(update));
   }
 
   /** See {@link Homes#selectHome}. */
@@ -110,6 +115,18 @@ public record ClusterView(
     return wal == null || wal.phase() == Wal.Phase.REVOKED
         ? Broker.NO_BROKER
         : wal.holderBrokerId();
+  }
+
+  private AclSet mergeAcls(ClusterUpdate update) {
+    AclChanges changes = update.acls();
+    if (changes != null) {
+      return (changes.full() ? AclSet.EMPTY : acls)
+          .applyChanges(changes.added(), changes.removed());
+    }
+    return update.entries() == null
+            || ActiveFeatureLevel.getLevel(update.entries()) >= FeatureLevel.ACL_TABLE
+        ? acls
+        : AclSet.EMPTY.applyChanges(AclEntries.readAcls(update.entries()), List.of());
   }
 
   private Map<Integer, TopicView> mergeTopics(ClusterUpdate update) {

@@ -33,7 +33,7 @@ public final class PartitionLosses {
 
   /** A list that does not fit beside {@code entries} is replaced by {@link #ALL_PARTITIONS} too. */
   public static byte[] encodeValue(List<Partition> partitions, Map<String, byte[]> entries) {
-    long freeBytes = EntrySizes.MAX_UNRESERVED_BYTES - EntrySizes.sumSizes(entries, "");
+    long freeBytes = EntrySizes.MAX_GRANTING_BYTES - EntrySizes.sumSizes(entries, "");
     if (partitions.size() > Math.min(MAX_LISTED_COUNT, freeBytes / Long.BYTES)) {
       return ByteBuffer.allocate(Long.BYTES).putLong(ALL_PARTITIONS).array();
     }

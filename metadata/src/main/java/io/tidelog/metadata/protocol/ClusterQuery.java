@@ -33,7 +33,11 @@ public sealed interface ClusterQuery<R> extends Query<R> {
 
   /** Returns the changes after {@code knownVersion} that every broker receives; all state for 0. */
   @Tag(103)
-  record GetUpdate(long knownVersion) implements ClusterQuery<ClusterUpdate> {
+  record GetUpdate(long knownVersion, boolean omitsAcls) implements ClusterQuery<ClusterUpdate> {
+    public GetUpdate(long knownVersion) {
+      this(knownVersion, false);
+    }
+
     @Override
     public Class<ClusterUpdate> getResultType() {
       return ClusterUpdate.class;

@@ -1,6 +1,10 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.Acl;
+import io.tidelog.metadata.model.EntrySizes;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -137,6 +141,21 @@ public sealed interface TopicCommand extends Command {
     @Override
     public Command withPrecondition(Precondition newPrecondition) {
       return new UpdateEntries(updates, removedKeys, maxBytesByKeyPrefix, newPrecondition);
+    }
+  }
+
+  /** Adds and removes ACLs. Refuses to enlarge all ACLs beyond {@code maxBytes}. */
+  @Tag(593)
+  @Since(FeatureLevel.ACL_TABLE)
+  record UpdateAcls(List<Acl> added, List<Acl> removed, int maxBytes, Precondition precondition)
+      implements TopicCommand, ConditionalCommand {
+    public UpdateAcls(List<Acl> added, List<Acl> removed) {
+      this(added, removed, EntrySizes.selectMaxAclBytes(added), Precondition.NONE);
+    }
+
+    @Override
+    public Command withPrecondition(Precondition newPrecondition) {
+      return new UpdateAcls(added, removed, maxBytes, newPrecondition);
     }
   }
 

@@ -128,16 +128,18 @@ public final class AdmissionRules {
     long sizeBytes =
         EntrySizes.sumSizes(
             TopicTransitions.mergeMaps(entries, update.updates(), update.removedKeys()), "");
+    int maxBytes = EntrySizes.selectMaxBytes(entries, update.updates());
     requireCondition(
-        sizeBytes <= EntrySizes.MAX_UNRESERVED_BYTES
+        sizeBytes <= maxBytes
             || sizeBytes <= EntrySizes.sumSizes(entries, "")
             || PartitionLosses.isLossUpdate(update.updates())
             || (update.updates().size() == 1
                 && update.updates().containsKey(ActiveFeatureLevel.ENTRY_KEY)),
         Status.INVALID,
-        "ACLs, credentials, quotas and configs would take %d bytes; the maximum is %d",
+        "%s, quotas and configs would take %d bytes; the maximum is %d",
+        tables.topics.hasAclTable() ? "Credentials" : "ACLs, credentials",
         sizeBytes,
-        EntrySizes.MAX_UNRESERVED_BYTES);
+        maxBytes);
   }
 
   private void checkRemoval(int brokerId) {

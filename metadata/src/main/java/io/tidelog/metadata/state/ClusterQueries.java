@@ -29,8 +29,8 @@ final class ClusterQueries {
               tables.partitions.getTailIds(walEpoch).stream()
                   .map(tables.partitions::getPartition)
                   .toList());
-      case ClusterQuery.GetUpdate(long knownVersion) ->
-          new UpdateBuilder(tables, Broker.NO_BROKER, knownVersion).buildUpdate();
+      case ClusterQuery.GetUpdate(long knownVersion, boolean omitsAcls) ->
+          new UpdateBuilder(tables, Broker.NO_BROKER, knownVersion).buildUpdate(omitsAcls);
     };
   }
 

@@ -167,7 +167,7 @@ public final class ClusterState {
    * update is full if {@code knownVersion} is 0 or too old, and may be empty.
    */
   public ClusterUpdate getUpdate(int brokerId, long knownVersion) {
-    return new UpdateBuilder(tables, brokerId, knownVersion).buildUpdate();
+    return new UpdateBuilder(tables, brokerId, knownVersion).buildUpdate(/* omitsAcls= */ false);
   }
 
   /** Returns all state. */

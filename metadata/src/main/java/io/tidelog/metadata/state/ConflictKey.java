@@ -25,6 +25,7 @@ public record ConflictKey(Kind kind, int hash) {
     TOPIC_PLACEMENT,
     TOPIC_DEFAULTS,
     ENTRY,
+    ACL,
     BROKER,
     DRAIN_CANCELLATION,
     WAL
@@ -65,6 +66,12 @@ public record ConflictKey(Kind kind, int hash) {
           Stream.concat(update.updates().keySet().stream(), update.removedKeys().stream())
               .map(ConflictKey::createEntryKey)
               .collect(Collectors.toSet());
+      case TopicCommand.UpdateAcls update ->
+          // A record's hash code collides for names and principals that differ in a counter.
+          createKeys(
+              Kind.ACL,
+              Stream.concat(update.added().stream(), update.removed().stream())
+                  .map(Object::toString));
       case OperatorCommand.DrainBrokers drain ->
           createKeys(Kind.BROKER, drain.brokerIds().stream());
       case OperatorCommand.CancelDrains cancel ->

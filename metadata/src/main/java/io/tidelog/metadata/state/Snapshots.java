@@ -5,6 +5,7 @@ import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
+import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Topic;
 import java.io.ByteArrayOutputStream;
@@ -28,7 +29,8 @@ final class Snapshots {
       TopicTable.Snapshot topics,
       Map<Long, Integer> pinnedBrokerIds,
       CoordinatorState coordinatorState,
-      Map<Integer, Long> drainVersionsByBrokerId) {}
+      Map<Integer, Long> drainVersionsByBrokerId,
+      List<Acl> acls) {}
 
   @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
@@ -53,7 +55,8 @@ final class Snapshots {
                 tables.topics.createSnapshot(),
                 tables.partitions.getPinnedBrokerIds(),
                 tables.partitions.getCoordinatorState(),
-                tables.drains.createSnapshot())));
+                tables.drains.createSnapshot(),
+                tables.acls.getAcls().listAll())));
     for (Topic topic : tables.topics.getTopics()) {
       writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
     }
@@ -76,6 +79,7 @@ final class Snapshots {
     tables.changes.beginVersion(header.version());
     tables.fleet.loadSnapshot(header.fleet());
     tables.topics.loadSnapshot(header.topics());
+    tables.acls.loadAcls(header.acls());
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
     tables.partitions.setCoordinatorState(header.coordinatorState());
     tables.drains.loadSnapshot(header.drainVersionsByBrokerId());

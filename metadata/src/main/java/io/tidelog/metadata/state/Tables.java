@@ -25,7 +25,8 @@ final class Tables implements HistoryHost {
   final ConflictTracker conflicts = new ConflictTracker();
   final UncancelledDrains drains = new UncancelledDrains();
   final FleetTable fleet = new FleetTable(changes);
-  final TopicTable topics = new TopicTable(changes);
+  final AclTable acls = new AclTable(changes);
+  final TopicTable topics = new TopicTable(changes, acls);
   final PartitionTable partitions = new PartitionTable(changes, fleet);
   final StaticTopicDefaults staticDefaults = new StaticTopicDefaults(changes, fleet, topics);
   HistoryState history = new HistoryState(this, HistorySnapshot.EMPTY);

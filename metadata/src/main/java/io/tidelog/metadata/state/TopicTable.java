@@ -1,6 +1,7 @@
 package io.tidelog.metadata.state;
 
 import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.AclEntries;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -31,6 +32,7 @@ final class TopicTable {
   private static final int NAME_HASH_COUNT = 1 << 16;
 
   private final ChangeTracker changes;
+  private final AclTable acls;
   private final Map<Integer, Topic> topicsByNumber = new TreeMap<>();
   private final Map<UUID, Topic> topicsById = new HashMap<>();
   private final Map<String, Topic> topicsByName = new HashMap<>();
@@ -43,7 +45,8 @@ final class TopicTable {
   private int lastTopicNumber;
   private long totalSizeBytes;
 
-  TopicTable(ChangeTracker changes) {
+  TopicTable(ChangeTracker changes, AclTable acls) {
+    this.acls = acls;
     this.changes = changes;
   }
 
@@ -131,8 +134,17 @@ final class TopicTable {
 
   void replaceEntries(Map<String, byte[]> newEntries) {
     ActiveFeatureLevel.requireSupported(newEntries);
-    entries = Collections.unmodifiableMap(new TreeMap<>(newEntries));
+    Map<String, byte[]> sorted = new TreeMap<>(newEntries);
+    if (!hasAclTable() && ActiveFeatureLevel.getLevel(sorted) >= FeatureLevel.ACL_TABLE) {
+      acls.loadAcls(AclEntries.readAcls(sorted));
+      sorted.keySet().removeIf(AclEntries::isAclKey);
+    }
+    entries = Collections.unmodifiableMap(sorted);
     changes.recordEntriesChange();
+  }
+
+  boolean hasAclTable() {
+    return ActiveFeatureLevel.getLevel(entries) >= FeatureLevel.ACL_TABLE;
   }
 
   void raiseFeatureLevel(int level) {

@@ -3,6 +3,9 @@ package io.tidelog.metadata.state;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.AclEntries;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Partition;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Applies {@link TopicCommand}s. */
 final class TopicTransitions {
@@ -73,6 +77,8 @@ final class TopicTransitions {
       case TopicCommand.SetReplicationFactors(Map<Long, Integer> factors, _) ->
           setReplicationFactors(factors);
       case UpdateEntries update -> updateEntries(update);
+      case TopicCommand.UpdateAcls update ->
+          tables.acls.updateAcls(update.added(), update.removed(), update.maxBytes());
     }
     return new CommandResult(Status.OK, "", tables.changes.getVersion(), 0, items);
   }
@@ -223,6 +229,13 @@ final class TopicTransitions {
   }
 
   private void updateEntries(UpdateEntries command) {
+    requireCondition(
+        !topics.hasAclTable()
+            || Stream.concat(command.updates().keySet().stream(), command.removedKeys().stream())
+                .noneMatch(AclEntries::isAclKey),
+        Status.CONFLICT,
+        "The ACL change was computed before the activation of feature level %d",
+        FeatureLevel.ACL_TABLE);
     Map<String, byte[]> entries =
         mergeMaps(topics.getEntries(), command.updates(), command.removedKeys());
     command
@@ -273,19 +286,24 @@ final class TopicTransitions {
     return requireFound(topics.findTopicById(topicId), "topicId", topicId);
   }
 
-  private static Map<String, String> mergeConfigs(
+  private Map<String, String> mergeConfigs(
       Map<String, String> configs, Map<String, String> updates, List<String> removedKeys) {
     Map<String, String> merged = mergeMaps(configs, updates, removedKeys);
     long length =
         merged.entrySet().stream()
             .mapToLong(entry -> entry.getKey().length() + entry.getValue().length())
             .sum();
+    int maxLength =
+        MAX_CONFIG_LENGTH
+            + (ActiveFeatureLevel.getLevel(topics.getEntries()) < FeatureLevel.LONG_TOPIC_CONFIGS
+                ? 0
+                : 2 * Short.MAX_VALUE);
     requireCondition(
-        length <= MAX_CONFIG_LENGTH,
+        length <= maxLength,
         Status.INVALID,
         "The topic's configs have %d characters; the maximum is %d",
         length,
-        MAX_CONFIG_LENGTH);
+        maxLength);
     return merged;
   }
 

@@ -39,7 +39,7 @@ final class UpdateBuilder {
     full = !changes.isCompleteAfter(brokerId, knownVersion);
   }
 
-  ClusterUpdate buildUpdate() {
+  ClusterUpdate buildUpdate(boolean omitsAcls) {
     FleetTable fleet = tables.fleet;
     Difference<Integer, Broker> brokers =
         computeDifference(fleet.getBrokers(), changes::getBrokerIdsAfter, fleet::findBroker);
@@ -59,7 +59,10 @@ final class UpdateBuilder {
         listPartitions(),
         full || changes.hasEntriesChangeAfter(knownVersion) ? tables.topics.getEntries() : null,
         brokers.removedKeys(),
-        wals.removedKeys());
+        wals.removedKeys(),
+        omitsAcls || !tables.topics.hasAclTable()
+            ? null
+            : tables.acls.findChanges(knownVersion, full));
   }
 
   private <K, V> Difference<K, V> computeDifference(

@@ -96,6 +96,7 @@ final class CommandMutator {
       case "long", "Long" -> number;
       case "int", "Integer" -> (int) number;
       case "short" -> (short) number;
+      case "byte" -> (byte) number;
       case "double" -> (double) number;
       case "boolean" -> random.nextBoolean();
       case "String" -> chooseElement(STRINGS);
