@@ -178,7 +178,7 @@ class StoredClusterTest {
   void reportsDamageToTheLastFrameOfAStoredWal(Path fixture) throws IOException {
     SimulatedCluster cluster =
         StoredCluster.readFile(fixture.resolve(DATA_FILE_NAME)).loadCluster();
-    List<Wal> damagedWals = new ArrayList<>();
+    Map<Long, Long> damagedPositionByWalEpoch = new TreeMap<>();
     for (Wal wal : cluster.getState().getFleet().getWals()) {
       cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
           .map(StoredFrame::new)
@@ -187,7 +187,7 @@ class StoredClusterTest {
           .ifPresent(
               frame -> {
                 frame.block()[0] ^= 1;
-                damagedWals.add(wal);
+                damagedPositionByWalEpoch.put(wal.walEpoch(), frame.getPosition());
               });
     }
 
@@ -199,10 +199,17 @@ class StoredClusterTest {
     assertTrue(
         cluster.getBrokers().stream()
             .anyMatch(broker -> broker.getLog().getEventCount(LogEvent.WAL_CORRUPT) > 0));
-    for (Wal wal : damagedWals) {
-      assertEquals(
-          wal.endPosition(), cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
-    }
+    // Recovery does not read a frame that the state ring describes. The upload then finds the
+    // damage.
+    damagedPositionByWalEpoch.forEach(
+        (walEpoch, position) -> {
+          Wal wal = cluster.getState().getFleet().findWal(walEpoch);
+          assertTrue(
+              wal.endPosition() == Wal.UNKNOWN_END || wal.endPosition() > position, wal::toString);
+          assertTrue(
+              cluster.getBroker(wal.holderBrokerId()).getLog().countCorruptWals() > 0,
+              wal::toString);
+        });
   }
 
   @ParameterizedTest
