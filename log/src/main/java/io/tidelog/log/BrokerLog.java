@@ -173,7 +173,7 @@ public final class BrokerLog implements Log {
         heldWalsByHolderEpoch.size(),
         heldWalsByHolderEpoch.values().stream().mapToLong(HeldWal::getUnuploadedBytes).sum(),
         appender == null ? 0 : appender.getUsedBytes(),
-        appender == null ? 0 : appender.getVolume().getLayout().dataRing().getSizeBytes(),
+        appender == null ? 0 : appender.getWriter().getLayout().dataRing().getSizeBytes(),
         appender == null ? 0 : appender.getCheckpointer().getStateSizeBytes(),
         context.getChargedBytes(),
         listRecoveredWals().stream()

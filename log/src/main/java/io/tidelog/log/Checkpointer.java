@@ -7,7 +7,7 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.StateWriter;
-import io.tidelog.wal.WalVolume;
+import io.tidelog.wal.WalWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,15 +72,15 @@ final class Checkpointer {
   Checkpointer(
       LogContext context,
       TailTable tails,
-      WalVolume volume,
+      WalWriter walWriter,
       GroupCommitter<?> committer,
       Runnable onSpaceFreed) {
     this.context = context;
     this.tails = tails;
     this.committer = committer;
-    this.writer = new StateWriter(volume, committer::getConfirmedPosition);
+    this.writer = new StateWriter(walWriter, committer::getConfirmedPosition);
     this.onSpaceFreed = onSpaceFreed;
-    this.ringSizeBytes = volume.getLayout().stateRing().getSizeBytes();
+    this.ringSizeBytes = walWriter.getLayout().stateRing().getSizeBytes();
   }
 
   /** Describes the batch that was just applied to {@code tail}. */

@@ -37,12 +37,12 @@ final class FollowerTable {
         var follower =
             new WalFollower(context, wal, () -> maxMemoryBytes / followersByWalEpoch.size());
         followersByWalEpoch.put(wal.walEpoch(), follower);
-        follower.openVolume();
+        follower.startFollowing();
       }
     }
   }
 
-  /** Passes the volume and the state of a followed WAL to its recoverer. */
+  /** Passes the store and the state of a followed WAL to its recoverer. */
   WalFollower.@Nullable FollowedWal takeWal(long walEpoch) {
     WalFollower follower = followersByWalEpoch.remove(walEpoch);
     return follower == null ? null : follower.stopFollowing();

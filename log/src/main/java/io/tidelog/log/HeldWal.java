@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.wal.WalStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +21,17 @@ abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder
   final LogContext context;
   final Wal wal;
   final TailTable tails = new TailTable();
+  final WalStore store;
   final WalOpener opener;
 
   /** Present once the WAL is activated. */
   @Nullable TailManager tailManager;
 
-  HeldWal(LogContext context, Wal wal) {
+  HeldWal(LogContext context, Wal wal, WalStore store) {
     this.context = context;
     this.wal = wal;
-    opener = new WalOpener(context, wal, this);
+    this.store = store;
+    opener = new WalOpener(context, wal, store, this);
   }
 
   /** Returns the WAL as it was granted to this holder. */
@@ -36,7 +39,7 @@ abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder
     return wal;
   }
 
-  /** Starts to reserve the volume and, for a recoverer, to read it. */
+  /** Starts to reserve the replicas and, for a recoverer, to read them. */
   abstract void openWal();
 
   /** Becomes ready if the volume and the view allow it, and returns whether it did so now. */

@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.wal.Ring;
+import io.tidelog.wal.WalStore;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -132,6 +133,10 @@ final class LogContext {
 
   ClusterView getView() {
     return getView.get();
+  }
+
+  WalStore createStore(Wal wal) {
+    return new WalStore(wal, dependencies.volumeHost(), scheduler);
   }
 
   /** Returns one WAL's share of {@code uploadBudget}, in segments. */

@@ -1,15 +1,10 @@
 package io.tidelog.log;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
-import io.tidelog.wal.WalLayout;
-import io.tidelog.wal.WalMarkers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +38,6 @@ final class RecoveredWal extends HeldWal {
   }
 
   private final LogContext containedContext;
-  private @Nullable BlockVolume reservedVolume;
   private LoadPhase loadPhase = LoadPhase.FIRST_LOAD;
 
   /** The partitions of this WAL for which the view shows an attempt. */
@@ -67,7 +61,7 @@ final class RecoveredWal extends HeldWal {
   private long readyVersion = Long.MAX_VALUE;
 
   RecoveredWal(LogContext context, Wal wal, WalFollower.@Nullable FollowedWal followed) {
-    super(context, wal);
+    super(context, wal, followed == null ? context.createStore(wal) : followed.store());
     this.followed = followed;
     containedContext = new LogContext(context, this::runContained);
   }
@@ -76,10 +70,8 @@ final class RecoveredWal extends HeldWal {
   void openWal() {
     if (wal.isLost()) {
       readyVersion = 0;
-    } else if (followed != null) {
-      opener.adoptVolume(followed.volume());
     } else {
-      opener.openVolume();
+      opener.runStep(() -> store.fenceReplicas(wal), _ -> recoverTails());
     }
   }
 
@@ -142,7 +134,7 @@ final class RecoveredWal extends HeldWal {
   /** Drops the tails if none is being handed off, and no reader or upload needs them. */
   void unloadTailsIfIdle() {
     if (isReady()
-        && reservedVolume != null
+        && !wal.isLost()
         && idleTickCount >= UNLOAD_DELAY_TICK_COUNT
         && tails.hasOpenTail()
         && tails.getWrittenTails().stream().noneMatch(WalTail::hasUnuploadedBatches)) {
@@ -172,7 +164,7 @@ final class RecoveredWal extends HeldWal {
   void probeVolume() {
     probePending = true;
     context.scheduler.onCompletion(
-        WalMarkers.readMarkers(requireNonNull(reservedVolume), WalLayout.of(wal)),
+        store.readMarkers(),
         _ -> probePending = false,
         error -> opener.retryStep(this::probeVolume, error));
   }
@@ -188,7 +180,7 @@ final class RecoveredWal extends HeldWal {
   void reloadTails() {
     reloadStartNs = context.scheduler.getTimeNs();
     loadPhase = LoadPhase.RELOADED;
-    onReserved(requireNonNull(reservedVolume));
+    recoverTails();
   }
 
   private boolean isAttempted(@Nullable Partition partition) {
@@ -211,15 +203,12 @@ final class RecoveredWal extends HeldWal {
         () -> PeerResponse.refuseRequest("walEpoch=%d is corrupt", wal.walEpoch()));
   }
 
-  @Override
-  public void onReserved(BlockVolume volume) {
-    reservedVolume = volume;
+  private void recoverTails() {
     recovering = true;
     CompletableFuture<WalRecovery> recovery;
     if (followed == null) {
       recovery =
-          CompletableFuture.completedFuture(
-              new WalRecovery(volume, WalLayout.of(wal), context.dependencies.worker()));
+          CompletableFuture.completedFuture(new WalRecovery(store, context.dependencies.worker()));
     } else {
       context.countEvent(LogEvent.WAL_RECOVERED_BY_FOLLOWER);
       recovery = followed.recovery();
@@ -233,15 +222,15 @@ final class RecoveredWal extends HeldWal {
         result -> {
           releaseScanMemory();
           if (current.endPosition() == Wal.UNKNOWN_END) {
-            commitEnd(volume, result);
+            commitEnd(result);
           } else if (!isClosed()) {
             context.countEvent(LogEvent.WAL_RECOVERED_AT_COMMITTED_END);
-            runContained(() -> adoptTails(volume, result, 0));
+            runContained(() -> adoptTails(result, 0));
           }
         },
         error -> {
           releaseScanMemory();
-          opener.retryStep(() -> onReserved(volume), error);
+          opener.retryStep(this::recoverTails, error);
         });
   }
 
@@ -284,21 +273,21 @@ final class RecoveredWal extends HeldWal {
     }
   }
 
-  private void commitEnd(BlockVolume volume, WalRecovery.Result recovered) {
+  private void commitEnd(WalRecovery.Result recovered) {
     context.submitUntilDecided(
         new BrokerCommand.CommitWalEnd(wal.walEpoch(), wal.holderEpoch(), recovered.endPosition()),
         () -> !isClosed(),
         result -> {
           if (result.status() == CommandResult.Status.OK) {
             context.countEvent(LogEvent.WAL_RECOVERED);
-            runContained(() -> adoptTails(volume, recovered, result.version()));
+            runContained(() -> adoptTails(recovered, result.version()));
           } else {
             onSuperseded();
           }
         });
   }
 
-  private void adoptTails(BlockVolume volume, WalRecovery.Result result, long commitVersion) {
+  private void adoptTails(WalRecovery.Result result, long commitVersion) {
     recovering = false;
     LOG.info(
         "Recovered walEpoch={} with endPosition={}, tailCount={}, stateReadBytes={}, dataReadBytes={}",
@@ -310,14 +299,7 @@ final class RecoveredWal extends HeldWal {
     result.tails().forEach(tails::addTail);
     long endPosition = result.endPosition();
     segments =
-        new SegmentLoader(
-            containedContext,
-            wal.holderEpoch(),
-            volume,
-            WalLayout.of(wal).dataRing(),
-            null,
-            () -> endPosition,
-            () -> endPosition);
+        new SegmentLoader(containedContext, wal, store, null, () -> endPosition, () -> endPosition);
     // The writer released tails on views of up to this version.
     readyVersion = commitVersion;
     context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
@@ -342,14 +324,13 @@ final class RecoveredWal extends HeldWal {
   }
 
   private void handleFailure(Throwable error) {
-    BlockVolume volume = reservedVolume;
-    if (volume == null || !(error instanceof OutOfMemoryError)) {
+    if (wal.isLost() || !(error instanceof OutOfMemoryError)) {
       opener.reportCorruption(error);
       close(false);
     } else if (!recovering) {
       recovering = true;
       dropTails();
-      opener.retryStep(() -> onReserved(volume), error);
+      opener.retryStep(this::recoverTails, error);
     }
   }
 }

@@ -2,12 +2,13 @@ package io.tidelog.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
+import io.tidelog.wal.WalStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Provides the segments of one WAL from its hot cache, or else from its volume. One load runs at a
+ * Provides the segments of one WAL from its hot cache, or else from a replica. One load runs at a
  * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Readers get
  * the newest segment first. A load starts once the broker's budget for its purpose has granted its
  * memory. Confined to the log's thread.
@@ -46,6 +47,7 @@ final class SegmentLoader implements SegmentSource {
   private record ReservedLoad(Load load, LoadBudget.Reservation reservation) {}
 
   private final LogContext context;
+  private final long walEpoch;
   private final long holderEpoch;
   private final Ring ring;
   private final RingReader reader;
@@ -75,17 +77,17 @@ final class SegmentLoader implements SegmentSource {
 
   SegmentLoader(
       LogContext context,
-      long holderEpoch,
-      BlockVolume volume,
-      Ring ring,
+      Wal wal,
+      WalStore store,
       @Nullable HotCache hotCache,
       LongSupplier getEndPosition,
       LongSupplier getWritePosition) {
     this.context = context;
-    this.holderEpoch = holderEpoch;
-    this.ring = ring;
+    this.walEpoch = wal.walEpoch();
+    this.holderEpoch = wal.holderEpoch();
+    this.ring = store.getLayout().dataRing();
     this.hotCache = hotCache;
-    this.reader = new RingReader(volume, ring, context.dependencies.worker(), READ_PARALLELISM);
+    this.reader = new RingReader(store, ring, context.dependencies.worker(), READ_PARALLELISM);
     this.getEndPosition = getEndPosition;
     this.getWritePosition = getWritePosition;
   }
@@ -250,6 +252,10 @@ final class SegmentLoader implements SegmentSource {
         .readFrames(
             ring.getSegmentPosition(number),
             endPosition,
+            // One copy has failed the checks of its batches although its frame was valid.
+            context.corruptWalEpochs.contains(walEpoch)
+                ? RingReader.CopySelection.COMPARE_ALL
+                : RingReader.CopySelection.FIRST_VALID,
             (_, frame, payloadIndex, payloadSizeBytes) ->
                 DataEntries.visitEntries(
                     frame,

@@ -8,7 +8,7 @@ import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.state.ProducerBudget;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
-import io.tidelog.wal.WalVolume;
+import io.tidelog.wal.WalWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +26,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private static final int RESERVE_DIVISOR = 16;
 
   private final LogContext context;
-  private final WalVolume volume;
+  private final WalWriter writer;
   private final Ring ring;
   private final CommitTracker commitTracker;
   private final int maxBatchSizeBytes;
@@ -49,22 +49,22 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
    */
   private boolean runListsFull;
 
-  WalAppender(LogContext context, TailTable tails, WalVolume volume, CommitTracker commitTracker) {
+  WalAppender(LogContext context, TailTable tails, WalWriter writer, CommitTracker commitTracker) {
     this.context = context;
-    this.volume = volume;
-    this.ring = volume.getLayout().dataRing();
+    this.writer = writer;
+    this.ring = writer.getLayout().dataRing();
     this.commitTracker = commitTracker;
     maxBatchSizeBytes = getMaxBatchSizeBytes(ring);
     long intervalNs =
         TimeUnit.MICROSECONDS.toNanos(context.getSetting(LogSettings.COMMIT_INTERVAL_US));
     committer =
         new GroupCommitter<>(
-            volume,
+            writer,
             context.scheduler,
             intervalNs,
             commitTracker.getResolvedCommitSequence() + 1,
             this);
-    checkpointer = new Checkpointer(context, tails, volume, committer, this::releaseCapacity);
+    checkpointer = new Checkpointer(context, tails, writer, committer, this::releaseCapacity);
     producerBudget =
         new ProducerBudget(
             Math.min(
@@ -155,8 +155,8 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     return hotCache;
   }
 
-  WalVolume getVolume() {
-    return volume;
+  WalWriter getWriter() {
+    return writer;
   }
 
   /** Returns the bytes of the data ring that cannot be overwritten. */
@@ -169,9 +169,15 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     return runListsFull;
   }
 
+  /** Stops the writer, and lets the caches of later WALs evict this one's. */
+  void stopWrites() {
+    writer.stopWrites();
+    hotCache.releaseSegments(firstNeededSegmentNumber);
+  }
+
   /** Frees the segments below {@code number}, which no tail needs. */
   void trimSegments(long number) {
-    if (volume.isStopped()) {
+    if (writer.isStopped()) {
       hotCache.releaseSegments(number);
     } else {
       firstNeededSegmentNumber = Math.min(number, segmentNumber);
@@ -204,17 +210,15 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   }
 
   @Override
-  public void onCommitsConfirmed(List<CommitContents> commits) {
-    for (CommitContents commit : commits) {
-      long sum = 0;
-      for (OwnedPartition partition : commit.partitions()) {
-        sum += partition.prefetchOffsets();
-      }
-      prefetchResult += sum;
-      for (int index = 0; index < commit.partitions().length; index++) {
-        commit.partitions()[index].confirmOffsets(commit.endOffsets()[index]);
-        context.effects.advancedPartitions.add(commit.partitions()[index]);
-      }
+  public void onCommitConfirmed(CommitContents commit) {
+    long sum = 0;
+    for (OwnedPartition partition : commit.partitions()) {
+      sum += partition.prefetchOffsets();
+    }
+    prefetchResult += sum;
+    for (int index = 0; index < commit.partitions().length; index++) {
+      commit.partitions()[index].confirmOffsets(commit.endOffsets()[index]);
+      context.effects.advancedPartitions.add(commit.partitions()[index]);
     }
     context.batchIndex.publishEntries();
     commitTracker.confirmCommits(committer.getConfirmedCommitSequence());

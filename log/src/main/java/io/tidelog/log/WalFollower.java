@@ -1,11 +1,8 @@
 package io.tidelog.log;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
-import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.wal.ReopeningVolume;
-import io.tidelog.wal.WalLayout;
+import io.tidelog.wal.WalStore;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,11 +13,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a recovery of another broker's WAL up to date with its state ring, so that a takeover reads
- * only the last frames. It never writes or reserves the volume. Confined to the log's thread.
+ * only the last frames. It never writes or reserves a volume. Confined to the log's thread.
  */
 final class WalFollower {
-  /** An open volume, and its recovery once the read in flight has ended. */
-  record FollowedWal(BlockVolume volume, CompletableFuture<WalRecovery> recovery) {}
+  /** An open store, and its recovery once the read in flight has ended. */
+  record FollowedWal(WalStore store, CompletableFuture<WalRecovery> recovery) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(WalFollower.class);
   private static final long POLL_INTERVAL_MS = 250;
@@ -33,6 +30,7 @@ final class WalFollower {
 
   private final LogContext context;
   private final Wal wal;
+  private final WalStore store;
   private final LongSupplier getMaxMemoryBytes;
   private @Nullable FollowedWal followed;
   private boolean stopped;
@@ -40,34 +38,35 @@ final class WalFollower {
   WalFollower(LogContext context, Wal wal, LongSupplier getMaxMemoryBytes) {
     this.context = context;
     this.wal = wal;
+    store = context.createStore(wal);
     this.getMaxMemoryBytes = getMaxMemoryBytes;
   }
 
-  void openVolume() {
-    VolumeHost host = context.dependencies.volumeHost();
+  /** Starts once enough replicas are attached to this host. */
+  void startFollowing() {
     context.scheduler.onCompletion(
-        host.openVolume(wal.volumeId()),
-        handle -> {
-          if (stopped) {
-            handle.close();
-          } else {
-            var volume = new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler);
-            pollMarkers(volume, createRecovery(volume));
+        store.pollMarkers(),
+        _ -> {
+          if (!stopped) {
+            pollMarkers(createRecovery());
           }
         },
-        _ -> scheduleStep(VOLUME_RETRY_DELAY_MS, this::openVolume));
+        _ -> scheduleStep(VOLUME_RETRY_DELAY_MS, this::startFollowing));
   }
 
-  /** Stops following. The caller owns the result, which is null if the volume is not open. */
+  /** Stops following. The caller owns the result, which is null if nothing has been read. */
   @Nullable FollowedWal stopFollowing() {
     stopped = true;
+    if (followed == null) {
+      store.close();
+    }
     return followed;
   }
 
   void close() {
     FollowedWal result = stopFollowing();
     if (result != null) {
-      result.volume().close();
+      store.close();
       var _ =
           result
               .recovery()
@@ -75,16 +74,12 @@ final class WalFollower {
     }
   }
 
-  private void pollMarkers(BlockVolume volume, WalRecovery recovery) {
-    awaitStep(
-        volume,
-        recovery,
-        recovery.followMarkers(context.getView()),
-        _ -> pollFrames(volume, recovery, 0));
+  private void pollMarkers(WalRecovery recovery) {
+    awaitStep(recovery, recovery.followMarkers(context.getView()), _ -> pollFrames(recovery, 0));
   }
 
   /** The window grows with the frames that this poll finds, so at most half of a read is wasted. */
-  private void pollFrames(BlockVolume volume, WalRecovery recovery, int windowBytes) {
+  private void pollFrames(WalRecovery recovery, int windowBytes) {
     long maxMemoryBytes = getMaxMemoryBytes.getAsLong();
     CompletableFuture<Long> step =
         recovery
@@ -100,22 +95,20 @@ final class WalFollower {
                                     + maxMemoryBytes))
                         : CompletableFuture.completedFuture(foundBytes));
     awaitStep(
-        volume,
         recovery,
         step,
         foundBytes -> {
           if (foundBytes > 0) {
-            pollFrames(
-                volume, recovery, (int) Math.min(MAX_WINDOW_BYTES, windowBytes + foundBytes));
+            pollFrames(recovery, (int) Math.min(MAX_WINDOW_BYTES, windowBytes + foundBytes));
           } else {
-            scheduleStep(POLL_INTERVAL_MS, () -> pollMarkers(volume, recovery));
+            scheduleStep(POLL_INTERVAL_MS, () -> pollMarkers(recovery));
           }
         });
   }
 
   /** A failed {@code step} replaces {@code recovery} with an empty one. */
   private <T> void awaitStep(
-      BlockVolume volume, WalRecovery recovery, CompletableFuture<T> step, Consumer<T> onSuccess) {
+      WalRecovery recovery, CompletableFuture<T> step, Consumer<T> onSuccess) {
     CompletableFuture<WalRecovery> nextRecovery =
         step.handle(
             (_, error) -> {
@@ -123,9 +116,9 @@ final class WalFollower {
                 return recovery;
               }
               recovery.releaseTails();
-              return createRecovery(volume);
+              return createRecovery();
             });
-    followed = new FollowedWal(volume, nextRecovery);
+    followed = new FollowedWal(store, nextRecovery);
     context.scheduler.onCompletion(
         nextRecovery.thenCompose(_ -> step),
         result -> {
@@ -141,13 +134,13 @@ final class WalFollower {
                 error.toString());
             scheduleStep(
                 error instanceof VolumeException ? VOLUME_RETRY_DELAY_MS : STATE_RETRY_DELAY_MS,
-                () -> pollMarkers(volume, nextRecovery.join()));
+                () -> pollMarkers(nextRecovery.join()));
           }
         });
   }
 
-  private WalRecovery createRecovery(BlockVolume volume) {
-    return new WalRecovery(volume, WalLayout.of(wal), context.dependencies.worker());
+  private WalRecovery createRecovery() {
+    return new WalRecovery(store, context.dependencies.worker());
   }
 
   private void scheduleStep(long delayMs, Runnable step) {

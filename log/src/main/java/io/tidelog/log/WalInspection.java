@@ -1,11 +1,10 @@
 package io.tidelog.log;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.RingReader;
-import io.tidelog.wal.WalLayout;
+import io.tidelog.wal.WalStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +27,8 @@ public record WalInspection(
 
   /** Reads the state ring and the newest data, and lists the tails of {@code boundsByKey}. */
   public static CompletableFuture<WalInspection> inspectWal(
-      BlockVolume volume,
-      Wal wal,
-      ClusterView view,
-      Map<TailKey, Tail> boundsByKey,
-      Executor worker) {
-    return new WalRecovery(volume, WalLayout.of(wal), worker)
+      WalStore store, Wal wal, ClusterView view, Map<TailKey, Tail> boundsByKey, Executor worker) {
+    return new WalRecovery(store, worker)
         .recoverWal(wal, view, _ -> CompletableFuture.completedFuture(null))
         .thenApply(
             result -> {
@@ -51,7 +46,8 @@ public record WalInspection(
               return new WalInspection(
                   backlog.isEmpty()
                       ? result.endPosition()
-                      : WalLayout.of(wal)
+                      : store
+                          .getLayout()
                           .dataRing()
                           .getSegmentPosition(backlog.firstSegmentNumber()),
                   result.endPosition(),
@@ -60,10 +56,11 @@ public record WalInspection(
             });
   }
 
-  /** Checks every data frame from startPosition, and fails at the first invalid one. */
-  public CompletableFuture<Void> verifyFrames(BlockVolume volume, Wal wal, Executor worker) {
-    return new RingReader(volume, WalLayout.of(wal).dataRing(), worker, READ_PARALLELISM)
-        .readFrames(startPosition, endPosition, (_, _, _, _) -> {});
+  /** Checks every data frame from startPosition, and fails at the first that no replica has. */
+  public CompletableFuture<Void> verifyFrames(WalStore store, Executor worker) {
+    return new RingReader(store, store.getLayout().dataRing(), worker, READ_PARALLELISM)
+        .readFrames(
+            startPosition, endPosition, RingReader.CopySelection.COMPARE_ALL, (_, _, _, _) -> {});
   }
 
   private static TailSummary summarizeTail(WalTail tail) {

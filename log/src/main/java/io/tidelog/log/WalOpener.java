@@ -1,28 +1,22 @@
 package io.tidelog.log;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
-import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.wal.ReopeningVolume;
-import io.tidelog.wal.Version1Probe;
-import io.tidelog.wal.WalLayout;
+import io.tidelog.wal.WalOpenException;
+import io.tidelog.wal.WalStore;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Opens and reserves the volume of a WAL, with retries, and owns its handle. For a recoverer it
- * then writes the fence block, even if an earlier recoverer has. Confined to the log's thread.
- */
+/** Repeats the steps that open a WAL, and owns its store. Confined to the log's thread. */
 final class WalOpener {
-  /** Receives the outcome, unless the opener has been closed. */
+  /** Receives the failures that need more than a retry, unless the opener has been closed. */
   interface Listener {
-    void onReserved(BlockVolume volume);
-
     void onSuperseded();
 
+    /** Too few replicas exist or accept writes. The retries continue. */
     void onVolumeMissing();
   }
 
@@ -32,47 +26,38 @@ final class WalOpener {
 
   private final LogContext context;
   private final Wal wal;
+  private final WalStore store;
   private final Listener listener;
-  private @Nullable BlockVolume openedVolume;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
   private boolean closed;
 
-  WalOpener(LogContext context, Wal wal, Listener listener) {
+  WalOpener(LogContext context, Wal wal, WalStore store, Listener listener) {
     this.context = context;
     this.wal = wal;
+    this.store = store;
     this.listener = listener;
   }
 
-  void openVolume() {
-    VolumeHost host = context.dependencies.volumeHost();
+  /** Repeats {@code step} until it succeeds, the holder is superseded, or the opener is closed. */
+  <T> void runStep(Supplier<CompletableFuture<? extends T>> step, Consumer<T> onSuccess) {
     context.scheduler.onCompletion(
-        host.openVolume(wal.volumeId()),
-        handle -> {
-          if (closed) {
-            handle.close();
-          } else {
-            adoptVolume(new ReopeningVolume(host, wal.volumeId(), handle, context.scheduler));
+        step.get(),
+        result -> {
+          if (!closed) {
+            onSuccess.accept(result);
           }
         },
-        error -> retryStep(this::openVolume, error));
-  }
-
-  /** Reserves a volume that is already open, instead of {@link #openVolume}. */
-  void adoptVolume(BlockVolume volume) {
-    openedVolume = volume;
-    reserveVolume(volume);
+        error -> retryStep(() -> runStep(step, onSuccess), error));
   }
 
   boolean isClosed() {
     return closed;
   }
 
-  /** Stops the retries and closes the volume. The reservation remains. */
+  /** Stops the retries and closes the store. */
   void close() {
     closed = true;
-    if (openedVolume != null) {
-      openedVolume.close();
-    }
+    store.close();
   }
 
   /** Reports {@code error}, and runs {@code step} after a growing delay. */
@@ -80,16 +65,21 @@ final class WalOpener {
     if (closed) {
       return;
     }
-    if (error instanceof VolumeException) {
+    if (hasReason(error, WalOpenException.Reason.SUPERSEDED)) {
+      listener.onSuperseded();
+      return;
+    }
+    if (error instanceof VolumeException || error instanceof WalOpenException) {
       LOG.warn(
-          "Cannot open walEpoch={} on volumeId={}: {}",
+          "Cannot open walEpoch={} on volumeIds={}: {}",
           wal.walEpoch(),
-          wal.volumeId(),
+          wal.getVolumeIds(),
           error.getMessage());
     } else {
       reportCorruption(error);
     }
-    if (VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)) {
+    if (VolumeException.hasKind(error, VolumeException.Kind.NOT_FOUND)
+        || hasReason(error, WalOpenException.Reason.UNWRITABLE)) {
       listener.onVolumeMissing();
     }
     context.scheduler.scheduleMs(
@@ -108,40 +98,13 @@ final class WalOpener {
       context.reportCorruptWal(wal.walEpoch());
     }
     LOG.error(
-        "Cannot recover walEpoch={} on volumeId={}; its partitions stay offline",
+        "Cannot recover walEpoch={} on volumeIds={}; its partitions stay offline",
         wal.walEpoch(),
-        wal.volumeId(),
+        wal.getVolumeIds(),
         error);
   }
 
-  private void reserveVolume(BlockVolume volume) {
-    context.scheduler.onCompletion(
-        wal.phase() == Wal.Phase.REVOKED
-            ? fenceVolume(volume)
-            : volume.reserveVolume(wal.holderEpoch()),
-        outcome -> {
-          if (closed) {
-            return;
-          }
-          switch (outcome) {
-            case RESERVED -> listener.onReserved(volume);
-            case SUPERSEDED -> listener.onSuperseded();
-          }
-        },
-        error -> retryStep(() -> reserveVolume(volume), error));
-  }
-
-  private CompletableFuture<BlockVolume.ReservationOutcome> fenceVolume(BlockVolume volume) {
-    var probeRead = Version1Probe.readProbe(volume, WalLayout.of(wal));
-    return volume
-        .reserveVolume(wal.holderEpoch())
-        .thenCompose(
-            outcome ->
-                outcome == BlockVolume.ReservationOutcome.RESERVED
-                    ? probeRead
-                        .thenCompose(probe -> probe.copyToMarker(volume))
-                        .thenCompose(_ -> WalLayout.of(wal).fence().writeFence(volume))
-                        .thenApply(_ -> outcome)
-                    : CompletableFuture.completedFuture(outcome));
+  private static boolean hasReason(Throwable error, WalOpenException.Reason reason) {
+    return error instanceof WalOpenException openError && openError.getReason() == reason;
   }
 }

@@ -1,15 +1,16 @@
 package io.tidelog.log;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
+import io.tidelog.wal.FrameReplicator;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.MarkerLossCheck;
+import io.tidelog.wal.MarkerSet;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
 import io.tidelog.wal.WalLayout;
-import io.tidelog.wal.WalMarkers;
+import io.tidelog.wal.WalStore;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,7 +42,7 @@ final class WalRecovery {
   /** Queued records are on the heap, which may be smaller than the used part of the state ring. */
   private static final long MAX_QUEUED_RECORD_BYTES = 32 << 20;
 
-  private final BlockVolume volume;
+  private final WalStore store;
   private final WalLayout layout;
   private final Executor worker;
   private final MarkerLossCheck markerLossCheck;
@@ -61,9 +62,9 @@ final class WalRecovery {
    */
   private boolean writerObserved;
 
-  WalRecovery(BlockVolume volume, WalLayout layout, Executor worker) {
-    this.volume = volume;
-    this.layout = layout;
+  WalRecovery(WalStore store, Executor worker) {
+    this.store = store;
+    this.layout = store.getLayout();
     this.worker = worker;
     markerLossCheck = new MarkerLossCheck(layout);
     recordReader = new StateRecordReader(layout.stateRing().getSizeBytes(), replay::addRecord);
@@ -71,28 +72,29 @@ final class WalRecovery {
 
   /** Reads the markers, and discards the state that precedes the ring's start. */
   CompletableFuture<Void> followMarkers(ClusterView view) {
-    return applyMarkers(view)
+    return applyMarkers(store.pollMarkers(), view)
         .thenAccept(
             markers -> {
-              writerObserved |= markers.durablePosition() > firstDurablePosition;
-              firstDurablePosition = Math.min(firstDurablePosition, markers.durablePosition());
+              long durablePosition = markers.getHighestMarkers().durablePosition();
+              writerObserved |= durablePosition > firstDurablePosition;
+              firstDurablePosition = Math.min(firstDurablePosition, durablePosition);
             });
   }
 
-  private CompletableFuture<WalMarkers> applyMarkers(ClusterView view) {
-    return WalMarkers.readMarkers(volume, layout)
-        .thenApplyAsync(
-            markers -> {
-              moveStart(Math.max(stateStartPosition, markers.stateStartPosition()), view);
-
-              return markers;
-            },
-            worker);
+  private CompletableFuture<MarkerSet> applyMarkers(
+      CompletableFuture<MarkerSet> markerRead, ClusterView view) {
+    return markerRead.thenApplyAsync(
+        markers -> {
+          moveStart(
+              Math.max(stateStartPosition, markers.getHighestMarkers().stateStartPosition()), view);
+          return markers;
+        },
+        worker);
   }
 
   /** Applies the next state frame, or about {@code windowBytes}, and returns the bytes found. */
   CompletableFuture<Long> followFrames(int windowBytes, ClusterView view) {
-    return new RingReader(volume, layout.stateRing(), worker, 1)
+    return new RingReader(store, layout.stateRing(), worker, 1)
         .pollFrames(statePosition, windowBytes, recordReader)
         .thenApplyAsync(
             position -> {
@@ -105,28 +107,24 @@ final class WalRecovery {
   }
 
   /**
-   * Recovers up to the WAL's committed end, or up to the first hole if it has none. A WAL that is
-   * still written, which only an inspection reads, ends at the last position known to be durable.
+   * Recovers up to the WAL's committed end, or else to the end for which its replicas vote. A WAL
+   * that is still written, which only an inspection reads, ends at the last position known to be
+   * durable.
    *
    * @param reserveMemory completes once the scan of the data ring may take the given bytes of heap
    */
   CompletableFuture<Result> recoverWal(
       Wal wal, ClusterView view, LongFunction<CompletableFuture<Void>> reserveMemory) {
     long scanBytes =
-        2L * layout.dataRing().segmentSizeBytes()
-            + GroupCommitter.getMaxEntrySizeBytes(layout.dataRing());
-    var stateReader = new RingReader(volume, layout.stateRing(), worker, READ_PARALLELISM);
-    var dataReader = new RingReader(volume, layout.dataRing(), worker, READ_PARALLELISM);
-    return applyMarkers(view)
-        // The first read may have been damaged in transit.
+        store.getReplicaCount()
+            * (2L * layout.dataRing().segmentSizeBytes()
+                + GroupCommitter.getMaxEntrySizeBytes(layout.dataRing()));
+    var stateReader = new RingReader(store, layout.stateRing(), worker, READ_PARALLELISM);
+    var dataReader = new RingReader(store, layout.dataRing(), worker, READ_PARALLELISM);
+    return applyMarkers(store.readMarkers(), view)
         .thenCompose(
             markers ->
-                markers.isAbsent()
-                    ? applyMarkers(view)
-                    : CompletableFuture.completedFuture(markers))
-        .thenCompose(
-            markers ->
-                replayState(stateReader, view)
+                replayState(stateReader, markers, view)
                     .thenCompose(_ -> reserveMemory.apply(scanBytes))
                     .thenCompose(
                         _ ->
@@ -163,7 +161,8 @@ final class WalRecovery {
     stateStartPosition = startPosition;
   }
 
-  private CompletableFuture<Void> replayState(RingReader stateReader, ClusterView view) {
+  private CompletableFuture<Void> replayState(
+      RingReader stateReader, MarkerSet markers, ClusterView view) {
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) -> {
           recordReader.visitFrame(position, frame, payloadIndex, payloadSizeBytes);
@@ -173,8 +172,8 @@ final class WalRecovery {
         };
     CompletableFuture<Long> end =
         writerObserved
-            ? stateReader.scanLastFrames(statePosition, 0, visitor)
-            : stateReader.scanFrames(statePosition, STATE_READ_AHEAD_COUNT, visitor);
+            ? stateReader.scanLastFrames(statePosition, 0, markers, visitor)
+            : stateReader.scanFrames(statePosition, STATE_READ_AHEAD_COUNT, markers, visitor);
     return end.thenRunAsync(
         () -> {
           replay.applyRecords(view);
@@ -187,25 +186,23 @@ final class WalRecovery {
   }
 
   private CompletableFuture<Long> replayDurableBatches(RingReader dataReader, ClusterView view) {
-    return WalMarkers.readMarkers(volume, layout)
+    return store
+        .pollMarkers()
         .thenCompose(
             markers ->
                 replayBatches(
                     dataReader,
                     markers,
-                    Math.max(markers.durablePosition(), replay.getScanPosition()),
+                    Math.max(
+                        markers.getHighestMarkers().durablePosition(), replay.getScanPosition()),
                     view));
   }
 
   /** Returns the end of a WAL whose writer can confirm nothing more. */
   private CompletableFuture<Long> replayFinalBatches(
-      RingReader stateReader,
-      RingReader dataReader,
-      WalMarkers markers,
-      Wal wal,
-      ClusterView view) {
+      RingReader stateReader, RingReader dataReader, MarkerSet markers, Wal wal, ClusterView view) {
     CompletableFuture<Long> end = replayBatches(dataReader, markers, wal.endPosition(), view);
-    return markers.isAbsent()
+    return !store.hasInitialMarkers() && markers.getHighestMarkers().isInitial()
         ? end.thenCompose(
             endPosition ->
                 markerLossCheck
@@ -216,7 +213,7 @@ final class WalRecovery {
 
   /** Returns the end of the data ring. */
   private CompletableFuture<Long> replayBatches(
-      RingReader dataReader, WalMarkers markers, long committedEndPosition, ClusterView view) {
+      RingReader dataReader, MarkerSet markers, long committedEndPosition, ClusterView view) {
     long scanPosition = replay.getScanPosition();
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
@@ -231,29 +228,42 @@ final class WalRecovery {
                 replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view);
               });
         };
-    CompletableFuture<Long> end;
-    if (committedEndPosition != Wal.UNKNOWN_END) {
-      end =
-          dataReader
-              .readFrames(scanPosition, committedEndPosition, visitor)
-              .thenApply(_ -> committedEndPosition);
-    } else if (writerObserved) {
-      end =
-          dataReader.scanLastFrames(
-              scanPosition, markers.durablePosition() - scanPosition, visitor);
-    } else {
-      end = dataReader.scanFrames(scanPosition, 1, visitor);
-    }
-    // The markers were read before the scan, so the scan found every intact frame that they cover.
-    long durablePosition = committedEndPosition == Wal.UNKNOWN_END ? markers.durablePosition() : 0;
+    CompletableFuture<Long> end =
+        committedEndPosition == Wal.UNKNOWN_END
+            ? findDataEnd(dataReader, markers, visitor)
+            : dataReader
+                .readFrames(
+                    scanPosition,
+                    committedEndPosition,
+                    RingReader.CopySelection.COMPARE_ALL,
+                    visitor)
+                .thenApply(_ -> committedEndPosition);
     return end.thenApply(
         endPosition -> {
-          if (endPosition < Math.max(scanPosition, durablePosition)) {
+          if (endPosition < scanPosition) {
             throw new CorruptWalException(
-                "endPosition=%d is below scanPosition=%d or durablePosition=%d",
-                endPosition, scanPosition, durablePosition);
+                "endPosition=%d is below scanPosition=%d", endPosition, scanPosition);
           }
           return endPosition;
         });
+  }
+
+  /** Returns the end of the data ring, once a write quorum has had every frame below it. */
+  private CompletableFuture<Long> findDataEnd(
+      RingReader dataReader, MarkerSet markers, RingReader.FrameVisitor replayFrame) {
+    long scanPosition = replay.getScanPosition();
+    long expectedBytes = markers.getHighestMarkers().durablePosition() - scanPosition;
+    var replicator = new FrameReplicator(store, worker);
+    RingReader.FrameVisitor visitor =
+        (position, frame, payloadIndex, payloadSizeBytes) -> {
+          replayFrame.visitFrame(position, frame, payloadIndex, payloadSizeBytes);
+          replicator.visitFrame(position, frame, payloadIndex, payloadSizeBytes);
+        };
+    CompletableFuture<Long> end =
+        writerObserved
+            ? dataReader.scanLastFrames(scanPosition, expectedBytes, markers, visitor)
+            : dataReader.scanFrames(scanPosition, 1, markers, visitor);
+    return end.thenCompose(
+        endPosition -> replicator.replicateFrames(markers).thenApply(_ -> endPosition));
   }
 }

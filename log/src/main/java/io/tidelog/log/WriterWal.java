@@ -2,7 +2,6 @@ package io.tidelog.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.Broker;
@@ -12,7 +11,7 @@ import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.WalLayout;
-import io.tidelog.wal.WalVolume;
+import io.tidelog.wal.WalWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -20,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A WAL that this broker writes, until its volume fails or it is retired or fenced. */
-final class WriterWal extends HeldWal {
+/** A WAL that this broker writes, until it has no write quorum or is retired or fenced. */
+final class WriterWal extends HeldWal implements WalWriter.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(WriterWal.class);
   private static final int TICKS_PER_SECOND = (int) (1000 / TICK_MS);
 
@@ -34,6 +33,7 @@ final class WriterWal extends HeldWal {
   private final CommitTracker commitTracker;
 
   private final HandoffReceiver handoffReceiver;
+  private final ReplicaDropReporter dropReporter;
   private final long stallTickCount;
 
   /** The registration to which the WAL was granted. */
@@ -48,7 +48,8 @@ final class WriterWal extends HeldWal {
   private long tickCount;
 
   WriterWal(LogContext context, Wal wal, CommitTracker commitTracker) {
-    super(context, wal);
+    super(context, wal, context.createStore(wal));
+    dropReporter = new ReplicaDropReporter(context, wal.walEpoch(), store);
     brokerEpoch =
         requireNonNull(context.getView().brokers().get(wal.holderBrokerId())).brokerEpoch();
     this.commitTracker = commitTracker;
@@ -79,7 +80,7 @@ final class WriterWal extends HeldWal {
 
   @Override
   void openWal() {
-    opener.openVolume();
+    opener.runStep(() -> store.openWriter(this), this::startWrites);
   }
 
   @Override
@@ -119,11 +120,12 @@ final class WriterWal extends HeldWal {
     getTailManager().maintainBacklog();
     if (writable) {
       detectStall();
+      dropReporter.reconcileDrops(getAppender().getWriter());
     } else if (retired && needsOtherReader()) {
       LOG.warn(
-          "Cannot read walEpoch={} on volumeId={}; requesting a takeover",
+          "Cannot read walEpoch={} on volumeIds={}; requesting a takeover",
           wal.walEpoch(),
-          wal.volumeId());
+          wal.getVolumeIds());
       close(true);
     }
     if (!writable) {
@@ -185,27 +187,35 @@ final class WriterWal extends HeldWal {
     }
   }
 
-  @Override
-  public void onReserved(BlockVolume volume) {
+  private void startWrites(WalWriter writer) {
     if (retired) {
       return;
     }
-    var layout = WalLayout.of(wal);
-    var walVolume = new WalVolume(volume, layout, context.scheduler, this::failWrites);
-    appender = new WalAppender(context, tails, walVolume, commitTracker);
+    appender = new WalAppender(context, tails, writer, commitTracker);
     GroupCommitter<?> committer = appender.getCommitter();
     segmentLoader =
         new SegmentLoader(
             context,
-            wal.holderEpoch(),
-            volume,
-            layout.dataRing(),
+            wal,
+            store,
             appender.getHotCache(),
             committer::getConfirmedPosition,
             committer::getFramePosition);
     writable = true;
     context.submitUntilDecided(new BrokerCommand.OpenWal(wal.walEpoch()), () -> writable, _ -> {});
     context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
+  }
+
+  @Override
+  public void onReplicaDropped(String volumeId, Throwable cause) {
+    LOG.warn("Dropping volumeId={} of walEpoch={}: {}", volumeId, wal.walEpoch(), cause.toString());
+    context.countEvent(LogEvent.WAL_REPLICA_DROPPED);
+    dropReporter.reconcileDrops(getAppender().getWriter());
+  }
+
+  @Override
+  public void onFailure(Throwable error) {
+    failWrites(error);
   }
 
   @Override
@@ -240,15 +250,15 @@ final class WriterWal extends HeldWal {
    * WAL for being slow.
    */
   private void detectStall() {
-    long writeAgeTickCount = getAppender().getVolume().advanceTick();
+    long writeAgeTickCount = getAppender().getWriter().advanceTick(stallTickCount);
     stalledTickCount = writeAgeTickCount - stallTickCount;
     if (stalledTickCount >= MAX_STALLED_TICK_COUNT && !hasOtherOpenWal()) {
       failWrites(
           new TimeoutException("A write is pending after ageMs=" + writeAgeTickCount * TICK_MS));
     } else if (stalledTickCount >= 0 && stalledTickCount % TICKS_PER_SECOND == 0) {
       LOG.warn(
-          "A write to volumeId={} exceeds {}; retiring walEpoch={}",
-          wal.volumeId(),
+          "A write to volumeIds={} exceeds {}; retiring walEpoch={}",
+          wal.getVolumeIds(),
           LogSettings.STALL_TIMEOUT_MS.key(),
           wal.walEpoch());
       context.countEvent(LogEvent.WAL_STALLED);
@@ -292,9 +302,9 @@ final class WriterWal extends HeldWal {
       return;
     }
     LOG.warn(
-        "Retiring walEpoch={} on volumeId={}: {}",
+        "Retiring walEpoch={} on volumeIds={}: {}",
         wal.walEpoch(),
-        wal.volumeId(),
+        wal.getVolumeIds(),
         error.toString());
     context.countEvent(LogEvent.WAL_FAILED);
     context.submitUntilDecided(
@@ -307,7 +317,7 @@ final class WriterWal extends HeldWal {
       return;
     }
     writable = false;
-    getAppender().getVolume().stopWrites();
+    getAppender().stopWrites();
     commitTracker.failCommits(getAppender().getCommitter().getOpenCommitSequence());
     List<WalTail> allTails = tails.getAllTails();
     allTails.forEach(tail -> tail.state.truncateUnconfirmed());

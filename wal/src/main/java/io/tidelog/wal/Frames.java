@@ -44,6 +44,18 @@ public final class Frames {
       int payloadSizeBytes,
       boolean endsSegment) {
     int endIndex = HEADER_SIZE_BYTES + payloadSizeBytes;
+    frame.setZero(endIndex, getFrameSizeBytes(payloadSizeBytes) - endIndex);
+    writeHeader(frame, ring, position, confirmedPosition, payloadSizeBytes, endsSegment);
+  }
+
+  /** Equals {@link #sealFrame} for a buffer that ends with the payload. */
+  static void writeHeader(
+      ByteBuf frame,
+      Ring ring,
+      long position,
+      long confirmedPosition,
+      int payloadSizeBytes,
+      boolean endsSegment) {
     frame
         .setShort(VERSION_OFFSET, FORMAT_VERSION)
         .setShort(FLAGS_OFFSET, endsSegment ? ENDS_SEGMENT_FLAG : 0)
@@ -51,26 +63,39 @@ public final class Frames {
         .setLong(POSITION_OFFSET, position)
         .setLong(CONFIRMED_POSITION_OFFSET, confirmedPosition)
         .setLong(PAYLOAD_SIZE_OFFSET, (long) payloadSizeBytes << Integer.SIZE)
-        .setZero(endIndex, getFrameSizeBytes(payloadSizeBytes) - endIndex)
         .setInt(0, computeChecksum(frame, 0, payloadSizeBytes));
   }
 
-  /** Returns whether the buffer has, at {@code index}, the complete frame of {@code position}. */
+  /** Equals {@link #isComplete}, but throws if the complete frame has an unknown format. */
   static boolean isValid(ByteBuf buffer, int index, Ring ring, long position) {
-    int payloadSizeBytes = getPayloadSizeBytes(buffer, index);
-    if (!hasHeader(buffer, index, ring, position)
-        || payloadSizeBytes < 0
-        || payloadSizeBytes > buffer.writerIndex() - index - HEADER_SIZE_BYTES
-        || buffer.getInt(index) != computeChecksum(buffer, index, payloadSizeBytes)) {
-      return false;
+    boolean complete = isComplete(buffer, index, ring, position);
+    if (complete) {
+      verifyVersion(buffer, index);
     }
+    return complete;
+  }
+
+  /** Returns whether the buffer has, at {@code index}, the complete frame of {@code position}. */
+  static boolean isComplete(ByteBuf buffer, int index, Ring ring, long position) {
+    int payloadSizeBytes = getPayloadSizeBytes(buffer, index);
+    return hasHeader(buffer, index, ring, position)
+        && payloadSizeBytes >= 0
+        && payloadSizeBytes <= buffer.writerIndex() - index - HEADER_SIZE_BYTES
+        && buffer.getInt(index) == computeChecksum(buffer, index, payloadSizeBytes);
+  }
+
+  static void verifyVersion(ByteBuf buffer, int index) {
     short version = buffer.getShort(index + VERSION_OFFSET);
     if (version < 1 || version > FORMAT_VERSION) {
       throw new CorruptWalException(
           "Frame at position=%d has formatVersion=%d, expected 1 to %d",
-          position, version, FORMAT_VERSION);
+          getPosition(buffer, index), version, FORMAT_VERSION);
     }
-    return true;
+  }
+
+  /** Returns the header and the payload of the complete frame at {@code index}. */
+  static ByteBuf sliceFrame(ByteBuf buffer, int index) {
+    return buffer.slice(index, HEADER_SIZE_BYTES + getPayloadSizeBytes(buffer, index));
   }
 
   /** Returns whether the frame of {@code position} starts at {@code index}, complete or not. */

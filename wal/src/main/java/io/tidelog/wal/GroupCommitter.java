@@ -4,16 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * Writes the data ring as group commits, several in flight, and decides when each is confirmed.
- *
- * <p>A commit is confirmed after three sequential steps: it and all before it are durable, a marker
- * that states this is durable, and a read has found no fence. A commit without data is only that
- * read.
+ * Writes the data ring as group commits, several in flight. A commit without data only checks the
+ * fence.
  *
  * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
  * one write per interval. Confined to the scheduler.
@@ -32,18 +26,15 @@ public final class GroupCommitter<T> {
     /** Returns the attachment for the entries allocated since the previous call. */
     T onCommitSubmitted();
 
-    /** The commits with these attachments are confirmed, in this order. */
-    void onCommitsConfirmed(List<T> attachments);
+    /** The oldest unconfirmed commit, which has this attachment, is confirmed. */
+    void onCommitConfirmed(T attachment);
   }
 
   private static final class Commit<T> {
-    final long commitSequence;
     final T attachment;
     long endPosition;
-    boolean written;
 
-    Commit(long commitSequence, T attachment) {
-      this.commitSequence = commitSequence;
+    Commit(T attachment) {
       this.attachment = attachment;
     }
   }
@@ -53,13 +44,11 @@ public final class GroupCommitter<T> {
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
   private static final int MAX_SPANNING_ENTRY_SIZE_BYTES = (64 << 20) + Long.BYTES;
 
-  private final WalVolume volume;
+  private final WalWriter writer;
   private final Ring ring;
   private final Scheduler scheduler;
   private final long intervalNs;
   private final Listener<T> listener;
-  private final ArrayDeque<Commit<T>> unconfirmedCommits = new ArrayDeque<>();
-  private final List<T> confirmedAttachments = new ArrayList<>();
   private final Runnable submitTask = this::submitScheduledCommit;
 
   private ByteBuf segment = Unpooled.EMPTY_BUFFER;
@@ -67,11 +56,9 @@ public final class GroupCommitter<T> {
   private long framePosition;
   private int payloadSizeBytes;
   private long firstRetainedSegmentNumber;
-  private long durablePosition;
   private long confirmedPosition;
 
   private long openCommitSequence;
-  private long durableCommitSequence;
   private long confirmedCommitSequence;
   private boolean commitRequested;
 
@@ -79,18 +66,17 @@ public final class GroupCommitter<T> {
   private long nextTokenTimeNs;
 
   public GroupCommitter(
-      WalVolume volume,
+      WalWriter writer,
       Scheduler scheduler,
       long intervalNs,
       long firstCommitSequence,
       Listener<T> listener) {
-    this.volume = volume;
-    this.ring = volume.getLayout().dataRing();
+    this.writer = writer;
+    this.ring = writer.getLayout().dataRing();
     this.scheduler = scheduler;
     this.intervalNs = intervalNs;
     this.listener = listener;
     openCommitSequence = firstCommitSequence;
-    durableCommitSequence = firstCommitSequence - 1;
     confirmedCommitSequence = firstCommitSequence - 1;
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
   }
@@ -203,8 +189,8 @@ public final class GroupCommitter<T> {
 
   private boolean needsCommit() {
     return (payloadSizeBytes > 0 || commitRequested)
-        && unconfirmedCommits.size() < MAX_UNCONFIRMED_COMMIT_COUNT
-        && !volume.isStopped();
+        && openCommitSequence - confirmedCommitSequence <= MAX_UNCONFIRMED_COMMIT_COUNT
+        && !writer.isStopped();
   }
 
   private void scheduleCommit() {
@@ -228,56 +214,32 @@ public final class GroupCommitter<T> {
   }
 
   private void submitCommit(boolean endsSegment) {
-    var commit = new Commit<>(openCommitSequence++, listener.onCommitSubmitted());
-    unconfirmedCommits.add(commit);
+    openCommitSequence++;
+    var commit = new Commit<>(listener.onCommitSubmitted());
     commitRequested = false;
-    boolean hasFrame = endsSegment || payloadSizeBytes > 0;
-    if (hasFrame) {
+    if (endsSegment || payloadSizeBytes > 0) {
       ByteBuf frame =
           segment.retainedSlice(getFrameIndex(), Frames.getFrameSizeBytes(payloadSizeBytes));
       framePosition =
-          volume.writeFrame(
+          writer.writeFrame(
               ring,
               framePosition,
               confirmedPosition,
               frame,
               payloadSizeBytes,
               endsSegment,
-              () -> completeWrite(commit));
+              () -> confirmCommit(commit));
       payloadSizeBytes = 0;
+    } else {
+      writer.checkFence(() -> confirmCommit(commit));
     }
     commit.endPosition = framePosition;
-    if (!hasFrame) {
-      completeWrite(commit);
-    }
   }
 
-  private void completeWrite(Commit<T> completed) {
-    completed.written = true;
-    long previousDurableCommitSequence = durableCommitSequence;
-    for (Commit<T> commit : unconfirmedCommits) {
-      if (!commit.written) {
-        break;
-      }
-      durableCommitSequence = commit.commitSequence;
-      durablePosition = commit.endPosition;
-    }
-    long commitSequence = durableCommitSequence;
-    if (commitSequence > previousDurableCommitSequence) {
-      volume.setDurablePosition(durablePosition);
-      volume.confirmWrites(() -> confirmCommits(commitSequence));
-    }
-  }
-
-  private void confirmCommits(long lastCommitSequence) {
-    while (confirmedCommitSequence < lastCommitSequence) {
-      Commit<T> commit = unconfirmedCommits.removeFirst();
-      confirmedCommitSequence = commit.commitSequence;
-      confirmedPosition = commit.endPosition;
-      confirmedAttachments.add(commit.attachment);
-    }
+  private void confirmCommit(Commit<T> commit) {
+    confirmedCommitSequence++;
+    confirmedPosition = commit.endPosition;
     scheduleCommit();
-    listener.onCommitsConfirmed(confirmedAttachments);
-    confirmedAttachments.clear();
+    listener.onCommitConfirmed(commit.attachment);
   }
 }

@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
 import java.util.concurrent.CompletableFuture;
 
-/// Distinguishes two damaged markers from a WAL that has never completed one.
+/// Distinguishes two damaged markers from a WAL that has never completed one. It serves the WALs
+/// that need not have [initial markers][WalStore#hasInitialMarkers].
 ///
 /// One marker write is in flight at a time, so after the first has completed, a crash leaves at
 /// least one valid block. Each of these proves that the first has completed:
@@ -40,7 +41,9 @@ public final class MarkerLossCheck {
         .readSegment(0)
         .thenAccept(
             segment -> {
-              if (confirmedPosition > 0 || provesMarkerWrite(segment, scanPosition)) {
+              if (confirmedPosition > 0
+                  || segment.buffers().stream()
+                      .anyMatch(copy -> provesMarkerWrite(copy, scanPosition))) {
                 throw new CorruptWalException(
                     "Both markers are invalid, so the end is unknown; scanPosition=%d,"
                         + " confirmedPosition=%d",

@@ -1,85 +1,105 @@
 package io.tidelog.wal;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.CommitStream;
 import io.tidelog.cloud.volume.VolumeException;
-import io.tidelog.cloud.volume.VolumeHost;
-import io.tidelog.common.Scheduler;
+import io.tidelog.cloud.volume.VolumeException.Kind;
+import io.tidelog.common.Completions;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A volume that is opened again after an operation finds its handle invalid, as a new attachment
- * leaves it. The failed operation is not repeated.
- *
- * <p>Operations may start on any thread. Only the scheduler changes the state.
+ * A volume that its first operation opens. The next operation opens it again if that has failed, or
+ * if an operation has found the handle invalid, as a new attachment leaves it. A failed operation
+ * is not repeated, and a commit stream stays with its handle. Thread-safe.
  */
 public final class ReopeningVolume implements BlockVolume {
-  private final VolumeHost host;
-  private final String volumeId;
-  private final Scheduler scheduler;
-  private volatile BlockVolume handle;
-  private boolean invalid;
-  private boolean opening;
+  private final Supplier<CompletableFuture<BlockVolume>> openHandle;
+
+  @GuardedBy("this")
+  private @Nullable CompletableFuture<BlockVolume> handle;
+
+  @GuardedBy("this")
   private boolean closed;
 
-  public ReopeningVolume(
-      VolumeHost host, String volumeId, BlockVolume firstHandle, Scheduler scheduler) {
-    this.host = host;
-    this.volumeId = volumeId;
-    this.scheduler = scheduler;
-    handle = firstHandle;
+  public ReopeningVolume(Supplier<CompletableFuture<BlockVolume>> openHandle) {
+    this.openHandle = openHandle;
   }
 
   @Override
   public CompletableFuture<Void> writeBlocks(long position, ByteBuf data) {
-    return callHandle(volume -> volume.writeBlocks(position, data));
+    CompletableFuture<BlockVolume> usedHandle = getHandle();
+    var _ =
+        usedHandle.whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                data.release();
+              }
+            });
+    return callHandle(usedHandle, volume -> volume.writeBlocks(position, data));
   }
 
   @Override
   public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
-    return callHandle(volume -> volume.readBlocks(position, sizeBytes));
+    return callHandle(getHandle(), volume -> volume.readBlocks(position, sizeBytes));
   }
 
   @Override
   public CompletableFuture<ReservationOutcome> reserveVolume(long epoch) {
-    return callHandle(volume -> volume.reserveVolume(epoch));
+    return callHandle(getHandle(), volume -> volume.reserveVolume(epoch));
   }
 
-  /** Call it on the scheduler. */
   @Override
-  public void close() {
+  public CompletableFuture<Optional<CommitStream>> openCommitStream() {
+    return callHandle(getHandle(), BlockVolume::openCommitStream);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHaveReverted() {
+    return callHandle(getHandle(), BlockVolume::mayHaveReverted);
+  }
+
+  @Override
+  public synchronized void close() {
     closed = true;
-    handle.close();
+    closeHandle(handle);
+  }
+
+  private synchronized CompletableFuture<BlockVolume> getHandle() {
+    if (closed) {
+      return CompletableFuture.failedFuture(
+          new VolumeException(Kind.REJECTED, "The volume is closed"));
+    }
+    if (handle == null || handle.isCompletedExceptionally()) {
+      handle = openHandle.get();
+    }
+    return handle;
   }
 
   private <T> CompletableFuture<T> callHandle(
+      CompletableFuture<BlockVolume> usedHandle,
       Function<BlockVolume, CompletableFuture<T>> operation) {
-    BlockVolume usedHandle = handle;
-    CompletableFuture<T> result = operation.apply(usedHandle);
-    scheduler.onCompletion(result, _ -> {}, error -> reopenIfInvalid(usedHandle, error));
-    return result;
+    return usedHandle
+        .thenCompose(operation)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null
+                  && VolumeException.hasKind(Completions.unwrapFailure(error), Kind.NOT_ATTACHED)) {
+                closeHandle(usedHandle);
+              }
+            });
   }
 
-  @SuppressWarnings("ReferenceEquality") // Each open returns a new handle.
-  private void reopenIfInvalid(BlockVolume failedHandle, Throwable error) {
-    if (failedHandle != handle || opening || closed) {
-      return;
-    }
-    invalid |= VolumeException.hasKind(error, VolumeException.Kind.NOT_ATTACHED);
-    if (invalid) {
-      opening = true;
-      handle.close();
-      scheduler.onCompletion(host.openVolume(volumeId), this::replaceHandle, _ -> opening = false);
-    }
-  }
-
-  private void replaceHandle(BlockVolume opened) {
-    handle = opened;
-    invalid = false;
-    opening = false;
-    if (closed) {
-      opened.close();
+  @SuppressWarnings("ReferenceEquality") // Each open returns a new future.
+  private synchronized void closeHandle(@Nullable CompletableFuture<BlockVolume> usedHandle) {
+    if (usedHandle != null && usedHandle == handle) {
+      handle = null;
+      var _ = usedHandle.thenAccept(BlockVolume::close);
     }
   }
 }

@@ -1,82 +1,99 @@
 package io.tidelog.wal;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.volume.BlockVolume;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
- * Reads a ring's frames, one segment at a time, into heap memory. Parses on the given executor.
- * Futures fail with a VolumeException or a {@link CorruptWalException}.
+ * Reads a ring's frames from any replicas that have them, one segment at a time, into heap memory.
+ * Parses on the given executor. Futures fail with a VolumeException or a {@link
+ * CorruptWalException}.
  */
 public final class RingReader {
-  /** Receives the payload of each frame, in order. The buffer stays valid. */
+  /**
+   * Receives the payload of each frame, in order. The buffer stays valid. In {@link #readFrames},
+   * it is the same for all frames of a segment.
+   */
   public interface FrameVisitor {
     void visitFrame(long position, ByteBuf buffer, int payloadIndex, int payloadSizeBytes);
   }
 
-  // A small read delays a WAL write that shares the host's bandwidth by about a millisecond.
-  private static final int READ_SIZE_BYTES = 512 << 10;
+  /** The copies of each frame that {@link #readFrames} reads. All other methods compare copies. */
+  public enum CopySelection {
+    FIRST_VALID,
+    COMPARE_ALL
+  }
 
   /** Twice the largest state frame. */
   private static final int END_WINDOW_BYTES = 512 << 10;
 
-  private final BlockVolume volume;
+  private final WalStore store;
   private final Ring ring;
   private final Executor executor;
-  private final int parallelism;
-  private final AtomicLong readBytes = new AtomicLong();
+  private final RangeReader rangeReader;
 
-  /** {@code parallelism} is the number of reads in flight. */
-  public RingReader(BlockVolume volume, Ring ring, Executor executor, int parallelism) {
-    this.volume = volume;
+  /** {@code parallelism} is the number of reads in flight on each replica. */
+  public RingReader(WalStore store, Ring ring, Executor executor, int parallelism) {
+    this.store = store;
     this.ring = ring;
     this.executor = executor;
-    this.parallelism = parallelism;
+    rangeReader = new RangeReader(ring, executor, parallelism);
   }
 
-  /** Returns the bytes that have been requested from the volume. */
+  /** Returns the bytes that have been requested from all replicas. */
   public long getReadBytes() {
-    return readBytes.get();
+    return rangeReader.getReadBytes();
   }
 
-  /** Visits the frames that start in [startPosition, endPosition), all of which must be valid. */
+  /** Visits the frames that start in [startPosition, endPosition), all of which must exist. */
   public CompletableFuture<Void> readFrames(
-      long startPosition, long endPosition, FrameVisitor visitor) {
+      long startPosition, long endPosition, CopySelection selection, FrameVisitor visitor) {
     if (startPosition >= endPosition) {
       return CompletableFuture.completedFuture(null);
     }
     int sizeBytes =
         (int) Math.min(ring.getRemainingBytes(startPosition), endPosition - startPosition);
-    return readBytes(startPosition, sizeBytes)
-        .thenCompose(buffer -> readSpanningFrame(buffer, startPosition))
+    long limitPosition = startPosition + sizeBytes;
+    return store
+        .pollReplicas(
+            selection == CopySelection.COMPARE_ALL
+                ? ReplicaPoll.Policy.ALL_REPLICAS
+                : ReplicaPoll.Policy.forOneCopy(sizeBytes),
+            // The poll computes checksums on the thread that completes this.
+            replica ->
+                rangeReader
+                    .readFrames(replica, startPosition, sizeBytes)
+                    .whenCompleteAsync((_, _) -> {}, executor),
+            buffers -> new FrameCopies(ring, startPosition, buffers).coversRange(limitPosition))
         .thenComposeAsync(
-            buffer -> {
-              long position = visitFrames(buffer, startPosition, visitor);
-              if (position < startPosition + sizeBytes) {
+            buffers -> {
+              long position =
+                  new FrameCopies(ring, startPosition, buffers.values())
+                      .visitFrames(limitPosition, visitor);
+              if (position < limitPosition) {
                 throw new CorruptWalException(
                     "Invalid frame at position=%d, below endPosition=%d", position, endPosition);
               }
-              return readFrames(position, endPosition, visitor);
+              return readFrames(position, endPosition, selection, visitor);
             },
             executor);
   }
 
   /**
-   * Visits the frames from {@code startPosition} up to the first hole, and returns its position.
-   * Fails if a frame in the same or the next segment states that the hole was confirmed.
+   * Visits the frames from {@code startPosition} up to the end for which the replicas {@linkplain
+   * EndVote vote}, and returns it. Fails if a frame in the same or the next segment states that a
+   * later position was confirmed.
    *
    * @param readAheadCount the segments after the current one that are being read, at least 1
    */
   public CompletableFuture<Long> scanFrames(
-      long startPosition, int readAheadCount, FrameVisitor visitor) {
-    var reads = new ArrayDeque<CompletableFuture<ByteBuf>>();
+      long startPosition, int readAheadCount, MarkerSet markers, FrameVisitor visitor) {
+    var reads = new ArrayDeque<CompletableFuture<FrameCopies>>();
     reads.add(readSegment(startPosition));
-    return scanSegment(startPosition, reads, readAheadCount, visitor);
+    return scanSegment(startPosition, reads, readAheadCount, markers, visitor);
   }
 
   /**
@@ -85,8 +102,9 @@ public final class RingReader {
    * windowBytes}.
    */
   public CompletableFuture<Long> pollFrames(long position, int windowBytes, FrameVisitor visitor) {
-    return readFrameWindow(position, windowBytes)
-        .thenApplyAsync(buffer -> visitFrames(buffer, position, visitor), executor);
+    return readCopies(
+            position, replica -> rangeReader.readFrameWindow(replica, position, windowBytes))
+        .thenApplyAsync(copies -> copies.visitFrames(Long.MAX_VALUE, visitor), executor);
   }
 
   /**
@@ -95,209 +113,114 @@ public final class RingReader {
    * END_WINDOW_BYTES after it, or at the start of the next segment.
    */
   public CompletableFuture<Long> scanLastFrames(
-      long startPosition, long expectedBytes, FrameVisitor visitor) {
+      long startPosition, long expectedBytes, MarkerSet markers, FrameVisitor visitor) {
     int remainingBytes = ring.getRemainingBytes(startPosition);
-    return readBytes(
+    return readRange(
             startPosition,
             Math.min(
                 remainingBytes, Math.clamp(expectedBytes, 0, remainingBytes) + END_WINDOW_BYTES))
         .thenComposeAsync(
-            buffer -> {
-              long position = visitFrames(buffer, startPosition, visitor);
+            window -> {
+              long position = window.visitFrames(Long.MAX_VALUE, visitor);
               long foundBytes = position - startPosition;
               if (foundBytes > 0) {
                 boolean underestimated = foundBytes >= expectedBytes + END_WINDOW_BYTES / 2;
                 return scanLastFrames(
                     position,
                     underestimated ? 2 * foundBytes : Math.max(0, expectedBytes - foundBytes),
+                    markers,
                     visitor);
               }
-              long nextPosition = position + remainingBytes;
               int nextSizeBytes =
                   Math.clamp(
                       END_WINDOW_BYTES - remainingBytes,
                       BlockVolume.BLOCK_SIZE_BYTES,
                       ring.segmentSizeBytes());
-              // The hole is read twice, since the first read may have been damaged in transit.
-              return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
+              return voteOnEnd(position, markers)
                   .thenCombine(
-                      readBytes(nextPosition, nextSizeBytes),
+                      readRange(position + remainingBytes, nextSizeBytes),
                       (hole, next) ->
-                          hasAnyHeader(buffer, position)
-                              || hasAnyHeader(hole, position)
-                              || hasAnyHeader(next, nextPosition))
+                          window.hasAnyHeader() || hole.hasAnyHeader() || next.hasAnyHeader())
                   .thenCompose(
                       found ->
                           found
-                              ? scanFrames(position, 1, visitor)
+                              ? scanFrames(position, 1, markers, visitor)
                               : CompletableFuture.completedFuture(position));
             },
             executor);
   }
 
-  private boolean hasAnyHeader(ByteBuf buffer, long startPosition) {
-    for (int index = 0; index < buffer.writerIndex(); index += BlockVolume.BLOCK_SIZE_BYTES) {
-      if (Frames.hasHeader(buffer, index, ring, startPosition + index)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** {@code reads} has consecutive segments, the first from {@code startPosition}. */
   private CompletableFuture<Long> scanSegment(
       long startPosition,
-      ArrayDeque<CompletableFuture<ByteBuf>> reads,
+      ArrayDeque<CompletableFuture<FrameCopies>> reads,
       int readAheadCount,
+      MarkerSet markers,
       FrameVisitor visitor) {
     long segmentNumber = ring.getSegmentNumber(startPosition);
+    long segmentEndPosition = ring.getSegmentPosition(segmentNumber + 1);
     while (reads.size() <= readAheadCount) {
       reads.add(readSegment(ring.getSegmentPosition(segmentNumber + reads.size())));
     }
     return reads
         .removeFirst()
-        .thenCompose(buffer -> readSpanningFrame(buffer, startPosition))
         .thenComposeAsync(
-            buffer -> {
-              long nextSegmentPosition = ring.alignToSegment(startPosition + buffer.writerIndex());
-              if (buffer.writerIndex() > ring.segmentSizeBytes()) {
-                reads.clear();
-                reads.add(readSegment(nextSegmentPosition));
+            segment -> {
+              long position = segment.visitFrames(segmentEndPosition, visitor);
+              if (position == segmentEndPosition) {
+                return scanSegment(position, reads, readAheadCount, markers, visitor);
+              } else if (position > segmentEndPosition) {
+                return scanFrames(position, readAheadCount, markers, visitor);
               }
-              long position = visitFrames(buffer, startPosition, visitor);
-              if (position == nextSegmentPosition) {
-                return scanSegment(position, reads, readAheadCount, visitor);
-              }
-              return rereadFrame(position)
+              return voteOnEnd(position, markers)
                   .thenComposeAsync(
-                      valid -> {
-                        if (valid) {
-                          return scanFrames(position, readAheadCount, visitor);
-                        }
-                        checkNoFrameCoversHole(buffer, startPosition, position);
-                        return reads
-                            .getFirst()
-                            .thenApplyAsync(
-                                nextBuffer -> {
-                                  checkNoFrameCoversHole(nextBuffer, nextSegmentPosition, position);
-                                  return position;
-                                },
-                                executor);
+                      hole -> {
+                        long nextPosition = hole.visitFrames(position + 1, visitor);
+                        return nextPosition > position
+                            ? scanFrames(nextPosition, readAheadCount, markers, visitor)
+                            : checkNoFrameCoversHole(position, segment, reads.getFirst());
                       },
                       executor);
             },
             executor);
   }
 
-  /**
-   * Returns the whole frame if {@code buffer} starts one that exceeds a segment, or else itself.
-   */
-  private CompletableFuture<ByteBuf> readSpanningFrame(ByteBuf buffer, long position) {
-    int payloadSizeBytes = Frames.getPayloadSizeBytes(buffer, 0);
-    return Frames.hasHeader(buffer, 0, ring, position)
-            && payloadSizeBytes > ring.segmentSizeBytes() - Frames.HEADER_SIZE_BYTES
-            && payloadSizeBytes <= GroupCommitter.getMaxEntrySizeBytes(ring)
-        ? readBytes(position, Frames.getFrameSizeBytes(payloadSizeBytes))
-        : CompletableFuture.completedFuture(buffer);
+  /** Returns {@code holePosition}, which is in {@code segment}. */
+  private CompletableFuture<Long> checkNoFrameCoversHole(
+      long holePosition, FrameCopies segment, CompletableFuture<FrameCopies> nextSegment) {
+    segment.checkNoFrameCoversHole(holePosition);
+    boolean spansSegments =
+        segment.getEndPosition() - segment.startPosition() > ring.segmentSizeBytes();
+    return (spansSegments
+            ? readSegment(ring.alignToSegment(segment.getEndPosition()))
+            : nextSegment)
+        .thenApplyAsync(
+            next -> {
+              next.checkNoFrameCoversHole(holePosition);
+              return holePosition;
+            },
+            executor);
   }
 
-  /**
-   * Returns whether a second read finds a valid frame: the first may have been damaged in transit.
-   */
-  private CompletableFuture<Boolean> rereadFrame(long position) {
-    return readFrameWindow(position, 0)
-        .thenApplyAsync(frame -> Frames.isValid(frame, 0, ring, position), executor);
+  /** The vote reads the hole again, which also corrects a read that was damaged in transit. */
+  private CompletableFuture<FrameCopies> voteOnEnd(long position, MarkerSet markers) {
+    return new EndVote(store, rangeReader, markers, executor, position).runVote();
   }
 
-  /**
-   * Reads the frame at {@code position} and its segment up to {@code windowBytes}, if it exists.
-   */
-  private CompletableFuture<ByteBuf> readFrameWindow(long position, int windowBytes) {
-    int minSizeBytes = Math.min(windowBytes, ring.getRemainingBytes(position));
-    return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
-        .thenCompose(
-            header -> {
-              int payloadSizeBytes = Frames.getPayloadSizeBytes(header, 0);
-              return Frames.hasHeader(header, 0, ring, position)
-                      && payloadSizeBytes >= 0
-                      && payloadSizeBytes
-                          <= ring.getRemainingBytes(position) - Frames.HEADER_SIZE_BYTES
-                  ? readBytes(
-                      position, Math.max(minSizeBytes, Frames.getFrameSizeBytes(payloadSizeBytes)))
-                  : readSpanningFrame(header, position);
-            });
+  CompletableFuture<FrameCopies> readSegment(long position) {
+    return readCopies(
+        position,
+        replica -> rangeReader.readFrames(replica, position, ring.getRemainingBytes(position)));
   }
 
-  private long visitFrames(ByteBuf buffer, long startPosition, FrameVisitor visitor) {
-    long position = startPosition;
-    while (position - startPosition < buffer.writerIndex()) {
-      int index = (int) (position - startPosition);
-      if (!Frames.isValid(buffer, index, ring, position)) {
-        break;
-      }
-      visitor.visitFrame(
-          position,
-          buffer,
-          index + Frames.HEADER_SIZE_BYTES,
-          Frames.getPayloadSizeBytes(buffer, index));
-      position = Frames.getNextPosition(buffer, index, ring);
-    }
-    return position;
+  private CompletableFuture<FrameCopies> readRange(long position, int sizeBytes) {
+    return readCopies(position, replica -> rangeReader.readBytes(replica, position, sizeBytes));
   }
 
-  private void checkNoFrameCoversHole(ByteBuf buffer, long startPosition, long holePosition) {
-    for (int index = (int) Math.max(0, holePosition - startPosition);
-        index < buffer.writerIndex();
-        index += BlockVolume.BLOCK_SIZE_BYTES) {
-      if (Frames.isValid(buffer, index, ring, startPosition + index)
-          && Frames.getConfirmedPosition(buffer, index) > holePosition) {
-        throw new CorruptWalException(
-            "Invalid frame at position=%d, below confirmedPosition=%d",
-            holePosition, Frames.getConfirmedPosition(buffer, index));
-      }
-    }
-  }
-
-  CompletableFuture<ByteBuf> readSegment(long position) {
-    return readBytes(position, ring.getRemainingBytes(position));
-  }
-
-  private CompletableFuture<ByteBuf> readBytes(long position, int sizeBytes) {
-    readBytes.addAndGet(sizeBytes);
-    return CompletableFuture.supplyAsync(() -> new byte[sizeBytes], executor)
-        .thenCompose(
-            bytes -> {
-              var readers = new CompletableFuture<?>[parallelism];
-              Arrays.setAll(
-                  readers,
-                  readerIndex -> readParts(position, bytes, readerIndex * READ_SIZE_BYTES));
-              return CompletableFuture.allOf(readers).thenApply(_ -> Unpooled.wrappedBuffer(bytes));
-            });
-  }
-
-  private CompletableFuture<Void> readParts(long position, byte[] bytes, int index) {
-    if (index >= bytes.length) {
-      return CompletableFuture.completedFuture(null);
-    }
-    int sizeBytes = Math.min(READ_SIZE_BYTES, bytes.length - index);
-    return readPart(position + index, bytes, index, sizeBytes)
-        .thenCompose(_ -> readParts(position, bytes, index + parallelism * READ_SIZE_BYTES));
-  }
-
-  private CompletableFuture<Void> readPart(long position, byte[] bytes, int index, int sizeBytes) {
-    int contiguousBytes = ring.getContiguousBytes(position, sizeBytes);
-    return volume
-        .readBlocks(ring.toVolumePosition(position), contiguousBytes)
-        .thenCompose(
-            part -> {
-              part.readBytes(bytes, index, contiguousBytes).release();
-              return contiguousBytes == sizeBytes
-                  ? CompletableFuture.completedFuture(null)
-                  : readPart(
-                      position + contiguousBytes,
-                      bytes,
-                      index + contiguousBytes,
-                      sizeBytes - contiguousBytes);
-            });
+  private CompletableFuture<FrameCopies> readCopies(
+      long position, Function<WalReplica, CompletableFuture<ByteBuf>> readCopy) {
+    return store
+        .pollReadQuorum(readCopy)
+        .thenApply(buffers -> new FrameCopies(ring, position, buffers.values()));
   }
 }

@@ -42,7 +42,6 @@ public final class StateWriter {
   private static final class Write {
     final List<Runnable> callbacks = new ArrayList<>();
     long endPosition;
-    boolean written;
   }
 
   private static final int MAX_FRAME_SIZE_BYTES = 256 << 10;
@@ -50,19 +49,19 @@ public final class StateWriter {
   /** Only handoffs queue that many frames, since a rotation waits for each one. */
   private static final int MAX_IN_FLIGHT_COUNT = 8;
 
-  private final WalVolume volume;
+  private final WalWriter writer;
   private final Ring ring;
   private final LongSupplier getConfirmedDataPosition;
   private final ArrayDeque<QueuedRecord> queuedRecords = new ArrayDeque<>();
-  private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private int inFlightCount;
   private long queuedBytes;
   private long position;
   private long confirmedPosition;
   private long startPosition;
 
-  public StateWriter(WalVolume volume, LongSupplier getConfirmedDataPosition) {
-    this.volume = volume;
-    this.ring = volume.getLayout().stateRing();
+  public StateWriter(WalWriter writer, LongSupplier getConfirmedDataPosition) {
+    this.writer = writer;
+    this.ring = writer.getLayout().stateRing();
     this.getConfirmedDataPosition = getConfirmedDataPosition;
   }
 
@@ -94,8 +93,7 @@ public final class StateWriter {
           onConfirmed.run();
           submitFrames();
         };
-    volume.setStateStartPosition(newStartPosition);
-    volume.confirmWrites(freeSpace);
+    writer.moveStateStart(newStartPosition, freeSpace);
   }
 
   public long getQueuedBytes() {
@@ -114,10 +112,10 @@ public final class StateWriter {
 
   /** Writes the queued records whose data is confirmed. */
   public void submitFrames() {
-    while (writes.size() < MAX_IN_FLIGHT_COUNT
+    while (inFlightCount < MAX_IN_FLIGHT_COUNT
         && isNextRecordReady()
         && !isFull()
-        && !volume.isStopped()) {
+        && !writer.isStopped()) {
       submitFrame();
     }
   }
@@ -157,34 +155,24 @@ public final class StateWriter {
     }
     int payloadSizeBytes = frame.writerIndex() - Frames.HEADER_SIZE_BYTES;
     queuedBytes -= payloadSizeBytes;
-    writes.add(write);
+    inFlightCount++;
     frame.writerIndex(Frames.getFrameSizeBytes(payloadSizeBytes));
     position =
-        volume.writeFrame(
+        writer.writeFrame(
             ring,
             position,
             confirmedPosition,
             frame,
             payloadSizeBytes,
             false,
-            () -> completeWrite(write));
+            () -> confirmWrite(write));
     write.endPosition = position;
   }
 
-  private void completeWrite(Write completed) {
-    completed.written = true;
-    List<Write> durableWrites = new ArrayList<>();
-    while (!writes.isEmpty() && writes.getFirst().written) {
-      durableWrites.add(writes.removeFirst());
-    }
-    if (!durableWrites.isEmpty()) {
-      volume.confirmWrites(() -> durableWrites.forEach(this::confirmWrite));
-    }
-    submitFrames();
-  }
-
   private void confirmWrite(Write write) {
+    inFlightCount--;
     confirmedPosition = write.endPosition;
     write.callbacks.forEach(Runnable::run);
+    submitFrames();
   }
 }

@@ -26,7 +26,8 @@ public record Version1Probe(WalLayout layout, WalMarkers markers, int olderBlock
                     layout,
                     new WalMarkers(
                         Math.max(firstStart, secondStart),
-                        getStoredPosition(blocks, layout, probeIndex)),
+                        getStoredPosition(blocks, layout, probeIndex),
+                        0),
                     firstStart <= secondStart ? 0 : 1);
               } finally {
                 blocks.release();

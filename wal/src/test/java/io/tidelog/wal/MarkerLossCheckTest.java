@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.common.ManualScheduler;
 import io.tidelog.metadata.model.Wal;
 import java.util.Random;
 import java.util.zip.CRC32C;
@@ -77,21 +78,21 @@ class MarkerLossCheckTest {
   }
 
   private boolean reportsCorruption(long scanPosition) {
-    var markers = WalMarkers.readMarkers(volume, layout);
-    volume.completeReads();
-    assertTrue(markers.resultNow().isAbsent());
+    WalStore store = WalFixtures.createStore(WAL_EPOCH, volume, new ManualScheduler());
+    MarkerSet markers = WalFixtures.awaitResult(volume, store.readMarkers());
+    assertTrue(markers.getHighestMarkers().isInitial());
     var check = new MarkerLossCheck(layout);
     var result =
-        new RingReader(volume, layout.dataRing(), Runnable::run, 1)
+        new RingReader(store, layout.dataRing(), Runnable::run, 1)
             .scanFrames(
                 scanPosition,
                 1,
+                markers,
                 (_, frame, payloadIndex, _) -> check.visitDataFrame(frame, payloadIndex))
             .thenCompose(
                 _ ->
                     check.verifyNoMarkerWasWritten(
-                        new RingReader(volume, layout.stateRing(), Runnable::run, 1),
-                        scanPosition));
+                        new RingReader(store, layout.stateRing(), Runnable::run, 1), scanPosition));
     while (!result.isDone()) {
       volume.completeReads();
     }

@@ -9,7 +9,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.ManualScheduler;
-import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,13 +22,20 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final byte[] content = new byte[1 << 20];
   private final SteppedVolume host = new SteppedVolume(content);
-  private final WalLayout layout =
-      WalLayout.of(new Wal(1, "volume", content.length, Wal.Phase.OPEN, 0, 1, Wal.UNKNOWN_END));
-  private final Ring ring = layout.dataRing();
-  private final RingReader reader = new RingReader(host, ring, Runnable::run, 2);
+  private final WalStore store = WalFixtures.createStore(1, host, scheduler);
+  private final Ring ring = store.getLayout().dataRing();
+  private final RingReader reader = new RingReader(store, ring, Runnable::run, 2);
   private final GroupCommitter<String> committer =
       new GroupCommitter<>(
-          new WalVolume(host, layout, scheduler, Assertions::fail), scheduler, 1_000, 1, this);
+          WalFixtures.awaitResult(host, store.openWriter(Assertions::fail)),
+          scheduler,
+          1_000,
+          1,
+          this);
+
+  /** They cover no frame, so the scans rely on the frames alone. */
+  private final MarkerSet markers = WalFixtures.awaitResult(host, store.readMarkers());
+
   private final Random random = new Random(1);
   private ByteBuf segment;
 
@@ -43,11 +49,15 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
 
       List<ByteBuf> scanned = new ArrayList<>();
       List<ByteBuf> read = new ArrayList<>();
-      var scanEnd = reader.scanFrames(startPosition, 1, collectPayloads(scanned));
+      var scanEnd = reader.scanFrames(startPosition, 1, markers, collectPayloads(scanned));
       List<ByteBuf> last = new ArrayList<>();
-      var lastEnd = reader.scanLastFrames(startPosition, 0, collectPayloads(last));
+      var lastEnd = reader.scanLastFrames(startPosition, 0, markers, collectPayloads(last));
       var reading =
-          reader.readFrames(startPosition, committer.getConfirmedPosition(), collectPayloads(read));
+          reader.readFrames(
+              startPosition,
+              committer.getConfirmedPosition(),
+              RingReader.CopySelection.FIRST_VALID,
+              collectPayloads(read));
       completeOperations();
 
       assertEquals(committer.getFramePosition(), scanEnd.resultNow());
@@ -67,11 +77,11 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
     completeOperations();
     content[(int) ring.volumeOffset() + 2 * ring.segmentSizeBytes()] ^= 1;
 
-    var scanEnd = reader.scanFrames(0, 1, (_, _, _, _) -> {});
+    var scanEnd = reader.scanFrames(0, 1, markers, (_, _, _, _) -> {});
     completeOperations();
 
     assertEquals(CorruptWalException.class, scanEnd.exceptionNow().getClass());
-    var lastEnd = reader.scanLastFrames(0, 0, (_, _, _, _) -> {});
+    var lastEnd = reader.scanLastFrames(0, 0, markers, (_, _, _, _) -> {});
     completeOperations();
     assertEquals(CorruptWalException.class, lastEnd.exceptionNow().getClass());
   }
@@ -84,8 +94,8 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
     int index = (int) ring.volumeOffset() + damagedOffset;
 
     content[index] ^= 1;
-    var scanEnd = reader.scanFrames(0, 1, (_, _, _, _) -> {});
-    var lastEnd = reader.scanLastFrames(0, 0, (_, _, _, _) -> {});
+    var scanEnd = reader.scanFrames(0, 1, markers, (_, _, _, _) -> {});
+    var lastEnd = reader.scanLastFrames(0, 0, markers, (_, _, _, _) -> {});
     host.completeReads();
     content[index] ^= 1;
     completeOperations();
@@ -116,7 +126,7 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
   }
 
   @Override
-  public void onCommitsConfirmed(List<String> attachments) {}
+  public void onCommitConfirmed(String attachment) {}
 
   private int drawSizeBytes() {
     return switch (random.nextInt(3)) {

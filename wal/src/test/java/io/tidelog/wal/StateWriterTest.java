@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.ManualScheduler;
-import io.tidelog.metadata.model.Wal;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Assertions;
@@ -17,10 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StateWriterTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final SteppedVolume host = new SteppedVolume(new byte[1 << 20]);
-  private final WalLayout layout =
-      WalLayout.of(new Wal(1, "volume", 1 << 20, Wal.Phase.OPEN, 0, 1, Wal.UNKNOWN_END));
+  private final WalStore store = WalFixtures.createStore(1, host, scheduler);
+  private final WalLayout layout = store.getLayout();
   private final StateWriter writer =
-      new StateWriter(new WalVolume(host, layout, scheduler, Assertions::fail), () -> 0);
+      new StateWriter(WalFixtures.awaitResult(host, store.openWriter(Assertions::fail)), () -> 0);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 16_000, 28_000, 32_000, 200_000})
@@ -38,7 +37,8 @@ class StateWriterTest {
     assertTrue(writer.isFull());
     assertEquals(layout.stateRing().getSizeBytes(), writer.getUsedBytes());
 
-    var reader = new RingReader(host, layout.stateRing(), Runnable::run, 2);
+    MarkerSet markers = WalFixtures.awaitResult(host, store.readMarkers());
+    var reader = new RingReader(store, layout.stateRing(), Runnable::run, 2);
     ByteBuf expected = Unpooled.buffer().writeInt(record.length).writeBytes(record);
     expected.writerIndex(expected.writerIndex() - (int) writer.getQueuedBytes());
     for (boolean isFollower : new boolean[] {false, true}) {
@@ -47,8 +47,8 @@ class StateWriterTest {
           (_, buffer, index, sizeBytes) -> scanned.writeBytes(buffer, index, sizeBytes);
       var endPosition =
           isFollower
-              ? reader.scanLastFrames(startPosition.get(), 0, visitor)
-              : reader.scanFrames(startPosition.get(), 3, visitor);
+              ? reader.scanLastFrames(startPosition.get(), 0, markers, visitor)
+              : reader.scanFrames(startPosition.get(), 3, markers, visitor);
       completeOperations();
       assertEquals(startPosition.get() + writer.getUsedBytes(), endPosition.resultNow());
       assertEquals(expected, scanned);

@@ -11,7 +11,6 @@ import io.tidelog.cloud.volume.FenceBlock;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.common.ManualScheduler;
-import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,16 +28,17 @@ class WalFenceTest {
   private final byte[] content = new byte[1 << 20];
   private final SteppedVolume writerHost = new SteppedVolume(content);
   private final SteppedVolume recovererHost = new SteppedVolume(content);
-  private final WalLayout layout =
-      WalLayout.of(
-          new Wal(
-              WAL_EPOCH, "volume", content.length, Wal.Phase.OPEN, 0, WAL_EPOCH, Wal.UNKNOWN_END));
+  private final WalStore writerStore = WalFixtures.createStore(WAL_EPOCH, writerHost, scheduler);
+  private final WalStore recovererStore =
+      WalFixtures.createStore(WAL_EPOCH, recovererHost, scheduler);
+  private final WalLayout layout = writerStore.getLayout();
   private final List<Throwable> failures = new ArrayList<>();
   private final List<String> confirmedEvents = new ArrayList<>();
-  private final WalVolume volume = new WalVolume(writerHost, layout, scheduler, failures::add);
+  private final WalWriter writer =
+      WalFixtures.awaitResult(writerHost, writerStore.openWriter(failures::add));
   private final GroupCommitter<String> committer =
-      new GroupCommitter<>(volume, scheduler, 1_000, 1, new CommitListener());
-  private final StateWriter stateWriter = new StateWriter(volume, committer::getConfirmedPosition);
+      new GroupCommitter<>(writer, scheduler, 1_000, 1, new CommitListener());
+  private final StateWriter stateWriter = new StateWriter(writer, committer::getConfirmedPosition);
 
   @Test
   void confirmsACommitWithAReadThatFollowsAllEarlierWrites() {
@@ -70,11 +70,11 @@ class WalFenceTest {
     runSteps(this::submitEntry, this::completeFrameAndMarker, writerHost::failReads);
     scheduler.runFor(100);
     assertEquals(0, committer.getConfirmedCommitSequence());
-    assertEquals(1, volume.advanceTick());
+    assertEquals(1, writer.advanceTick(1));
 
     runSteps(writerHost::completeReads);
     assertEquals(1, committer.getConfirmedCommitSequence());
-    assertEquals(0, volume.advanceTick());
+    assertEquals(0, writer.advanceTick(1));
   }
 
   @Test
@@ -120,6 +120,7 @@ class WalFenceTest {
   @Test
   void endsAtAHoleThatAFencedWriterFillsDuringTheScan() {
     writeFence(layout.fence());
+    MarkerSet markers = WalFixtures.awaitResult(recovererHost, recovererStore.readMarkers());
     runSteps(
         this::submitEntry,
         writerHost::completeWrites,
@@ -130,8 +131,8 @@ class WalFenceTest {
     Arrays.fill(content, dataOffset, dataOffset + BLOCK_SIZE_BYTES, (byte) 0);
 
     var endPosition =
-        new RingReader(recovererHost, layout.dataRing(), Runnable::run, 1)
-            .scanFrames(0, 1, (_, _, _, _) -> {});
+        new RingReader(recovererStore, layout.dataRing(), Runnable::run, 1)
+            .scanFrames(0, 1, markers, (_, _, _, _) -> {});
     runSteps(recovererHost::completeReads, recovererHost::completeReads);
 
     assertEquals(0, endPosition.resultNow());
@@ -147,9 +148,8 @@ class WalFenceTest {
     assertEquals(0, committer.getConfirmedCommitSequence());
     runSteps(writerHost::completeReads);
     assertEquals(2, committer.getConfirmedCommitSequence());
-    var markers = WalMarkers.readMarkers(recovererHost, layout);
-    recovererHost.completeReads();
-    assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES), markers.resultNow());
+    MarkerSet markers = WalFixtures.awaitResult(recovererHost, recovererStore.readMarkers());
+    assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES, 0), markers.getHighestMarkers());
   }
 
   @Test
@@ -211,7 +211,7 @@ class WalFenceTest {
     }
 
     @Override
-    public void onCommitsConfirmed(List<String> attachments) {
+    public void onCommitConfirmed(String attachment) {
       stateWriter.submitFrames();
     }
   }

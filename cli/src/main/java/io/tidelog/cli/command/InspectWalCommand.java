@@ -9,6 +9,7 @@ import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.TailKey;
 import io.tidelog.log.WalInspection;
@@ -17,16 +18,20 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.Transport;
+import io.tidelog.wal.WalStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,9 +42,9 @@ import picocli.CommandLine.Parameters;
 /** Prints the contents of a WAL, as a recoverer would find them. */
 @Command(
     name = "inspect-wal",
-    description = "Lists the WALs, or reads one from its volume and lists its partitions.",
+    description = "Lists the WALs, or reads one from its replicas and lists its partitions.",
     footer =
-        "%nIt attaches the volume while it reads, and writes nothing. A broker can overwrite the frames of its WAL during the read, so repeat a failed read of an OPEN WAL.")
+        "%nIt attaches the volumes while it reads, and writes nothing. A broker can overwrite the frames of its WAL during the read, so repeat a failed read of an OPEN WAL.")
 public final class InspectWalCommand implements Runnable {
   @Parameters(arity = "0..1", paramLabel = "WAL_EPOCH", description = "The WAL to read.")
   private @Nullable Long walEpoch;
@@ -67,7 +72,7 @@ public final class InspectWalCommand implements Runnable {
       }
       Map<TailKey, Tail> currentTails = listCurrentTails(admin, wal);
       printWal(wal);
-      readVolume(settings, wal, volume -> printContents(volume, wal, view, currentTails));
+      readStore(settings, wal, store -> printContents(store, wal, view, currentTails));
     }
   }
 
@@ -87,11 +92,15 @@ public final class InspectWalCommand implements Runnable {
   private static void printWal(Wal wal) {
     System.out.printf(
         "WAL %d is %s, on volume %s of %d bytes, held by broker %d.%n",
-        wal.walEpoch(), wal.phase(), wal.volumeId(), wal.capacityBytes(), wal.holderBrokerId());
+        wal.walEpoch(),
+        wal.phase(),
+        String.join(", ", wal.getVolumeIds()),
+        wal.capacityBytes(),
+        wal.holderBrokerId());
   }
 
   /** Without host.id it attaches under a temporary identity, which only some back ends allow. */
-  private static void readVolume(Settings settings, Wal wal, Consumer<BlockVolume> read) {
+  private static void readStore(Settings settings, Wal wal, Consumer<WalStore> read) {
     boolean temporaryHost = settings.getValue(VolumeSettings.HOST_ID).isEmpty();
     String hostId =
         temporaryHost
@@ -101,32 +110,41 @@ public final class InspectWalCommand implements Runnable {
     VolumeBackend backend = VolumeBackend.loadBackend(settings);
     try (VolumeManager manager = backend.openManager(settings, group.next());
         VolumeHost host = backend.openHost(settings, hostId, group.next())) {
-      Supplier<BlockVolume> attachAndOpen =
-          () -> {
-            manager.attachVolume(wal.volumeId(), hostId).join();
-            return host.openVolume(wal.volumeId()).join();
-          };
-      try (var volume = new ReattachingVolume(attachAndOpen)) {
-        read.accept(volume);
+      Set<String> attachedVolumeIds = ConcurrentHashMap.newKeySet();
+      Function<String, BlockVolume> createVolume =
+          volumeId ->
+              new ReattachingVolume(
+                  () ->
+                      manager
+                          .attachVolume(volumeId, hostId)
+                          .thenRun(() -> attachedVolumeIds.add(volumeId))
+                          .thenCompose(_ -> host.openVolume(volumeId)));
+      try (var store =
+          new WalStore(wal, createVolume, new EventLoopScheduler(group.next(), new Object()))) {
+        read.accept(store);
       } finally {
         // A real host may be a standby. If it is not, the controller's audit detaches it.
         if (temporaryHost) {
-          manager.forceDetachVolume(wal.volumeId(), hostId).join();
+          Completions.awaitAll(
+                  attachedVolumeIds.stream()
+                      .map(volumeId -> manager.forceDetachVolume(volumeId, hostId))
+                      .toList())
+              .join();
         }
       }
     } catch (CompletionException e) {
       throw new OperationException(
           "Cannot read WAL %d on volume %s: %s"
-              .formatted(wal.walEpoch(), wal.volumeId(), e.getCause()));
+              .formatted(wal.walEpoch(), String.join(", ", wal.getVolumeIds()), e.getCause()));
     } finally {
       Transport.closeGroup(group);
     }
   }
 
   private void printContents(
-      BlockVolume volume, Wal wal, ClusterView view, Map<TailKey, Tail> currentTails) {
+      WalStore store, Wal wal, ClusterView view, Map<TailKey, Tail> currentTails) {
     WalInspection inspection =
-        WalInspection.inspectWal(volume, wal, view, currentTails, ForkJoinPool.commonPool()).join();
+        WalInspection.inspectWal(store, wal, view, currentTails, ForkJoinPool.commonPool()).join();
     System.out.printf(
         "Data is at positions %d to %d. Recovery reads %d bytes of state.%n%n",
         inspection.startPosition(), inspection.endPosition(), inspection.stateReadBytes());
@@ -147,7 +165,7 @@ public final class InspectWalCommand implements Runnable {
         .forEach(rows::add);
     System.out.print(TextFormats.formatTable(rows));
     if (verify) {
-      inspection.verifyFrames(volume, wal, ForkJoinPool.commonPool()).join();
+      inspection.verifyFrames(store, ForkJoinPool.commonPool()).join();
       System.out.printf("%nEvery frame is valid.%n");
     }
   }

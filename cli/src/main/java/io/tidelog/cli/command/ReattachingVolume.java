@@ -3,47 +3,65 @@ package io.tidelog.cli.command;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.common.Completions;
+import io.tidelog.wal.ReopeningVolume;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a volume from a host that the controller has not recorded, and that its audit therefore
- * detaches every few seconds. A read blocks its caller. Thread-safe.
+ * detaches every few seconds. One operation runs at a time. Thread-safe.
  */
 final class ReattachingVolume implements BlockVolume {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  private final Supplier<BlockVolume> attachAndOpen;
-  private @Nullable BlockVolume volume;
+  private final Supplier<CompletableFuture<BlockVolume>> attachAndOpen;
+  private BlockVolume volume;
+  private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(null);
+  private boolean closed;
 
-  ReattachingVolume(Supplier<BlockVolume> attachAndOpen) {
+  ReattachingVolume(Supplier<CompletableFuture<BlockVolume>> attachAndOpen) {
     this.attachAndOpen = attachAndOpen;
+    volume = new ReopeningVolume(attachAndOpen);
   }
 
   @Override
-  public synchronized CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        if (volume == null) {
-          volume = attachAndOpen.get();
-        }
-        return CompletableFuture.completedFuture(volume.readBlocks(position, sizeBytes).join());
-      } catch (CompletionException e) {
-        if (attemptCount == MAX_ATTEMPT_COUNT || !mayBeDetached(e)) {
-          return CompletableFuture.failedFuture(e);
-        }
-        close();
-      }
+  public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
+    return queueOperation(opened -> opened.readBlocks(position, sizeBytes));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHaveReverted() {
+    return queueOperation(BlockVolume::mayHaveReverted);
+  }
+
+  private synchronized <T> CompletableFuture<T> queueOperation(
+      Function<BlockVolume, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = lastOperation.thenCompose(_ -> runAttempt(operation, 1));
+    lastOperation = result.handle((_, _) -> null);
+    return result;
+  }
+
+  private synchronized <T> CompletableFuture<T> runAttempt(
+      Function<BlockVolume, CompletableFuture<T>> operation, int attemptCount) {
+    if (attemptCount > 1 && !closed) {
+      volume.close();
+      volume = new ReopeningVolume(attachAndOpen);
     }
+    return operation
+        .apply(volume)
+        .exceptionallyCompose(
+            error ->
+                attemptCount < MAX_ATTEMPT_COUNT && mayBeDetached(Completions.unwrapFailure(error))
+                    ? runAttempt(operation, attemptCount + 1)
+                    : CompletableFuture.failedFuture(error));
   }
 
   /** A detached device reports an I/O error, and an attachment fails during a detachment. */
-  private static boolean mayBeDetached(CompletionException error) {
-    return error.getCause() instanceof VolumeException cause
-        && (cause.getKind() == VolumeException.Kind.NOT_ATTACHED
-            || cause.getKind() == VolumeException.Kind.UNAVAILABLE);
+  private static boolean mayBeDetached(Throwable error) {
+    return VolumeException.hasKind(error, VolumeException.Kind.NOT_ATTACHED)
+        || VolumeException.hasKind(error, VolumeException.Kind.UNAVAILABLE);
   }
 
   @Override
@@ -58,9 +76,7 @@ final class ReattachingVolume implements BlockVolume {
 
   @Override
   public synchronized void close() {
-    if (volume != null) {
-      volume.close();
-      volume = null;
-    }
+    closed = true;
+    volume.close();
   }
 }

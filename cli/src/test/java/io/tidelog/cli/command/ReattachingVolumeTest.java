@@ -36,31 +36,32 @@ class ReattachingVolumeTest {
   }
 
   /** The volume returns each read's position, and fails after {@code maxReadCount} reads. */
-  private BlockVolume openVolume(int maxReadCount, Kind errorKind) {
-    return new BlockVolume() {
-      private int readCount;
+  private CompletableFuture<BlockVolume> openVolume(int maxReadCount, Kind errorKind) {
+    return CompletableFuture.completedFuture(
+        new BlockVolume() {
+          private int readCount;
 
-      @Override
-      public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
-        return readCount++ < maxReadCount
-            ? CompletableFuture.completedFuture(Unpooled.copyLong(position))
-            : CompletableFuture.failedFuture(new VolumeException(errorKind, "injected"));
-      }
+          @Override
+          public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
+            return readCount++ < maxReadCount
+                ? CompletableFuture.completedFuture(Unpooled.copyLong(position))
+                : CompletableFuture.failedFuture(new VolumeException(errorKind, "injected"));
+          }
 
-      @Override
-      public CompletableFuture<Void> writeBlocks(long position, ByteBuf data) {
-        throw new AssertionError("Unexpected write");
-      }
+          @Override
+          public CompletableFuture<Void> writeBlocks(long position, ByteBuf data) {
+            throw new AssertionError("Unexpected write");
+          }
 
-      @Override
-      public CompletableFuture<ReservationOutcome> reserveVolume(long epoch) {
-        throw new AssertionError("Unexpected reservation");
-      }
+          @Override
+          public CompletableFuture<ReservationOutcome> reserveVolume(long epoch) {
+            throw new AssertionError("Unexpected reservation");
+          }
 
-      @Override
-      public void close() {
-        closeCount++;
-      }
-    };
+          @Override
+          public void close() {
+            closeCount++;
+          }
+        });
   }
 }

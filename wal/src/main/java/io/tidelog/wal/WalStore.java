@@ -1,0 +1,160 @@
+package io.tidelog.wal;
+
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.Wal;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The replicas of one WAL, as one process uses them: a writer {@linkplain #openWriter appends}, a
+ * recoverer {@linkplain #fenceReplicas fences}, and anyone reads through a {@link RingReader}.
+ *
+ * <p>A WAL has one writer, which writes no position twice, so a replica can lack a frame but cannot
+ * have another one. Every write quorum intersects every read quorum. Thread-safe.
+ */
+public final class WalStore implements AutoCloseable {
+  private record TrustedMarkers(ReplicaMarkers markers, boolean trusted) {}
+
+  private final WalLayout layout;
+  private final Scheduler scheduler;
+  private final List<WalReplica> replicas;
+  private volatile Wal wal;
+
+  /** Opens each volume at its first use. */
+  public WalStore(Wal wal, VolumeHost host, Scheduler scheduler) {
+    this(wal, volumeId -> new ReopeningVolume(() -> host.openVolume(volumeId)), scheduler);
+  }
+
+  /** The store closes the results of {@code createVolume}. */
+  public WalStore(Wal wal, Function<String, BlockVolume> createVolume, Scheduler scheduler) {
+    this.wal = wal;
+    this.scheduler = scheduler;
+    layout = WalLayout.of(wal);
+    boolean hasPeers = wal.getVolumeIds().size() > 1;
+    replicas =
+        wal.getVolumeIds().stream()
+            .map(id -> new WalReplica(id, createVolume.apply(id), layout, hasPeers))
+            .toList();
+  }
+
+  public WalLayout getLayout() {
+    return layout;
+  }
+
+  public int getReplicaCount() {
+    return replicas.size();
+  }
+
+  /** Returns whether the writer stores markers before any frame, as that of 0.3.0 did not. */
+  public boolean hasInitialMarkers() {
+    return wal.replicas() != null;
+  }
+
+  /** Adopts the dropped and lost replicas of a later version of the same WAL. */
+  public void updateWal(Wal current) {
+    wal = current;
+  }
+
+  /**
+   * Reserves the replicas and writes their initial markers. The writer uses those that succeed
+   * within a second of a write quorum. After a VolumeException, the call may be repeated.
+   */
+  public CompletableFuture<WalWriter> openWriter(WalWriter.Listener listener) {
+    return pollReplicas(
+            ReplicaPoll.Policy.OPENING,
+            replica -> replica.openWriter(wal.walEpoch(), scheduler),
+            writers -> writers.size() >= getWriteQuorum())
+        .thenApply(
+            writers -> {
+              if (writers.size() < getWriteQuorum()) {
+                throw new WalOpenException(
+                    WalOpenException.Reason.UNWRITABLE,
+                    "Fewer than writeQuorum=" + getWriteQuorum() + " replicas exist");
+              }
+              return new WalWriter(layout, writers, getWriteQuorum(), scheduler, listener);
+            });
+  }
+
+  /**
+   * Reserves and fences a read quorum, even if an earlier recoverer has. Any other replica is
+   * fenced before it votes. After a VolumeException, the call may be repeated.
+   */
+  public CompletableFuture<?> fenceReplicas(Wal revoked) {
+    updateWal(revoked);
+    replicas.forEach(replica -> replica.requireFence(revoked.holderEpoch()));
+    return pollReadQuorum(replica -> replica.awaitFence().thenApply(_ -> true));
+  }
+
+  /** Reads the markers of any read quorum, which may show an old start of the state ring. */
+  public CompletableFuture<MarkerSet> pollMarkers() {
+    return pollReadQuorum(WalReplica::readMarkers).thenApply(MarkerSet::new);
+  }
+
+  /** Reads the markers of a trusted read quorum, or else of all replicas. */
+  public CompletableFuture<MarkerSet> readMarkers() {
+    return pollReplicas(
+            ReplicaPoll.Policy.ALL_REPLICAS,
+            WalStore::readTrustedMarkers,
+            answers -> answers.stream().filter(TrustedMarkers::trusted).count() >= getReadQuorum())
+        .thenApply(
+            answers -> {
+              Map<WalReplica, ReplicaMarkers> markers = new LinkedHashMap<>();
+              answers.forEach((replica, answer) -> markers.put(replica, answer.markers()));
+              return new MarkerSet(markers);
+            });
+  }
+
+  /** The reservations remain. */
+  @Override
+  public void close() {
+    replicas.forEach(WalReplica::close);
+  }
+
+  int getWriteQuorum() {
+    return wal.getWriteQuorum();
+  }
+
+  int getReadQuorum() {
+    return replicas.size() - getWriteQuorum() + 1;
+  }
+
+  <T> CompletableFuture<Map<WalReplica, T>> pollReadQuorum(
+      Function<WalReplica, CompletableFuture<T>> operation) {
+    return pollReplicas(
+        ReplicaPoll.Policy.ALL_REPLICAS, operation, answers -> answers.size() >= getReadQuorum());
+  }
+
+  /** Polls the replicas that no operator has declared lost, and the dropped ones last. */
+  <T> CompletableFuture<Map<WalReplica, T>> pollReplicas(
+      ReplicaPoll.Policy policy,
+      Function<WalReplica, CompletableFuture<T>> operation,
+      Predicate<Collection<T>> isSufficient) {
+    Wal current = wal;
+    List<WalReplica> candidates =
+        replicas.stream()
+            .filter(replica -> !current.getLostVolumeIds().contains(replica.getVolumeId()))
+            .sorted(
+                Comparator.comparing(
+                    replica -> current.getDroppedVolumeIds().contains(replica.getVolumeId())))
+            .toList();
+    return new ReplicaPoll<>(candidates, scheduler, policy, operation, isSufficient).startPoll();
+  }
+
+  private static CompletableFuture<TrustedMarkers> readTrustedMarkers(WalReplica replica) {
+    return replica
+        .readMarkers()
+        .thenCompose(
+            markers ->
+                replica
+                    .isTrusted(markers)
+                    .thenApply(trusted -> new TrustedMarkers(markers, trusted)));
+  }
+}
