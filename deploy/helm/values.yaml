@@ -1,11 +1,10 @@
 # See docs/kubernetes.md. Install one release per namespace.
 image: tidelog:0.1.0
 
-# The settings of all nodes; docs/configuration.md lists them. object.endpoints is required.
+# The settings of all nodes; docs/configuration.md lists them. object.endpoints and object.bucket are required.
+# Kafka clients use TLS and SASL, unless you set kafka.sasl.mechanisms, kafka.tls.client.trust.file or kafka.allow.unauthenticated.
 settings:
   volume.backend: rbd
-  # Only the network policy restricts Kafka clients. docs/security.md describes TLS, SASL and ACLs.
-  kafka.allow.unauthenticated: true
 
 # The names of existing Secrets.
 secrets:

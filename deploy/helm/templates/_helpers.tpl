@@ -22,6 +22,12 @@
 {{ range $index := until (int (last .)) }}{{ if $index }},{{ end }}{{ printf (first $) $index }}{{ end }}
 {{- end }}
 
+{{/* Is empty if the settings choose how Kafka clients authenticate. */}}
+{{- define "tidelog.defaultAuthentication" -}}
+{{- $unauthenticated := get .Values.settings "kafka.allow.unauthenticated" | toString | lower | eq "true" }}
+{{- if not (or $unauthenticated (get .Values.settings "kafka.sasl.mechanisms") (get .Values.settings "kafka.tls.client.trust.file")) }}true{{ end }}
+{{- end }}
+
 {{- define "tidelog.properties" -}}
 {{- $settings := dict
   "bind.host" "0.0.0.0"
@@ -33,8 +39,15 @@
   "rpc.tls.certificate.file" "/etc/tidelog-tls/tls.crt"
   "rpc.tls.key.file" "/etc/tidelog-tls/tls.key"
   "http.tls.enabled" true }}
+{{- if include "tidelog.defaultAuthentication" . }}
+{{- $_ := merge $settings (dict
+  "kafka.sasl.mechanisms" "SCRAM-SHA-256,SCRAM-SHA-512,PLAIN"
+  "kafka.tls.certificate.file" "/etc/tidelog-tls/tls.crt"
+  "kafka.tls.key.file" "/etc/tidelog-tls/tls.key") }}
+{{- end }}
 {{- $_ := mergeOverwrite $settings .Values.settings }}
 {{- if .Values.standIns.enabled }}
+{{- $_ := merge $settings (dict "object.bucket" "tidelog") }}
 {{- $_ := mergeOverwrite $settings (dict
   "volume.backend" "service"
   "volume.service.addresses" (include "tidelog.addresses" (list "volume-service-%d.volume-service:9093" .Values.standIns.replicas))
@@ -44,6 +57,7 @@
   "object.service.tls.key.file" "/etc/tidelog-tls/tls.key") }}
 {{- end }}
 {{- $_ := required "Set object.endpoints under `settings`." (get $settings "object.endpoints") }}
+{{- $_ := required "Set object.bucket under `settings`. An existing cluster without that setting uses `tidelog`." (get $settings "object.bucket") }}
 {{- /* YAML numbers are floats, which would be printed with an exponent. */}}
 {{- range $key, $value := $settings }}
 {{ $key }}={{ if kindIs "string" $value }}{{ $value }}{{ else }}{{ toJson $value }}{{ end }}

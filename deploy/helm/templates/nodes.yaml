@@ -103,6 +103,11 @@ spec:
             {{- if and (eq $role "broker") (not $watchdog) }}
             - {name: TIDELOG_WATCHDOG_ENABLED, value: "false"}
             {{- end }}
+            {{- if and (eq $role "broker") (include "tidelog.defaultAuthentication" $) }}
+            # Without this key nobody could create a user, so the container does not start.
+            - name: TIDELOG_KAFKA_ADMIN_PASSWORD
+              valueFrom: {secretKeyRef: {name: {{ $.Values.secrets.environment }}, key: TIDELOG_KAFKA_ADMIN_PASSWORD}}
+            {{- end }}
           envFrom:
             - secretRef: {name: {{ $.Values.secrets.environment }}}
           ports:

@@ -2,6 +2,7 @@ package io.tidelog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -9,6 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cloud.object.ObjectStoreSettings;
@@ -33,7 +35,9 @@ import picocli.CommandLine;
 /** Renders the chart, and checks it against the settings and their defaults. */
 class HelmChartTest {
   private static final Path HELM = Path.of("../.tools/helm/bin/helm");
-  private static final String ENDPOINT = "settings.object\\.endpoints=https://rgw.example.com";
+  private static final String ENDPOINT =
+      "settings.object\\.endpoints=https://rgw.example.com,settings.object\\.bucket=log";
+  private static final String PASSWORD = "0123456789abcdef";
 
   private List<JsonNode> resources;
 
@@ -78,6 +82,24 @@ class HelmChartTest {
     assertTrue(
         getPods("broker").findValue("terminationGracePeriodSeconds").asLong() * 1000
             > settings.getValue(ProcessSettings.SHUTDOWN_TIMEOUT_MS));
+  }
+
+  @Test
+  void requiresTlsAndSaslUnlessTheSettingsChooseOtherwise() throws Exception {
+    renderChart(ENDPOINT);
+    Settings settings = loadSettings();
+    assertFalse(settings.getValue(SecuritySettings.ALLOW_UNAUTHENTICATED));
+    assertTrue(settings.getValue(SecuritySettings.SASL_MECHANISMS).contains("SCRAM-SHA-256"));
+    assertEquals(
+        "/etc/tidelog-tls/tls.crt", settings.getValue(SecuritySettings.TLS_CERTIFICATE_FILE));
+    assertEquals(PASSWORD, settings.getValue(SecuritySettings.ADMIN_PASSWORD));
+
+    for (String choice :
+        List.of("allow\\.unauthenticated=true", "tls\\.client\\.trust\\.file=ca.crt")) {
+      renderChart(ENDPOINT, "settings.kafka\\." + choice);
+      assertEquals(List.of(), loadSettings().getValue(SecuritySettings.SASL_MECHANISMS));
+      assertEquals("", loadSettings().getValue(SecuritySettings.ADMIN_PASSWORD));
+    }
   }
 
   @Test
@@ -174,7 +196,7 @@ class HelmChartTest {
     assertEquals(0, helm.waitFor(), new String(helm.getErrorStream().readAllBytes(), UTF_8));
   }
 
-  /** Gives each of a broker's environment variables the value 7. */
+  /** Gives each of a broker's environment variables the value 7, unless it is a secret. */
   private Settings loadSettings() throws IOException {
     Path file =
         Files.writeString(
@@ -184,7 +206,10 @@ class HelmChartTest {
         getPods("broker")
             .findValue("env")
             .valueStream()
-            .collect(Collectors.toMap(variable -> variable.get("name").asText(), _ -> "7"));
+            .collect(
+                Collectors.toMap(
+                    variable -> variable.get("name").asText(),
+                    variable -> variable.findValue("secretKeyRef") == null ? "7" : PASSWORD));
     return new Settings(
         CommandLine.populateCommand(new SettingsOptions(), "--config", file.toString())
             .loadEntries(environment, key -> key));
