@@ -6,6 +6,7 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.EncryptionPolicy;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -48,7 +49,10 @@ public final class SettingsOptions {
     return createSettings(loadEntries(System.getenv(), key -> key));
   }
 
-  /** Returns the settings of a process, unless they would send its object requests unencrypted. */
+  /**
+   * Returns the settings of a process, unless they would send its object requests unencrypted, or
+   * to a bucket that the operator has not named.
+   */
   public static Settings createSettings(Map<String, String> entries) {
     var settings = new Settings(entries);
     if (entries.containsKey(ObjectStoreSettings.ENDPOINTS.key())) {
@@ -57,9 +61,25 @@ public final class SettingsOptions {
           EncryptionPolicy.requireUnencryptedAllowed(
               settings, "Requests to " + endpoint, "Use https in object.endpoints");
         }
+        if (!entries.containsKey(ObjectStoreSettings.BUCKET.key())
+            && !isPrivateHost(endpoint.getHost())) {
+          throw new ConfigurationException(
+              "Set object.bucket: at %s, the default bucket may belong to someone else. An existing cluster without that setting uses object.bucket=%s."
+                  .formatted(endpoint, settings.getValue(ObjectStoreSettings.BUCKET)));
+        }
       }
     }
     return settings;
+  }
+
+  /** Returns whether {@code host} is a private address or a name without a domain. */
+  private static boolean isPrivateHost(String host) {
+    try {
+      InetAddress address = InetAddress.ofLiteral(host);
+      return address.isLoopbackAddress() || address.isSiteLocalAddress();
+    } catch (IllegalArgumentException e) {
+      return !host.contains(".");
+    }
   }
 
   private static boolean isLoopback(String host) {

@@ -153,16 +153,45 @@ class SettingsOptionsTest {
   void refusesAnUnencryptedRemoteObjectStoreUnlessAllowed() {
     assertThrows(
         ConfigurationException.class,
-        () -> SettingsOptions.createSettings(Map.of("object.endpoints", "http://192.0.2.1")));
+        () ->
+            SettingsOptions.createSettings(
+                Map.of("object.endpoints", "http://192.0.2.1", "object.bucket", "log")));
     assertDoesNotThrow(
         () ->
             SettingsOptions.createSettings(
                 Map.of(
-                    "object.endpoints", "http://192.0.2.1", "cluster.allow.unencrypted", "true")));
+                    "object.endpoints",
+                    "http://192.0.2.1",
+                    "cluster.allow.unencrypted",
+                    "true",
+                    "object.bucket",
+                    "log")));
     assertDoesNotThrow(
         () ->
             SettingsOptions.createSettings(
-                Map.of("object.endpoints", "https://192.0.2.1,http://127.0.0.2")));
+                Map.of(
+                    "object.endpoints",
+                    "https://192.0.2.1,http://127.0.0.2",
+                    "object.bucket",
+                    "log")));
+  }
+
+  @Test
+  void usesTheDefaultBucketOnlyAtPrivateHosts() {
+    assertDoesNotThrow(
+        () ->
+            SettingsOptions.createSettings(
+                Map.of(
+                    "object.endpoints",
+                    "https://[::1],https://10.0.0.1,https://object-service-0")));
+    for (String endpoint : List.of("https://192.0.2.1", "https://s3.example.com")) {
+      String message =
+          assertThrows(
+                  ConfigurationException.class,
+                  () -> SettingsOptions.createSettings(Map.of("object.endpoints", endpoint)))
+              .getMessage();
+      assertTrue(message.startsWith("Set object.bucket"), message);
+    }
   }
 
   @Test

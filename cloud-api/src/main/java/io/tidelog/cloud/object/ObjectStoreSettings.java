@@ -16,8 +16,14 @@ public final class ObjectStoreSettings {
       Setting.of(
           "object.bucket",
           "tidelog",
-          "The bucket that holds the log.",
+          "The bucket that holds the log. It must be set unless each host of object.endpoints is a private address or a name without a domain.",
           ObjectStoreSettings::parseBucket);
+  public static final Setting<String> BUCKET_OWNER =
+      Setting.of(
+          "object.bucket.owner",
+          "",
+          "The id of the AWS account that owns the bucket. If it is set, S3 refuses every request to a bucket of another account.",
+          ObjectStoreSettings::parseAccountId);
   public static final Setting<String> REGION =
       Setting.ofString(
           "object.region", "us-east-1", "The region of the bucket, used in request signatures.");
@@ -60,6 +66,13 @@ public final class ObjectStoreSettings {
       throw new IllegalArgumentException("expected URLs of the form http[s]://HOST[:PORT]");
     }
     return endpoint;
+  }
+
+  private static String parseAccountId(String text) {
+    if (!text.matches("([0-9]{12})?")) {
+      throw new IllegalArgumentException("expected 12 digits");
+    }
+    return text;
   }
 
   private static String parseBucket(String text) {

@@ -17,6 +17,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
@@ -44,6 +45,7 @@ public final class S3Clients {
   private final Region region;
   private final AwsCredentialsProvider credentials;
   private final Duration timeout;
+  private final Map<String, List<String>> commonHeaders;
   private final TrustManager @Nullable [] trustManagers;
 
   public S3Clients(Settings settings) {
@@ -54,6 +56,9 @@ public final class S3Clients {
     region = Region.of(settings.getValue(ObjectStoreSettings.REGION));
     credentials = createCredentials(settings);
     timeout = Duration.ofMillis(settings.getValue(ObjectStoreSettings.TIMEOUT_MS));
+    String owner = settings.getValue(ObjectStoreSettings.BUCKET_OWNER);
+    commonHeaders =
+        owner.isEmpty() ? Map.of() : Map.of("x-amz-expected-bucket-owner", List.of(owner));
     String certificateFile = settings.getValue(ObjectStoreSettings.TLS_TRUST_FILE);
     trustManagers = certificateFile.isEmpty() ? null : loadTrustManagers(Path.of(certificateFile));
   }
@@ -68,6 +73,11 @@ public final class S3Clients {
 
   public AwsCredentialsProvider getCredentials() {
     return credentials;
+  }
+
+  /** Returns the signed headers of every request. */
+  Map<String, List<String>> getCommonHeaders() {
+    return commonHeaders;
   }
 
   Duration getTimeout() {
@@ -131,6 +141,7 @@ public final class S3Clients {
         .overrideConfiguration(
             override ->
                 override
+                    .headers(commonHeaders)
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
                     .defaultProfileFile(ProfileFile.aggregator().build()))
         .build();

@@ -174,6 +174,7 @@ final class TransferClient implements AutoCloseable {
             .host(endpoint.getHost())
             .port(endpoint.getPort())
             .encodedPath(path);
+    clients.getCommonHeaders().forEach(unsigned::putHeader);
     transfer.computeSignedHeaders().forEach(unsigned::putHeader);
     SdkHttpRequest signed =
         signer

@@ -17,10 +17,13 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -41,6 +44,9 @@ final class S3ErrorCodeTest {
           Kind.INVALID_RANGE,
           "InvalidRange");
 
+  private static final String ACCOUNT_ID = "111122223333";
+
+  private final Set<String> receivedOwners = ConcurrentHashMap.newKeySet();
   private HttpServer server;
   private ObjectStore store;
   private volatile int statusCode;
@@ -56,10 +62,16 @@ final class S3ErrorCodeTest {
         new S3ObjectStore(
             new Settings(
                 Map.of(
-                    "object.endpoints", "http://127.0.0.1:" + server.getAddress().getPort(),
-                    "object.region", "us-east-1",
-                    "object.access.key", "test-access",
-                    "object.secret.key", "test-secret-0123456789")),
+                    "object.endpoints",
+                    "http://127.0.0.1:" + server.getAddress().getPort(),
+                    "object.bucket.owner",
+                    ACCOUNT_ID,
+                    "object.region",
+                    "us-east-1",
+                    "object.access.key",
+                    "test-access",
+                    "object.secret.key",
+                    "test-secret-0123456789")),
             "test",
             4);
   }
@@ -85,6 +97,13 @@ final class S3ErrorCodeTest {
     assertFailure(store.deleteObjects(List.of("a")));
   }
 
+  @Test
+  void namesTheBucketOwnerInEachRequest() {
+    classifiesTheErrorForEachRequest(403, "AccessDenied");
+
+    assertEquals(Set.of(ACCOUNT_ID), receivedOwners);
+  }
+
   private void assertFailure(CompletableFuture<?> request, Kind... testedStates) {
     var failure =
         (ObjectStoreException) assertThrows(CompletionException.class, request::join).getCause();
@@ -98,6 +117,11 @@ final class S3ErrorCodeTest {
 
   private void sendError(HttpExchange exchange) throws IOException {
     try (exchange) {
+      String header = "x-amz-expected-bucket-owner";
+      receivedOwners.add(
+          exchange.getRequestHeaders().getFirst("Authorization").contains(header)
+              ? String.valueOf(exchange.getRequestHeaders().getFirst(header))
+              : "unsigned");
       exchange.getRequestBody().readAllBytes();
       byte[] body =
           ("<Error><Code>" + errorCode + "</Code></Error>").getBytes(StandardCharsets.UTF_8);
