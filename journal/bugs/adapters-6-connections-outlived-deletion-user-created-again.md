@@ -9,4 +9,4 @@ its password, and closes when the user is absent or has another id. A changed pa
 
 **Cost.** 39 bytes per credential. The previous release skips the field. Its brokers write no id, so a user that one of them creates again during an upgrade keeps the old behavior.
 
-**Tests.** `RevokedAccessTest.closesTheConnectionsOfAUserThatIsCreatedAgain` and `UserIdsTest`.
+**Tests.** `RevokedAccessTest.closesTheConnectionsOfAUserThatIsCreatedAgain`. The fix of J44 replaced the users' ids: a connection now compares the credential itself.

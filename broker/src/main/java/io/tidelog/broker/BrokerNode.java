@@ -191,7 +191,7 @@ public final class BrokerNode implements Node {
             this::measureLoad,
             this::applyUpdate);
     BrokerProbes.addHandlers(rpcServer, rpcClient, session);
-    BrokerInspection.addHandlers(rpcServer, brokerId, log, metrics);
+    BrokerInspection.addHandlers(rpcServer, brokerId, log, security.getAccessControl(), metrics);
     LogMetrics.registerMetrics(log, metrics);
   }
 

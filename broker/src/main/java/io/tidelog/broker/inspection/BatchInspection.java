@@ -1,9 +1,13 @@
 package io.tidelog.broker.inspection;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.security.AccessControl;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,30 +15,56 @@ import java.util.concurrent.CompletableFuture;
 /** Reads confirmed batches for the console. */
 public final class BatchInspection {
   /** Returns batches from the first readable offset at or after the given one, or none. */
-  public static final RpcMethod<Position, ReadResult> READ_BATCHES =
-      new RpcMethod<>("inspection.readBatches", Position.class, ReadResult.class);
+  public static final RpcMethod<Position, Batches> READ_BATCHES =
+      new RpcMethod<>("inspection.readBatches", Position.class, Batches.class);
 
   private static final int MAX_READ_BYTES = 1 << 18;
 
   /** An offset of a partition. */
   public record Position(long partitionId, long offset) {}
 
+  /**
+   * Whole batches, which the receiver releases. It begins with the components of {@link
+   * ReadResult}, which 0.3.0 sends and expects.
+   *
+   * @param logStartOffset the first batch may have deleted records below it
+   */
+  public record Batches(
+      ByteBuf batches,
+      long nextOffset,
+      List<AbortedTransaction> abortedTransactions,
+      long logStartOffset,
+      boolean deniedByAcls) {}
+
   private BatchInspection() {}
 
-  static CompletableFuture<ReadResult> readBatches(Log log, Position position) {
+  static CompletableFuture<Batches> readBatches(Log log, AccessControl access, Position position) {
     return CompletableFuture.completedFuture(position)
-        .thenComposeAsync(_ -> startRead(log, position), log.getScheduler());
+        .thenComposeAsync(_ -> startRead(log, access, position), log.getScheduler());
   }
 
-  private static CompletableFuture<ReadResult> startRead(Log log, Position position) {
+  private static CompletableFuture<Batches> startRead(
+      Log log, AccessControl access, Position position) {
     LeaderPartition partition = log.findPartition(position.partitionId());
-    if (partition == null) {
+    Topic topic = log.getView().findTopic(position.partitionId());
+    if (partition == null || topic == null) {
       return CompletableFuture.failedFuture(new IllegalStateException("the partition has moved"));
     }
-    long offset = Math.max(position.offset(), partition.getLogStartOffset());
-    return offset < partition.getHighWatermark()
-        ? partition.readCold(offset, partition.getHighWatermark(), MAX_READ_BYTES)
-        : CompletableFuture.completedFuture(
-            new ReadResult(Unpooled.EMPTY_BUFFER, offset, List.of()));
+    boolean denied = !access.mayConsoleReadTopic(topic.name());
+    long startOffset = partition.getLogStartOffset();
+    long offset = Math.max(position.offset(), startOffset);
+    return denied || offset >= partition.getHighWatermark()
+        ? CompletableFuture.completedFuture(
+            new Batches(Unpooled.EMPTY_BUFFER, offset, List.of(), startOffset, denied))
+        : partition
+            .readCold(offset, partition.getHighWatermark(), MAX_READ_BYTES)
+            .thenApply(
+                result ->
+                    new Batches(
+                        result.batches(),
+                        result.nextOffset(),
+                        result.abortedTransactions(),
+                        startOffset,
+                        /* deniedByAcls= */ false));
   }
 }

@@ -3,6 +3,7 @@ package io.tidelog.broker.inspection;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.security.AccessControl;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
@@ -71,9 +72,10 @@ public final class BrokerInspection {
   private BrokerInspection() {}
 
   public static void addHandlers(
-      RpcServer server, int brokerId, Log log, PrometheusRegistry registry) {
+      RpcServer server, int brokerId, Log log, AccessControl access, PrometheusRegistry registry) {
     server.addHandler(
-        BatchInspection.READ_BATCHES, position -> BatchInspection.readBatches(log, position));
+        BatchInspection.READ_BATCHES,
+        position -> BatchInspection.readBatches(log, access, position));
     server.addHandler(
         GET_METRICS, _ -> CompletableFuture.supplyAsync(() -> formatMetrics(registry)));
     server.addHandler(

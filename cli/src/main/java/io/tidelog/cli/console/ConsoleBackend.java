@@ -1,8 +1,8 @@
 package io.tidelog.cli.console;
 
+import io.tidelog.broker.inspection.BatchInspection;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.cli.health.HealthSample;
-import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
@@ -27,7 +27,7 @@ public interface ConsoleBackend {
   Collection<BrokerInspection.Offsets> fetchOffsets(Collection<Broker> brokers);
 
   /** Returns some batches from {@code offset}, or none at the end. The caller releases them. */
-  ReadResult readBatches(Broker owner, long partitionId, long offset);
+  BatchInspection.Batches readBatches(Broker owner, long partitionId, long offset);
 
   void requestDrain(int brokerId);
 

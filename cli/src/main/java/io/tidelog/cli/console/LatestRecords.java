@@ -1,10 +1,11 @@
 package io.tidelog.cli.console;
 
 import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.inspection.BatchInspection;
+import io.tidelog.broker.security.AccessControl;
 import io.tidelog.cli.console.OffsetSampler.PartitionRow;
 import io.tidelog.cli.console.RecordPreviews.RecordRow;
 import io.tidelog.cli.http.HttpException;
-import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
@@ -34,10 +35,18 @@ record LatestRecords(ConsoleBackend backend, OffsetSampler offsets) {
     List<RecordRow> rows = new ArrayList<>();
     long offset = endOffset - OFFSET_COUNT;
     while (offset < endOffset) {
-      ReadResult result = backend.readBatches(owner, partitionId, offset);
+      BatchInspection.Batches result = backend.readBatches(owner, partitionId, offset);
       byte[] batches = ByteBufUtil.getBytes(result.batches());
       result.batches().release();
-      rows.addAll(RecordPreviews.decodeRecords(ByteBuffer.wrap(batches), offset, endOffset));
+      if (result.deniedByAcls()) {
+        throw new HttpException(
+            403,
+            "The ACLs do not allow the principal %s to read this topic."
+                .formatted(AccessControl.CONSOLE_PRINCIPAL));
+      }
+      rows.addAll(
+          RecordPreviews.decodeRecords(
+              ByteBuffer.wrap(batches), Math.max(offset, result.logStartOffset()), endOffset));
       offset = result.nextOffset() > offset ? result.nextOffset() : endOffset;
     }
     return rows;

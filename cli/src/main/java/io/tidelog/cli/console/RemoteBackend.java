@@ -8,7 +8,6 @@ import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.health.HealthSample;
 import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
@@ -60,7 +59,7 @@ public final class RemoteBackend implements ConsoleBackend {
   }
 
   @Override
-  public ReadResult readBatches(Broker owner, long partitionId, long offset) {
+  public BatchInspection.Batches readBatches(Broker owner, long partitionId, long offset) {
     var position = new BatchInspection.Position(partitionId, offset);
     try {
       return sampler

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.broker.inspection.BatchInspection;
 import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.inspection.BrokerInspection.Offsets;
 import io.tidelog.cli.console.OffsetSampler.GroupRow;
 import io.tidelog.cli.console.OffsetSampler.LagRow;
 import io.tidelog.cli.health.HealthSample;
-import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
@@ -194,7 +194,7 @@ class OffsetSamplerTest {
     }
 
     @Override
-    public ReadResult readBatches(Broker owner, long partitionId, long offset) {
+    public BatchInspection.Batches readBatches(Broker owner, long partitionId, long offset) {
       throw new UnsupportedOperationException();
     }
 

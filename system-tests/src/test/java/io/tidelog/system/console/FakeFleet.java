@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.inspection.BatchInspection;
 import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.inspection.BrokerInspection.Offsets;
 import io.tidelog.cli.admin.OperationException;
@@ -12,7 +13,6 @@ import io.tidelog.cli.health.HealthSample;
 import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.common.Address;
-import io.tidelog.history.api.ReadResult;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -127,13 +127,14 @@ final class FakeFleet implements ConsoleBackend {
 
   /** Returns one record per call, whose value is markup. */
   @Override
-  public ReadResult readBatches(Broker owner, long partitionId, long offset) {
+  public BatchInspection.Batches readBatches(Broker owner, long partitionId, long offset) {
     var records =
         MemoryRecords.withRecords(
             offset,
             Compression.gzip().build(),
             new SimpleRecord(startTimeMs, MARKUP_GROUP.getBytes(StandardCharsets.UTF_8)));
-    return new ReadResult(Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of());
+    return new BatchInspection.Batches(
+        Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of(), 0, false);
   }
 
   @Override
