@@ -7,7 +7,6 @@ import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorStateSampler;
 import io.tidelog.broker.control.KafkaGoListings;
-import io.tidelog.broker.control.KafkaPythonCoordinators;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
@@ -120,7 +119,7 @@ public final class ControlPlane implements AutoCloseable {
             security.getAccessControl()::authorizeTopicCreation)
         .registerHandlers(registry);
     transactions.registerHandlers(registry, topicCreator, executor);
-    KafkaPythonCoordinators.wrapHandlers(registry);
+
     ListingGuard.guardHandlers(
         registry, settings.getValue(NodeSettings.NODE_ID), logAccess, rpcServer, rpcClient);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, KafkaGoListings::wrapHandler);

@@ -11,6 +11,7 @@ import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
 import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
 import io.tidelog.broker.forwarding.RequestForwarder;
+import io.tidelog.broker.forwarding.RequestRouter;
 import io.tidelog.broker.limits.FairExecutor;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ApiHandler;
@@ -60,6 +61,7 @@ public final class KafkaListener implements AutoCloseable {
 
   private final MetadataHandler metadataHandler;
   private final ApiAuthorizer authorizer;
+  private final RequestRouter router;
   private final SocketServer server;
   private final FenceCheck fenceCheck;
 
@@ -86,6 +88,7 @@ public final class KafkaListener implements AutoCloseable {
             log::getView,
             brokerId,
             apis.getHandshakeListener());
+    router = new RequestRouter(brokerId, forwarder, fenceCheck);
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     ConnectionAdmission admission = security.createAdmission(apiVersions);
     server = new SocketServer(settings, loops, endpoints, admission, metrics);
@@ -191,7 +194,8 @@ public final class KafkaListener implements AutoCloseable {
         apiKey,
         minVersion,
         maxVersion,
-        EncodingHandler.adaptHandler(authorizer.guardHandler(apiKey, handler)));
+        EncodingHandler.adaptHandler(
+            authorizer.guardHandler(apiKey, router.wrapHandler(apiKey, handler))));
   }
 
   private void addEndpoint(

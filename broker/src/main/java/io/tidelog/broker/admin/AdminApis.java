@@ -4,6 +4,7 @@ import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.common.settings.NodeSettings;
@@ -27,7 +28,10 @@ public final class AdminApis {
             () -> dynamicSettings.getValue(ControlSettings.AUTO_CREATE_TOPICS),
             creator::createIfAbsent));
     registry.registerHandler(
-        ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(logAccess, creator));
+        ApiKeys.FIND_COORDINATOR,
+        0,
+        6,
+        new FindCoordinatorHandler(logAccess, creator, new HomeSelector(settings)));
     registry.registerHandler(
         ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(controller, creator));
     registry.registerHandler(

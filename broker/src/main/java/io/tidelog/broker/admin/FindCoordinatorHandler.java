@@ -3,6 +3,7 @@ package io.tidelog.broker.admin;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.protocol.ClusterNodes;
@@ -10,6 +11,7 @@ import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -22,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers FindCoordinator. It waits briefly for the internal topic's creation or for a takeover,
- * because clients back off for up to a second after an error.
+ * because clients back off for up to a second after an error. A client with a home gets that broker
+ * for every key.
  */
 final class FindCoordinatorHandler implements ApiHandler {
   private final LogAccess logAccess;
   private final TopicCreator creator;
+  private final HomeSelector homeSelector;
 
-  FindCoordinatorHandler(LogAccess logAccess, TopicCreator creator) {
+  FindCoordinatorHandler(LogAccess logAccess, TopicCreator creator, HomeSelector homeSelector) {
+    this.homeSelector = homeSelector;
     this.logAccess = logAccess;
     this.creator = creator;
   }
@@ -46,8 +51,11 @@ final class FindCoordinatorHandler implements ApiHandler {
         data.keyType() == CoordinatorType.GROUP.id()
             ? CoordinatorTopic.GROUPS
             : CoordinatorTopic.TRANSACTIONS;
+    OptionalInt homeId = homeSelector.findHome(logAccess.getView(), request);
     List<Integer> indexes =
-        keys.stream().map(CoordinatorTopic::getPartitionIndex).distinct().toList();
+        homeId.isPresent()
+            ? List.of()
+            : keys.stream().map(CoordinatorTopic::getPartitionIndex).distinct().toList();
     return creator
         .createIfAbsent(topic.getTopicName())
         .thenCompose(
@@ -61,7 +69,8 @@ final class FindCoordinatorHandler implements ApiHandler {
                     keys.stream()
                         .map(
                             key ->
-                                describeCoordinator(topic, key, request.context().listenerName()))
+                                describeCoordinator(
+                                    topic, key, homeId, request.context().listenerName()))
                         .toList(),
                     batched),
             request.executor());
@@ -73,8 +82,13 @@ final class FindCoordinatorHandler implements ApiHandler {
         view, TopicLookup.findPartitionId(view, topic.getTopicName(), partitionIndex));
   }
 
-  private Coordinator describeCoordinator(CoordinatorTopic topic, String key, String listenerName) {
-    Broker leader = findLeader(topic, CoordinatorTopic.getPartitionIndex(key));
+  private Coordinator describeCoordinator(
+      CoordinatorTopic topic, String key, OptionalInt homeId, String listenerName) {
+    ClusterView view = logAccess.getView();
+    Broker leader =
+        homeId.isPresent() && view.topicsByName().containsKey(topic.getTopicName())
+            ? view.brokers().get(homeId.getAsInt())
+            : findLeader(topic, CoordinatorTopic.getPartitionIndex(key));
     var coordinator = new Coordinator().setKey(key);
     Address address = leader == null ? null : ClusterNodes.findAddress(leader, listenerName);
     return leader == null || address == null

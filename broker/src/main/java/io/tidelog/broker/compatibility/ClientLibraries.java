@@ -32,8 +32,6 @@ final class ClientLibraries {
   private static final short KAFKA_GO_FETCH_VERSION = 10;
   private static final short BROD_FETCH_VERSION = 10;
   private static final short BROD_BEFORE_4_4_FETCH_VERSION = 7;
-  private static final short KAFKA_PYTHON_LIST_OFFSETS_VERSION = 5;
-  private static final short KAFKA_PYTHON_MAX_COORDINATOR_API_VERSION = 2;
   private static final short PLATFORMATIC_LIST_GROUPS_VERSION = 5;
   private static final short PLATFORMATIC_MIN_FETCH_VERSION = 16;
 
@@ -47,6 +45,7 @@ final class ClientLibraries {
           ClientTrait.ROUTES_TO_OWNER,
           ClientTrait.RETRIES_WITHOUT_LEADER,
           ClientTrait.REBOOTSTRAPS,
+          ClientTrait.KEEPS_REMOVED_LEADER,
           ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH,
           ClientTrait.RESETS_TO_LOG_START,
           ClientTrait.RETRIES_END_TXN_ON_SAME_CONNECTION,
@@ -113,7 +112,6 @@ final class ClientLibraries {
     Matcher version =
         LIBRDKAFKA_VERSION.matcher(client.softwareName() + " " + client.softwareVersion());
     if (!version.matches()) {
-      traits.add(ClientTrait.CRASHES_IN_ADMIN_COORDINATOR_LOOKUP);
       return;
     }
     int major = Integer.parseInt(version.group(1));
@@ -122,9 +120,6 @@ final class ClientLibraries {
         major >= 2
             ? ClientTrait.BUMPS_EPOCH_IN_ABORT
             : ClientTrait.REPEATS_ABORT_AFTER_INVALID_MAPPING);
-    if (major < 2 || (major == 2 && minor < 17)) {
-      traits.add(ClientTrait.CRASHES_IN_ADMIN_COORDINATOR_LOOKUP);
-    }
     if (major == 2 && (minor == 1 || minor == 2)) {
       traits.add(ClientTrait.VALIDATES_WITH_STALE_LEADER_EPOCH);
     }
@@ -152,14 +147,6 @@ final class ClientLibraries {
           metadata && version >= LIBRDKAFKA_2_2_METADATA_VERSION && isLibrdkafka(client);
       case KEEPS_UNLISTED_BROKERS ->
           metadata && version < LIBRDKAFKA_2_10_METADATA_VERSION && isLibrdkafka(client);
-      // kafka-python 2 sends ApiVersions only on its bootstrap connection.
-      case IGNORES_LIST_OFFSETS_ERRORS ->
-          clientId.startsWith("kafka-python-2.")
-              || (!hasHandshake(client)
-                  && isRequest(header, ApiKeys.LIST_OFFSETS, KAFKA_PYTHON_LIST_OFFSETS_VERSION));
-      case HANGS_AFTER_COORDINATOR_CHANGE ->
-          version <= KAFKA_PYTHON_MAX_COORDINATOR_API_VERSION
-              && clientId.startsWith("kafka-python-producer-");
       // kafka-go names no software, and its client id is empty by default.
       case IGNORES_LIST_GROUPS_ERRORS ->
           client.apiVersionsVersion() == KAFKA_GO_API_VERSIONS_VERSION

@@ -61,15 +61,16 @@ public enum ClientTrait {
   SKIPS_OFFSET_AFTER_EMPTY_RESPONSE,
   /** Ignores a new leader epoch until OffsetForLeaderEpoch has succeeded with the old one. */
   VALIDATES_WITH_STALE_LEADER_EPOCH,
-  /** Keeps its metadata after a partition's error in ListOffsets. Depends on the request. */
-  IGNORES_LIST_OFFSETS_ERRORS,
+  /**
+   * Keeps a cached leader that has left the cluster, unless that broker refused a request first.
+   */
+  KEEPS_REMOVED_LEADER,
 
   // Groups
 
   /** Repeats OffsetFetch only after UNSTABLE_OFFSET_COMMIT, and may use that response's offset. */
   RETRIES_ONLY_UNSTABLE_OFFSET_FETCH,
-  /** Without a group, crashes after an OffsetFetch error that calls for a coordinator lookup. */
-  CRASHES_IN_ADMIN_COORDINATOR_LOOKUP,
+
   /** Discards the error of a ListGroups response. Depends on the request. */
   IGNORES_LIST_GROUPS_ERRORS,
   /** Merges a retried ListGroups response with earlier ones. Depends on the request. */
@@ -93,8 +94,7 @@ public enum ClientTrait {
   MAY_COMMIT_BEFORE_SENDING,
   /** Waits indefinitely for a group coordinator that has left its metadata. */
   WAITS_FOR_REMOVED_COORDINATOR,
-  /** Hangs after a TxnOffsetCommit error or a coordinator's disconnect. Depends on the request. */
-  HANGS_AFTER_COORDINATOR_CHANGE,
+
   /** Fails ListTransactions on a broker that its metadata cache lacks. */
   LISTS_TRANSACTIONS_FROM_CACHED_BROKERS
 }

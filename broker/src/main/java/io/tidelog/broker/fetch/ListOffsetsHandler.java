@@ -86,8 +86,7 @@ public final class ListOffsetsHandler implements ApiHandler {
         .thenApply(
             answers -> {
               for (int index = 0; index < answers.size(); index++) {
-                KafkaPythonOffsetLookups.disconnectIfMoved(
-                    request, directory, queries.get(index), answers.get(index).error());
+
                 TimestampedOffset value = answers.get(index).value();
                 results
                     .get(index)

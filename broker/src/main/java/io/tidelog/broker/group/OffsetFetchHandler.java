@@ -1,9 +1,13 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
+import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,9 +75,7 @@ final class OffsetFetchHandler implements ApiHandler {
               if (request.hasTrait(ClientTrait.RETRIES_ONLY_UNSTABLE_OFFSET_FETCH)) {
                 for (int position = 0; position < groups.size(); position++) {
                   markPartitionsForRetry(groups.get(position), results.get(position));
-                  if (request.hasTrait(ClientTrait.CRASHES_IN_ADMIN_COORDINATOR_LOOKUP)) {
-                    preventAdminCrash(groups.get(position), results.get(position));
-                  }
+                  preventAdminCrash(groups.get(position), results.get(position));
                   preventOffsetReset(results.get(position));
                 }
               }
@@ -97,14 +99,22 @@ final class OffsetFetchHandler implements ApiHandler {
 
   /**
    * Before 2.17, a librdkafka client without a group dereferences null after an error that calls
-   * for a coordinator lookup. Only the admin call requests all topics, and no error makes it repeat
-   * its lookup.
+   * for a coordinator lookup. Only the admin call requests all topics. A consumer needs no lookup
+   * while its group has no coordinator, because this broker forwards its retries.
    */
-  private static void preventAdminCrash(
+  private void preventAdminCrash(
       OffsetFetchRequestGroup requested, OffsetFetchResponseGroup result) {
-    if (requested.topics() == null && hasRetriableError(result)) {
+    if (hasRetriableError(result)
+        && (requested.topics() == null || isAwaitingCoordinator(requested.groupId()))) {
       result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
+  }
+
+  private boolean isAwaitingCoordinator(String groupId) {
+    ClusterView view = logAccess.getView();
+    return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.REQUEST_FORWARDING
+        && TopicLookup.findLeader(view, CoordinatorTopic.GROUPS.findPartitionId(view, groupId))
+            == null;
   }
 
   private static boolean hasRetriableError(OffsetFetchResponseGroup result) {

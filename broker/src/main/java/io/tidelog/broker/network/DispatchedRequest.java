@@ -70,7 +70,8 @@ final class DispatchedRequest {
   /** {@code bytes} is the request without its size field. */
   void startRequest(byte[] bytes, int maxFieldCount) {
     FairExecutor executor =
-        executors.selectExecutor(ApiKeys.forId(ByteBuffer.wrap(bytes).getShort()), bytes.length);
+        executors.selectExecutor(
+            ApiKeys.forId(ByteBuffer.wrap(bytes).getShort()), bytes.length, client.isForwarded());
     essential = bytes.length <= RequestExecutors.SMALL_REQUEST_BYTES;
     submitTask(
         executor,
@@ -114,7 +115,7 @@ final class DispatchedRequest {
   }
 
   private void submitListing(ParsedRequest parsed, int listingCount) {
-    FairExecutor executor = executors.listings;
+    FairExecutor executor = executors.selectListingExecutor(client.isForwarded());
     submitTask(
         executor,
         0,

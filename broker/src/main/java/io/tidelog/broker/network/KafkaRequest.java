@@ -35,6 +35,10 @@ public record KafkaRequest(
     return client().getProfile().hasTrait(trait, context.header);
   }
 
+  public KafkaRequest withBody(AbstractRequest newBody) {
+    return new KafkaRequest(context, newBody, executor, client, arrivalTimeNs, isCancelled);
+  }
+
   public short getVersion() {
     return context.apiVersion();
   }

@@ -64,7 +64,13 @@ public final class RequestExecutors implements AutoCloseable {
   private final FairExecutor largeRebalances = createExecutor("kafka-large-rebalance", 8);
 
   /** Runs the requests whose response follows the size of the broker's state. */
-  final FairExecutor listings = createExecutor("kafka-listing", 32);
+  private final FairExecutor listings = createExecutor("kafka-listing", 32);
+
+  // A request keeps its memory while another broker answers it. If forwarded requests waited for
+  // that memory, two brokers could wait for each other.
+  private final FairExecutor forwardedRequests = createExecutor("kafka-forwarded", 64);
+  private final FairExecutor largeForwardedRequests = createExecutor("kafka-large-forwarded", 64);
+  private final FairExecutor forwardedListings = createExecutor("kafka-forwarded-listing", 64);
 
   /** Encodes large responses, and accounts for them until the socket has accepted them. */
   final FairExecutor largeResponses = createExecutor("kafka-large-response", 32);
@@ -77,6 +83,9 @@ public final class RequestExecutors implements AutoCloseable {
           smallRebalances,
           largeRebalances,
           listings,
+          forwardedRequests,
+          largeForwardedRequests,
+          forwardedListings,
           largeResponses);
 
   final RequestQuota quota;
@@ -96,10 +105,17 @@ public final class RequestExecutors implements AutoCloseable {
         .register(metrics);
   }
 
-  FairExecutor selectExecutor(ApiKeys apiKey, int sizeBytes) {
+  FairExecutor selectListingExecutor(boolean forwarded) {
+    return forwarded ? forwardedListings : listings;
+  }
+
+  FairExecutor selectExecutor(ApiKeys apiKey, int sizeBytes, boolean forwarded) {
     boolean small = sizeBytes <= SMALL_REQUEST_BYTES;
     if (apiKey == ApiKeys.JOIN_GROUP || apiKey == ApiKeys.SYNC_GROUP) {
       return small ? smallRebalances : largeRebalances;
+    }
+    if (forwarded) {
+      return small ? forwardedRequests : largeForwardedRequests;
     }
     if (!small) {
       return largeRequests;

@@ -5,6 +5,7 @@ import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.SimulatedClientStates;
 import io.tidelog.broker.protocol.ClusterNodes;
@@ -89,6 +90,10 @@ public final class EmbeddedGroups {
   }
 
   public CompletableFuture<ApiMessage> handleRequest(AbstractRequest body) {
+    return handleRequest(body, SimulatedClientStates.createClient());
+  }
+
+  public CompletableFuture<ApiMessage> handleRequest(AbstractRequest body, ClientState client) {
     var context =
         new RequestContext(
             new RequestHeader(body.apiKey(), body.version(), "", 0),
@@ -99,7 +104,7 @@ public final class EmbeddedGroups {
             SecurityProtocol.PLAINTEXT,
             ClientInformation.EMPTY,
             false);
-    var request = new KafkaRequest(context, body, scheduler, SimulatedClientStates.createClient());
+    var request = new KafkaRequest(context, body, scheduler, client);
     return registry
         .getRegistrations()
         .get(body.apiKey())

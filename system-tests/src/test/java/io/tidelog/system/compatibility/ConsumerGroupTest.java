@@ -126,21 +126,6 @@ class ConsumerGroupTest {
   }
 
   @Test
-  void reportsCoordinatorErrorOnEveryPartitionOfOffsetFetchVersion1() {
-    FIXTURE.createTopic("old-fetch", 2);
-    int otherBrokerId = (pinCoordinator("old-fetch") + 1) % 3;
-    try (WireClient client = FIXTURE.connectTo(otherBrokerId)) {
-      OffsetFetchResponseData response =
-          client.callBroker(buildOffsetFetch("old-fetch", List.of(0, 1)), 1);
-      assertEquals(
-          List.of(Errors.NOT_COORDINATOR, Errors.NOT_COORDINATOR),
-          response.topics().getFirst().partitions().stream()
-              .map(partition -> Errors.forCode(partition.errorCode()))
-              .toList());
-    }
-  }
-
-  @Test
   void expiresPendingMemberThatNeverJoins() {
     var join =
         new JoinGroupRequestData()
@@ -278,44 +263,10 @@ class ConsumerGroupTest {
 
       // Partition 1 has no committed offset.
       assertEquals(List.of(-1000L, -1L), fetchStableOffsets(coordinatorId, "librdkafka", name));
-      assertEquals(List.of(-1000L, -1000L), fetchStableOffsets(otherId, "librdkafka", name));
+      assertEquals(List.of(-1000L, -1L), fetchStableOffsets(otherId, "librdkafka", name));
       assertEquals(List.of(-1L, -1L), fetchStableOffsets(coordinatorId, "kgo", name));
-      assertEquals(List.of(), fetchStableOffsets(otherId, "kgo", name));
+      assertEquals(List.of(-1L, -1L), fetchStableOffsets(otherId, "kgo", name));
       producer.commitTransaction();
-    }
-  }
-
-  @Test
-  void sendsLibrdkafkaNoErrorThatCrashesItsListingOfAllOffsets() {
-    int otherId = (pinCoordinator("listed") + 1) % 3;
-    var request = new OffsetFetchRequestData().setGroupId("listed").setTopics(null);
-    Map.of("librdkafka", Errors.COORDINATOR_LOAD_IN_PROGRESS, "kgo", Errors.NOT_COORDINATOR)
-        .forEach(
-            (softwareName, expected) -> {
-              try (WireClient client = connectAs(otherId, softwareName)) {
-                OffsetFetchResponseData response = client.callBroker(request, 7);
-                assertEquals(expected, Errors.forCode(response.errorCode()));
-              }
-            });
-    Map.of(
-            "2.17.0",
-            Errors.NOT_COORDINATOR,
-            "1.9.0-librdkafka-2.17.1",
-            Errors.NOT_COORDINATOR,
-            "3.1.0-librdkafka-2.14.1",
-            Errors.COORDINATOR_LOAD_IN_PROGRESS)
-        .forEach(
-            (softwareVersion, expected) -> {
-              try (WireClient client = connectAs(otherId, "librdkafka", softwareVersion)) {
-                OffsetFetchResponseData response = client.callBroker(request, 7);
-                assertEquals(expected, Errors.forCode(response.errorCode()), softwareVersion);
-              }
-            });
-    for (String softwareName : List.of("node-rdkafka", "confluent-kafka-python")) {
-      try (WireClient client = connectAs(otherId, softwareName, "3.1.0")) {
-        OffsetFetchResponseData response = client.callBroker(request, 7);
-        assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.forCode(response.errorCode()));
-      }
     }
   }
 
@@ -327,15 +278,12 @@ class ConsumerGroupTest {
   }
 
   private static WireClient connectAs(int brokerId, String softwareName) {
-    return connectAs(brokerId, softwareName, "2.0.2");
-  }
 
-  private static WireClient connectAs(int brokerId, String softwareName, String softwareVersion) {
     WireClient client = FIXTURE.connectTo(brokerId);
     client.callBroker(
         new ApiVersionsRequestData()
             .setClientSoftwareName(softwareName)
-            .setClientSoftwareVersion(softwareVersion),
+            .setClientSoftwareVersion("2.0.2"),
         3);
     return client;
   }
@@ -382,7 +330,7 @@ class ConsumerGroupTest {
                     }));
   }
 
-  private static OffsetCommitRequestData buildOffsetCommit(String name, long offset) {
+  static OffsetCommitRequestData buildOffsetCommit(String name, long offset) {
     return new OffsetCommitRequestData()
         .setGroupId(name)
         .setTopics(
@@ -393,8 +341,7 @@ class ConsumerGroupTest {
                         List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
   }
 
-  private static OffsetFetchRequestData buildOffsetFetch(
-      String name, List<Integer> partitionIndexes) {
+  static OffsetFetchRequestData buildOffsetFetch(String name, List<Integer> partitionIndexes) {
     return new OffsetFetchRequestData()
         .setGroupId(name)
         .setTopics(
@@ -407,7 +354,7 @@ class ConsumerGroupTest {
     getResult(FIXTURE.getAdmin().alterConsumerGroupOffsets(groupId, offsets).all());
   }
 
-  private static void awaitAssignment(KafkaConsumer<String, String> consumer, int partitionCount) {
+  static void awaitAssignment(KafkaConsumer<String, String> consumer, int partitionCount) {
     waitUntil(
         "the consumer has " + partitionCount + " partitions",
         () ->

@@ -5,7 +5,6 @@ import static io.tidelog.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
@@ -150,7 +149,6 @@ class GroupStateTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "coordinators-15", deterministic = false)
   void keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator() throws IOException {
     Path python = Path.of("../.tools/python/bin/python");
     Programs.requirePrecondition(Files.exists(python), "Run .ci/install-clients");

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -162,6 +163,12 @@ public final class KafkaFixture implements AutoCloseable {
 
   int findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) {
     try (WireClient client = connectTo(0)) {
+      // A client of unknown software would get its home instead.
+      client.callBroker(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("tidelog-bench")
+              .setClientSoftwareVersion("1"),
+          3);
       FindCoordinatorResponseData response =
           client.callBroker(new FindCoordinatorRequestData().setKeyType(type.id()).setKey(key), 3);
       assertEquals(Errors.NONE, Errors.forCode(response.errorCode()));

@@ -70,7 +70,14 @@ class FetchProtocolTest {
   @AutoClose
   private static final ProtocolFixture FIXTURE =
       new ProtocolFixture(
-          2, Map.of("flush.interval.ms", "100", "fetch.max.bytes", "" + BROKER_MAX_BYTES));
+          2,
+          Map.of(
+              "kafka.listener.routing.map",
+              "DEFAULT:owner",
+              "flush.interval.ms",
+              "100",
+              "fetch.max.bytes",
+              "" + BROKER_MAX_BYTES));
 
   @Test
   void returnsNoDataAndNoErrorWhileColdReadIsSlow() {

@@ -163,17 +163,7 @@ record AuthorizedRequest(
   /** A failure of the handler must not be reported for the refused items too. */
   private CompletableFuture<ApiMessage> callWithErrorResponse(AbstractRequest body) {
     return Futures.captureApiException(
-            () ->
-                handler
-                    .handleRequest(
-                        new KafkaRequest(
-                            request.context(),
-                            body,
-                            request.executor(),
-                            request.client(),
-                            request.arrivalTimeNs(),
-                            request.isCancelled()))
-                    .thenApply(ApiMessage.class::cast))
+            () -> handler.handleRequest(request.withBody(body)).thenApply(ApiMessage.class::cast))
         .exceptionally(
             failure -> body.getErrorResponse(0, Errors.maybeUnwrapException(failure)).data());
   }

@@ -85,6 +85,8 @@ class DifferentialTest {
             TestCluster.startCluster(
                 1,
                 Map.of(
+                    "kafka.listener.routing.map",
+                    "DEFAULT:owner",
                     "kafka.acl.mode",
                     "on",
                     "kafka.acl.allow.if.none",

@@ -1,0 +1,102 @@
+package io.tidelog.broker.forwarding;
+
+import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+
+/**
+ * Lets any broker answer the APIs of coordinators and owners, other than Produce and Fetch, so that
+ * their clients need not follow a move. Thread-safe.
+ */
+public final class RequestRouter implements RoutedRequest.Environment {
+  private final int brokerId;
+  private final RequestForwarder forwarder;
+  private final FenceCheck fenceCheck;
+  private final Map<ApiKeys, RequestLayout<?, ?, ?, ?>> layouts =
+      CoordinatorLayouts.createLayouts();
+
+  public RequestRouter(int brokerId, RequestForwarder forwarder, FenceCheck fenceCheck) {
+    this.brokerId = brokerId;
+    this.forwarder = forwarder;
+    this.fenceCheck = fenceCheck;
+    layouts.putAll(PartitionLayouts.createLayouts());
+  }
+
+  /** Returns {@code handler} itself if any broker can answer {@code apiKey} without forwarding. */
+  public ApiHandler wrapHandler(ApiKeys apiKey, ApiHandler handler) {
+    RequestLayout<?, ?, ?, ?> layout = layouts.get(apiKey);
+    return layout == null ? handler : request -> routeRequest(layout, handler, request);
+  }
+
+  @Override
+  public int getBrokerId() {
+    return brokerId;
+  }
+
+  @Override
+  public ClusterView getView() {
+    return forwarder.getView();
+  }
+
+  @Override
+  public long getTimeNs() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public boolean isViewConfirmed(long startNs) {
+    return fenceCheck.checkOwnership(startNs, getTimeNs());
+  }
+
+  @Override
+  public CompletableFuture<ApiMessage> forwardRequest(
+      KafkaRequest request, int ownerId, ApiMessage body, long timeoutMs) {
+    return forwarder.forwardRequest(request, ownerId, body, timeoutMs);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitRetry(ClusterView seenView) {
+    return forwarder.awaitRetry(seenView);
+  }
+
+  private CompletableFuture<? extends ApiMessage> routeRequest(
+      RequestLayout<?, ?, ?, ?> layout, ApiHandler handler, KafkaRequest request) {
+    if (request.client().isForwarded() || !forwarder.isEnabled()) {
+      return handler.handleRequest(request);
+    }
+    if (forwarder.getHomeSelector().needsHome(request.client(), request.context().header)) {
+      LeaderEpochs.updateLeaderEpochs(getView(), request.body().data());
+    } else if (mustFindOwner(request)) {
+      return handler.handleRequest(request);
+    }
+    RequestLayout<?, ?, ?, ?> versionLayout =
+        request.body().apiKey() == ApiKeys.OFFSET_FETCH
+                && request.getVersion() < OffsetFetchRequest.BATCH_MIN_VERSION
+            ? CoordinatorLayouts.SINGLE_GROUP_OFFSET_FETCH
+            : layout;
+    return new RoutedRequest<>(this, versionLayout, handler, request).routeRequest();
+  }
+
+  /** Returns whether a client without a home should get an error from a former owner. */
+  private boolean mustFindOwner(KafkaRequest request) {
+    return switch (request.body().apiKey()) {
+      case OFFSET_FOR_LEADER_EPOCH, DESCRIBE_PRODUCERS, WRITE_TXN_MARKERS -> true;
+      // The coordinator releases this client from a stall by closing its connection.
+      case ADD_OFFSETS_TO_TXN -> request.hasTrait(ClientTrait.WAITS_FOR_REMOVED_COORDINATOR);
+      default -> request.hasTrait(ClientTrait.KEEPS_REMOVED_LEADER) && !isActive();
+    };
+  }
+
+  private boolean isActive() {
+    Broker self = getView().brokers().get(brokerId);
+    return self != null && self.phase() == Broker.Phase.ACTIVE;
+  }
+}

@@ -1,0 +1,263 @@
+package io.tidelog.broker.forwarding;
+
+import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.forwarding.RequestLayout.Item;
+import io.tidelog.broker.network.ApiHandler;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.RequestCodec;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request on its way to the owners of its items. Each round sends one part to each owner, and
+ * the next round repeats the refused items. Once the request may be held no longer, this broker's
+ * own handler answers what is left, normally with the error of a broker that is not the owner. A
+ * connection has one such request in progress, which keeps its commits in order. Confined to the
+ * request's executor.
+ */
+final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
+  static final long MAX_HOLD_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The broker's means to reach the owners. Thread-safe. */
+  interface Environment {
+    int getBrokerId();
+
+    ClusterView getView();
+
+    long getTimeNs();
+
+    /** Returns whether this broker cannot have been fenced before {@code startNs}. */
+    boolean isViewConfirmed(long startNs);
+
+    /** See {@link RequestForwarder#forwardRequest}. */
+    CompletableFuture<ApiMessage> forwardRequest(
+        KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs);
+
+    /** See {@link RequestForwarder#awaitRetry}. */
+    CompletableFuture<Void> awaitRetry(ClusterView seenView);
+  }
+
+  /** The items of one key, and their latest results. */
+  private final class Entry {
+    final RequestLayout.Key key;
+    final List<Item<I>> items = new ArrayList<>(1);
+    final List<Item<R>> results = new ArrayList<>(1);
+    boolean answered;
+    int routedLeaderEpoch;
+
+    /** The latest epoch whose owner may still execute an attempt that got no response. */
+    int uncertainLeaderEpoch = Integer.MIN_VALUE;
+
+    Entry(RequestLayout.Key key) {
+      this.key = key;
+    }
+  }
+
+  private final Environment environment;
+  private final RequestLayout<Q, I, S, R> layout;
+  private final RoutingPolicy policy;
+  private final ApiHandler localHandler;
+  private final KafkaRequest request;
+  private final Q data;
+  private final long startNs;
+  private final Map<RequestLayout.Key, Entry> entries = new LinkedHashMap<>();
+
+  /** The response to the latest part, if that had all items. */
+  private @Nullable S wholeResponse;
+
+  /** The end of the first round, which may have waited for a long rebalance. */
+  private OptionalLong holdStartNs = OptionalLong.empty();
+
+  @SuppressWarnings("unchecked") // The layout is that of the request's API.
+  RoutedRequest(
+      Environment environment,
+      RequestLayout<Q, I, S, R> layout,
+      ApiHandler localHandler,
+      KafkaRequest request) {
+    this.environment = environment;
+    this.layout = layout;
+    this.localHandler = localHandler;
+    this.request = request;
+    policy = RoutingPolicy.forRequest(request.body());
+    data = (Q) request.body().data();
+    startNs = environment.getTimeNs();
+    for (Item<I> item : layout.splitRequest().apply(data)) {
+      entries.computeIfAbsent(item.key(), Entry::new).items.add(item);
+    }
+  }
+
+  CompletableFuture<? extends ApiMessage> routeRequest() {
+    if (entries.isEmpty()) {
+      return localHandler.handleRequest(request);
+    }
+    return runRound().thenApply(_ -> buildResponse());
+  }
+
+  private CompletableFuture<Void> runRound() {
+    ClusterView view = environment.getView();
+    boolean lastRound = !mayHold();
+    Map<Integer, List<Entry>> partsByBrokerId = new TreeMap<>();
+    for (Entry entry : entries.values()) {
+      if (!entry.answered && (!lastRound || entry.results.isEmpty())) {
+        int brokerId = lastRound ? environment.getBrokerId() : findOwnerId(view, entry);
+        if (brokerId != Broker.NO_BROKER) {
+          partsByBrokerId.computeIfAbsent(brokerId, _ -> new ArrayList<>()).add(entry);
+        }
+      }
+    }
+    // A broker that resumes after a pause has requests that their clients have since superseded.
+    partsByBrokerId
+        .keySet()
+        .removeIf(brokerId -> !isLocal(brokerId) && !environment.isViewConfirmed(startNs));
+    if (!partsByBrokerId.keySet().stream().allMatch(this::isLocal)) {
+      LeaderEpochs.updateLeaderEpochs(view, data);
+    }
+    return Futures.mapConcurrently(
+            partsByBrokerId.entrySet(), part -> sendPart(part.getKey(), part.getValue()))
+        .thenCompose(
+            _ ->
+                lastRound || entries.values().stream().allMatch(entry -> entry.answered)
+                    ? CompletableFuture.completedFuture(null)
+                    : environment
+                        .awaitRetry(view)
+                        .thenComposeAsync(_ -> resumeRequest(), request.executor()));
+  }
+
+  /** The client of a closed connection may have sent later requests on another one. */
+  private CompletableFuture<Void> resumeRequest() {
+    if (request.isCancelled().getAsBoolean()) {
+      throw policy.refusal().exception();
+    }
+    if (holdStartNs.isEmpty()) {
+      holdStartNs = OptionalLong.of(environment.getTimeNs());
+    }
+    LeaderEpochs.updateLeaderEpochs(environment.getView(), data);
+    return runRound();
+  }
+
+  private boolean mayHold() {
+    long nowNs = environment.getTimeNs();
+    return nowNs - holdStartNs.orElse(nowNs) < MAX_HOLD_NS
+        && nowNs - request.arrivalTimeNs() < TimeUnit.MILLISECONDS.toNanos(policy.maxAgeMs())
+        && !request.isCancelled().getAsBoolean();
+  }
+
+  /** Returns NO_BROKER if {@code entry} must wait. This broker answers for unknown partitions. */
+  private int findOwnerId(ClusterView view, Entry entry) {
+    long partitionId = entry.key.findPartitionId(view);
+    Partition partition =
+        partitionId == TopicLookup.NO_PARTITION ? null : view.findPartition(partitionId);
+    if (partition == null) {
+      return environment.getBrokerId();
+    }
+    entry.routedLeaderEpoch = partition.leaderEpoch();
+    boolean blocked =
+        switch (policy.repetition()) {
+          case ALWAYS -> false;
+          case AT_NEW_OWNER -> partition.leaderEpoch() <= entry.uncertainLeaderEpoch;
+          case NEVER -> partition.attempt() != null;
+        };
+    return blocked ? Broker.NO_BROKER : view.getLeaderId(partition);
+  }
+
+  private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part) {
+    Q body =
+        part.size() == entries.size()
+            ? data
+            : layout
+                .buildRequest()
+                .apply(data, part.stream().flatMap(entry -> entry.items.stream()).toList());
+    CompletableFuture<ApiMessage> response =
+        isLocal(brokerId)
+            ? callLocalHandler(body, part.size() == entries.size())
+            : environment.forwardRequest(request, brokerId, body, policy.timeoutMs());
+    return response
+        .thenAcceptAsync(message -> recordResponse(part, message), request.executor())
+        .exceptionallyCompose(
+            failure ->
+                Errors.maybeUnwrapException(failure) instanceof ForwardingException lost
+                    ? recordLoss(part, lost)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<ApiMessage> callLocalHandler(Q body, boolean whole) {
+    KafkaRequest local = whole && !policy.handlerModifiesRequest() ? request : copyRequest(body);
+    return CompletableFuture.completedFuture(local)
+        .thenCompose(_ -> localHandler.handleRequest(local).thenApply(ApiMessage.class::cast))
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = Errors.maybeUnwrapException(failure);
+              return cause instanceof RetriableException
+                      || (!whole && cause instanceof ApiException)
+                  ? CompletableFuture.supplyAsync(
+                      () -> copyRequest(body).body().getErrorResponse(cause).data(),
+                      request.executor())
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /** Serializes, because duplicating one of Kafka's keyed collections can take cubic time. */
+  private KafkaRequest copyRequest(Q body) {
+    short version = request.getVersion();
+    return request.withBody(
+        RequestCodec.parseBody(
+            request.body().apiKey(), version, MessageUtil.toByteBufferAccessor(body, version)));
+  }
+
+  private void recordResponse(List<Entry> part, ApiMessage message) {
+    @SuppressWarnings("unchecked") // The layout is that of the request's API.
+    S response = (S) message;
+    wholeResponse = part.size() == entries.size() ? response : null;
+    for (Entry entry : part) {
+      entry.results.clear();
+      entry.answered = true;
+    }
+    for (Item<R> result : layout.splitResponse().apply(data, response)) {
+      Entry entry = entries.get(result.key());
+      if (entry != null) {
+        entry.results.add(result);
+        entry.answered &=
+            policy.repetition() == RoutingPolicy.Repetition.NEVER
+                || !layout.isRefusal().test(result.value());
+      }
+    }
+  }
+
+  private CompletableFuture<Void> recordLoss(List<Entry> part, ForwardingException lost) {
+    if (lost.mayHaveExecuted()) {
+      if (policy.repetition() == RoutingPolicy.Repetition.NEVER) {
+        throw policy.refusal().exception();
+      }
+      part.forEach(entry -> entry.uncertainLeaderEpoch = entry.routedLeaderEpoch);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private S buildResponse() {
+    return wholeResponse != null
+        ? wholeResponse
+        : layout
+            .buildResponse()
+            .apply(entries.values().stream().flatMap(entry -> entry.results.stream()).toList());
+  }
+
+  private boolean isLocal(int brokerId) {
+    return brokerId == environment.getBrokerId();
+  }
+}
