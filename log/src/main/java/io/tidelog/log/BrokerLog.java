@@ -53,7 +53,13 @@ public final class BrokerLog implements Log {
   private final Scheduler scheduler;
   private final OwnedPartitionTable partitions;
   private final FollowerTable followers;
+
+  /** The WAL that was granted last. */
   private @Nullable WriterWal writerWal;
+
+  /** The WAL that was writable when {@code writerWal} was granted, while it stays writable. */
+  private @Nullable WriterWal predecessorWal;
+
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
   private volatile long maxKeyedSizeBytes;
@@ -139,11 +145,9 @@ public final class BrokerLog implements Log {
     return walStalled;
   }
 
-  private boolean isWriterWalOpen() {
+  private boolean isOpen(@Nullable WriterWal writer) {
     Wal wal =
-        writerWal == null || !writerWal.isWritable()
-            ? null
-            : view.wals().get(writerWal.getWal().walEpoch());
+        writer == null || !writer.isWritable() ? null : view.wals().get(writer.getWal().walEpoch());
     return wal != null && wal.phase() == Wal.Phase.OPEN;
   }
 
@@ -274,9 +278,16 @@ public final class BrokerLog implements Log {
   @Override
   public long requestCommit() {
     WalAppender appender = findAppender();
-    return appender == null
-        ? commitTracker.getResolvedCommitSequence()
-        : appender.getCommitter().requestCommit();
+    if (appender == null) {
+      return CommitTracker.FAILED_COMMIT_SEQUENCE;
+    }
+    long commitSequence = appender.requestCommit();
+    // Each of two WALs has its own fence, and either may own the caller's partition.
+    return predecessorWal != null
+            && predecessorWal.isWritable()
+            && predecessorWal.getAppender() != appender
+        ? predecessorWal.getAppender().requestJointCommit()
+        : commitSequence;
   }
 
   @Override
@@ -292,7 +303,8 @@ public final class BrokerLog implements Log {
   }
 
   private @Nullable WalAppender findAppender() {
-    return writerWal == null || !writerWal.isWritable() ? null : writerWal.getAppender();
+    WriterWal writer = writerWal != null && writerWal.isWritable() ? writerWal : predecessorWal;
+    return writer == null || !writer.isWritable() ? null : writer.getAppender();
   }
 
   /** Any WAL that is written can receive a partition, so the smallest sets the limit. */
@@ -343,9 +355,12 @@ public final class BrokerLog implements Log {
       held =
           new RecoveredWal(context, wal, wal.isLost() ? null : followers.takeWal(wal.walEpoch()));
     } else {
+      if (writerWal != null && writerWal.isWritable()) {
+        predecessorWal = writerWal;
+      }
       writerWal = new WriterWal(context, wal, commitTracker);
       maxKeyedSizeBytes = WalLayout.of(wal).stateRing().getSizeBytes() / 6;
-      stateUsage = writerWal.getStateUsage();
+      publishStateUsage();
       held = writerWal;
     }
     heldWalsByHolderEpoch.put(wal.holderEpoch(), held);
@@ -426,7 +441,10 @@ public final class BrokerLog implements Log {
     while (!effects.changedPartitionIds.isEmpty()) {
       reconcilePartition(effects.changedPartitionIds.removeFirst().partitionId());
     }
-    walOpen = isWriterWalOpen();
+    if (predecessorWal != null && !predecessorWal.isWritable()) {
+      predecessorWal = null;
+    }
+    walOpen = isOpen(writerWal) || isOpen(predecessorWal);
     if (partitions.hasChanges()) {
       List<OwnedPartition> changed = partitions.takeChanges();
       listeners.forEach(listener -> listener.onPartitionsChanged(changed));
@@ -453,8 +471,10 @@ public final class BrokerLog implements Log {
           held.runTick();
         }
       }
-      walStalled = writerWal != null && writerWal.isStalled();
-      stateUsage = writerWal == null ? StateUsage.EMPTY : writerWal.getStateUsage();
+      walStalled =
+          (writerWal != null && writerWal.isStalled())
+              || (predecessorWal != null && predecessorWal.isStalled());
+      publishStateUsage();
       limitRecoveredState();
       publishStatistics();
     }
@@ -483,6 +503,12 @@ public final class BrokerLog implements Log {
     }
     // A volume can stall while its WAL waits for another reload.
     wals.stream().filter(RecoveredWal::needsReload).forEach(RecoveredWal::probeVolume);
+  }
+
+  /** A successor starts empty, so the predecessor's usage applies until it is retired. */
+  private void publishStateUsage() {
+    WriterWal writer = predecessorWal != null ? predecessorWal : writerWal;
+    stateUsage = writer == null ? StateUsage.EMPTY : writer.getStateUsage();
   }
 
   private List<RecoveredWal> listRecoveredWals() {

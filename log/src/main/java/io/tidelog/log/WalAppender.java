@@ -28,7 +28,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private final LogContext context;
   private final WalWriter writer;
   private final Ring ring;
-  private final CommitTracker commitTracker;
+  private final CommitTracker.WalCommits walCommits;
   private final int maxBatchSizeBytes;
   private final GroupCommitter<CommitContents> committer;
   private final Checkpointer checkpointer;
@@ -53,17 +53,13 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     this.context = context;
     this.writer = writer;
     this.ring = writer.getLayout().dataRing();
-    this.commitTracker = commitTracker;
+    walCommits = commitTracker.new WalCommits();
     maxBatchSizeBytes = getMaxBatchSizeBytes(ring);
     long intervalNs =
         TimeUnit.MICROSECONDS.toNanos(context.getSetting(LogSettings.COMMIT_INTERVAL_US));
     committer =
         new GroupCommitter<>(
-            writer,
-            context.scheduler,
-            intervalNs,
-            commitTracker.getResolvedCommitSequence() + 1,
-            this);
+            writer, context.scheduler, intervalNs, /* firstCommitSequence= */ 1, this);
     checkpointer = new Checkpointer(context, tails, writer, committer, this::releaseCapacity);
     producerBudget =
         new ProducerBudget(
@@ -100,7 +96,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         context.countEvent(LogEvent.PRODUCER_STATE_FULL);
         context.stateRefusalTimeNs = context.scheduler.getTimeNs();
       }
-      result.setOutcome(result.getStatus(), result.getBaseOffset(), committer.requestCommit());
+      result.setOutcome(result.getStatus(), result.getBaseOffset(), requestCommit());
       return;
     }
     int entrySizeBytes = DataEntries.HEADER_SIZE_BYTES + sizeBytes;
@@ -127,11 +123,25 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         BatchIndex.toLocation(target.id, batchIndex),
         sizeBytes);
     checkpointer.describeBatch(tail, buffer, batchIndex, sizeBytes);
-    long commitSequence = committer.getOpenCommitSequence();
+    long commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
     if (partition.recordAppend(sizeBytes, commitSequence)) {
       appendedPartitions.add(partition);
     }
     result.setOutcome(AppendResult.Status.APPENDED, baseOffset, commitSequence);
+  }
+
+  /** Has the open commit submitted, and returns its sequence in the log. */
+  long requestCommit() {
+    return walCommits.mapCommit(committer.requestCommit());
+  }
+
+  /** Like {@link #requestCommit}, but the commit also fails if the log's latest one does. */
+  long requestJointCommit() {
+    return walCommits.mapJointCommit(committer.requestCommit());
+  }
+
+  void failUnconfirmedCommits() {
+    walCommits.failCommits();
   }
 
   GroupCommitter<CommitContents> getCommitter() {
@@ -221,7 +231,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       context.effects.advancedPartitions.add(commit.partitions()[index]);
     }
     context.batchIndex.publishEntries();
-    commitTracker.confirmCommits(committer.getConfirmedCommitSequence());
+    walCommits.confirmCommits(committer.getConfirmedCommitSequence());
     context.effects.addEffect(LogEffects.Kind.COMMITS_RESOLVED);
     checkpointer.onDataConfirmed();
     releaseCapacity();

@@ -229,7 +229,7 @@ final class WriterWal extends HeldWal implements WalWriter.Listener {
   public void runAfterAppends(Runnable task) {
     if (writable) {
       commitTracker.awaitCommit(
-          getAppender().getCommitter().requestCommit(), _ -> context.scheduler.execute(task));
+          getAppender().requestCommit(), _ -> context.scheduler.execute(task));
     } else {
       context.scheduler.execute(task);
     }
@@ -318,7 +318,7 @@ final class WriterWal extends HeldWal implements WalWriter.Listener {
     }
     writable = false;
     getAppender().stopWrites();
-    commitTracker.failCommits(getAppender().getCommitter().getOpenCommitSequence());
+    getAppender().failUnconfirmedCommits();
     List<WalTail> allTails = tails.getAllTails();
     allTails.forEach(tail -> tail.state.truncateUnconfirmed());
     handoffReceiver.refusePendingTransfers();

@@ -71,7 +71,7 @@ final class SimulatedBroker {
                 hostId,
                 address,
                 address,
-                "",
+                cluster.getZone(brokerId),
                 Integer.parseInt(
                     cluster
                         .getConfiguration()

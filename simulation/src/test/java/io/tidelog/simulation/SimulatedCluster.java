@@ -2,6 +2,7 @@ package io.tidelog.simulation;
 
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
@@ -83,6 +84,12 @@ final class SimulatedCluster {
 
   Settings getSettings() {
     return settings;
+  }
+
+  /** Spreads the brokers over volume.service.zones. */
+  String getZone(int brokerId) {
+    List<String> zones = settings.getValue(VolumeSettings.SERVICE_ZONES);
+    return zones.isEmpty() ? "" : zones.get(brokerId % zones.size());
   }
 
   SimulatedNetwork getNetwork() {

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Chooses the standby that follows each WAL, and spreads the followers over the fleet. Confined to
- * the supervisor's scheduler.
+ * Chooses the standby that follows each WAL, outside the writer's zone if possible, and spreads the
+ * followers over the fleet. Confined to the supervisor's scheduler.
  */
 final class FollowerPlanner {
   private final LeaderContext context;
@@ -54,12 +54,13 @@ final class FollowerPlanner {
     }
     FleetTable fleet = context.getFleet();
     // Only one process of a host can open a volume.
-    String writerHostId = fleet.getHolder(wal).hostId();
+    Broker writer = fleet.getHolder(wal);
     return fleet.getStandbys(wal).stream()
-        .filter(broker -> !broker.hostId().equals(writerHostId))
+        .filter(broker -> !broker.hostId().equals(writer.hostId()))
         .min(
             Comparator.comparing(Broker::isEvacuated)
                 .thenComparing(Broker::phase)
+                .thenComparing(broker -> broker.zone().equals(writer.zone()))
                 .thenComparingInt(
                     broker -> walCountByBrokerEpoch.getOrDefault(broker.brokerEpoch(), 0))
                 .thenComparing(broker -> broker.brokerEpoch() != wal.followerEpoch()))

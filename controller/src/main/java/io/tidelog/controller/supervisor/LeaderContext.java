@@ -67,6 +67,10 @@ final class LeaderContext {
     return state.getPartitions();
   }
 
+  int getFeatureLevel() {
+    return state.getFeatureLevel();
+  }
+
   Placement getPlacement() {
     return state.getPlacement();
   }

@@ -1,6 +1,7 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionLosses;
@@ -10,6 +11,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,8 @@ final class LossPropagation {
   private final IntToLongFunction getAppliedVersion;
 
   /**
-   * WALs that may never be fenced, and are therefore not awaited: their volume does not exist, or
-   * an operator has requested their abandonment too.
+   * WALs that may never be fenced, and are therefore not awaited: too few of their volumes exist,
+   * or an operator has requested their abandonment too.
    */
   private final Set<Long> exemptWalEpochs = new HashSet<>();
 
@@ -92,16 +94,21 @@ final class LossPropagation {
                         index -> ownedIds.contains(PartitionIds.of(topic.topicNumber(), index))));
   }
 
-  /** Exempts {@code wal} from later attempts if its volume does not exist. */
+  /** Exempts {@code wal} from later attempts if fewer than a majority of its volumes exist. */
   private void queryVolume(Wal wal) {
     if (!recentlyQueriedWalEpochs.add(wal.walEpoch())) {
       return;
     }
     Runnable allowQuery = () -> recentlyQueriedWalEpochs.remove(wal.walEpoch());
+    List<CompletableFuture<Boolean>> answers =
+        wal.getVolumeIds().stream()
+            .filter(id -> !wal.getLostVolumeIds().contains(id))
+            .map(volumeManager::hasVolume)
+            .toList();
     context.onCompletion(
-        volumeManager.hasVolume(wal.volumeId()),
-        exists -> {
-          if (!exists) {
+        Completions.awaitAll(answers),
+        _ -> {
+          if (answers.stream().filter(CompletableFuture::join).count() < wal.getWriteQuorum()) {
             exemptWalEpochs.add(wal.walEpoch());
           }
           context.scheduleMs(VOLUME_QUERY_INTERVAL_MS, allowQuery);

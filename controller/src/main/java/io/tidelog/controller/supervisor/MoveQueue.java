@@ -59,6 +59,7 @@ final class MoveQueue {
   private final int movesPerBroker;
   private final Map<Long, Deque<Move>> manualMovesBySource = new TreeMap<>();
   private final Map<Long, Deque<Move>> plannedMovesBySource = new TreeMap<>();
+  private final Map<Long, Deque<Move>> successorMovesBySource = new TreeMap<>();
   private final Map<Move, Retry> retriesByManualMove = new HashMap<>();
 
   MoveQueue(
@@ -75,11 +76,24 @@ final class MoveQueue {
 
   /** Returns whether no planned move is queued or in progress. */
   boolean isIdle() {
-    return plannedMovesBySource.isEmpty() && attempts.isIdle() && !context.isPending(this);
+    return plannedMovesBySource.isEmpty()
+        && successorMovesBySource.isEmpty()
+        && attempts.isIdle()
+        && !context.isPending(this);
   }
 
   void replacePlannedMoves(List<Move> moves) {
     replaceMoves(plannedMovesBySource, moves);
+  }
+
+  /** Queues a move for each partition of a WAL that is being replaced, unless some are queued. */
+  void queueSuccessorMoves(long walEpoch, long successorWalEpoch) {
+    successorMovesBySource.computeIfAbsent(
+        walEpoch,
+        _ ->
+            context.getPartitions().getOwnedIds(walEpoch).stream()
+                .map(partitionId -> new Move(partitionId, walEpoch, successorWalEpoch))
+                .collect(Collectors.toCollection(ArrayDeque::new)));
   }
 
   /** Queues a move for each reassigned partition that is not yet on its broker. */
@@ -113,7 +127,9 @@ final class MoveQueue {
   }
 
   void dispatchMoves() {
-    if ((manualMovesBySource.isEmpty() && plannedMovesBySource.isEmpty())
+    if ((manualMovesBySource.isEmpty()
+            && successorMovesBySource.isEmpty()
+            && plannedMovesBySource.isEmpty())
         || context.isPending(this)
         || attempts.hasRecentTakeover()) {
       return;
@@ -121,6 +137,7 @@ final class MoveQueue {
     var round = new Round();
     round.takeMoves(manualMovesBySource, false);
     round.moves.forEach(this::delayRetry);
+    round.takeMoves(successorMovesBySource, false);
     round.takeMoves(plannedMovesBySource, true);
     if (!round.moves.isEmpty()) {
       context.submitCommand(this, new SupervisorCommand.BeginHandoffs(round.moves));
@@ -220,6 +237,7 @@ final class MoveQueue {
           || partition.walEpoch() != move.sourceWalEpoch()
           || target == null
           || !isUsable(target.walEpoch())
+          || context.getFleet().findSuccessor(target) != null
           || (planned
               && attempts.isTargetBackedOff(target.walEpoch())
               && attempts.hasTargetFailedRepeatedly(target.walEpoch()))

@@ -53,13 +53,16 @@ final class RecoveryManager {
   private final FailureDetector detector;
   private final LoadTracker loads;
   private final TakeoverPlanner takeovers;
+  private final SlowVolumeServices services;
   private final Map<Long, Recovery> recoveriesByWalEpoch = new HashMap<>();
 
   RecoveryManager(
       LeaderContext context,
       FailureDetector detector,
       LoadTracker loads,
-      TakeoverPlanner takeovers) {
+      TakeoverPlanner takeovers,
+      SlowVolumeServices services) {
+    this.services = services;
     this.takeovers = takeovers;
     this.context = context;
     this.detector = detector;
@@ -136,6 +139,7 @@ final class RecoveryManager {
                             broker ->
                                 recovery.assignmentCountByBrokerId.getOrDefault(
                                     broker.brokerId(), 0))
+                        .thenComparing(broker -> !canReachQuorum(broker, wal))
                         .thenComparing(Broker::isEvacuated)
                         .thenComparing(broker -> broker.brokerEpoch() != wal.followerEpoch())
                         .thenComparing(Broker::phase)
@@ -185,6 +189,15 @@ final class RecoveryManager {
     return heldCount == 0
         || context.getOwnedCount(wal) == 0
         || heldCount + context.getOwnedCount(wal) <= broker.getMaxPartitionCount();
+  }
+
+  private boolean canReachQuorum(Broker broker, Wal wal) {
+    return wal.isLost()
+        || context.getFleet().getWalVolumes(wal).stream()
+                .filter(
+                    volume -> volume.isAttached(broker.hostId()) && !services.isUnavailable(volume))
+                .count()
+            >= wal.getWriteQuorum();
   }
 
   private boolean hasCoordinators(Wal wal) {

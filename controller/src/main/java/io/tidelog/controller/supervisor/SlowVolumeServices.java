@@ -7,6 +7,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -27,20 +28,40 @@ final class SlowVolumeServices {
     this.manager = manager;
   }
 
+  /** The slowness of a replicated WAL does not identify a service. */
   void recordSlowWal(Wal wal) {
-    expiryMsByServiceId.put(
-        manager.getServiceId(wal.volumeId()), context.getTimeMs() + AVOIDANCE_MS);
+    if (wal.getVolumeIds().size() == 1) {
+      recordFailedVolume(wal.volumeId());
+    }
   }
 
+  void recordFailedVolume(String volumeId) {
+    expiryMsByServiceId.put(manager.getServiceId(volumeId), context.getTimeMs() + AVOIDANCE_MS);
+  }
+
+  /** Returns whether one service has a volume of each WAL. */
   boolean hasSameService(Wal first, Wal second) {
-    return manager.getServiceId(first.volumeId()).equals(manager.getServiceId(second.volumeId()));
+    List<String> serviceIds = first.getVolumeIds().stream().map(manager::getServiceId).toList();
+    return second.getVolumeIds().stream().map(manager::getServiceId).anyMatch(serviceIds::contains);
   }
 
-  /** Returns whether the volume's service does not answer, while another one does. */
+  /** Returns the WAL's volumes that are not dropped, lost or on an unavailable service. */
+  List<String> listWorkingVolumeIds(Wal wal) {
+    return wal.listIntactVolumeIds().stream().filter(id -> !isUnavailable(id)).toList();
+  }
+
+  boolean isUnavailable(Volume volume) {
+    return volume.volumeId() != null && isUnavailable(volume.volumeId());
+  }
+
   boolean isUnavailable(String volumeId) {
+    return isServiceUnavailable(manager.getServiceId(volumeId));
+  }
+
+  /** Returns whether the service does not answer, while another one does. */
+  boolean isServiceUnavailable(String serviceId) {
     Map<String, Boolean> availability = manager.getAvailabilityByServiceId();
-    return availability.containsValue(true)
-        && !availability.getOrDefault(manager.getServiceId(volumeId), true);
+    return availability.containsValue(true) && !availability.getOrDefault(serviceId, true);
   }
 
   /**
@@ -60,6 +81,7 @@ final class SlowVolumeServices {
     Set<Long> volumeNumbers = new HashSet<>();
     for (Volume volume : fleet.getVolumes()) {
       if (volume.phase() == Volume.Phase.SPARE
+          && volume.location() == null
           && volume.volumeId() != null
           && (isUnavailable(volume.volumeId())
               || (hasBetterService && isAvoided(volume.volumeId())))) {

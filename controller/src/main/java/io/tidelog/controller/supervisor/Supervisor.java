@@ -45,6 +45,9 @@ public final class Supervisor implements AutoCloseable {
   private final RecoveryManager recoveries;
   private final TakeoverPlanner takeovers;
   private final WalManager wals;
+  private final SlowVolumeServices slowServices;
+  private final ReplicaPlacement replicas;
+  private final WalReplacer replacer;
   private final FollowerPlanner followers;
   private final VolumePlanner volumePlanner;
   private final VolumeDriver volumeDriver;
@@ -90,21 +93,29 @@ public final class Supervisor implements AutoCloseable {
     homes = new HomePlanner(context, loads);
     takeovers =
         new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities, homes);
-    recoveries = new RecoveryManager(context, detector, loads, takeovers);
-    var slowServices = new SlowVolumeServices(context, volumeManager);
+    slowServices = new SlowVolumeServices(context, volumeManager);
+    recoveries = new RecoveryManager(context, detector, loads, takeovers, slowServices);
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
     degradations =
         new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
-    wals = new WalManager(context, detector, loads, takeovers, slowServices, stalls);
+
     followers = new FollowerPlanner(context);
-    volumeDriver = new VolumeDriver(context, volumeManager, slowServices);
-    volumePlanner =
-        new VolumePlanner(
-            context, detector, volumeDriver, new StandbyZones(context, volumeManager.isZonal()));
+
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
+    replicas = new ReplicaPlacement(context, volumeManager, slowServices);
+    replacer = new WalReplacer(context, replicas, moveQueue, stalls);
+    volumeDriver = new VolumeDriver(context, volumeManager, slowServices, replacer);
+    var spares = new ReplicaSpares(context, replicas, volumeDriver);
+    wals =
+        new WalManager(
+            context, detector, loads, takeovers, slowServices, stalls, replicas, spares, replacer);
+    var zones = new StandbyZones(context, volumeManager.isZonal());
+    volumePlanner =
+        new VolumePlanner(
+            context, detector, volumeDriver, zones, slowServices, replicas, spares, replacer);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes);
     deletions = new TopicDeletionMonitor(context);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
@@ -184,6 +195,16 @@ public final class Supervisor implements AutoCloseable {
         events.logAbandonment(walEpoch);
         fleetChanged = true;
       }
+      case BrokerCommand.DropWalReplicas drop -> {
+        drop.volumeIds().forEach(slowServices::recordFailedVolume);
+        fleetChanged = true;
+      }
+      case SupervisorCommand.AssignReplicatedWal assign
+          when assign.predecessorWalEpoch()
+              != SupervisorCommand.AssignReplicatedWal.NO_PREDECESSOR -> {
+        replacer.onSuccessorAssigned(assign.brokerEpoch());
+        fleetChanged = true;
+      }
       case BrokerCommand.RetireSlowWal(long walEpoch) -> {
         degradations.onSlowWalRetired(walEpoch);
         fleetChanged = true;
@@ -229,6 +250,7 @@ public final class Supervisor implements AutoCloseable {
     balancer.reconcileLoad();
     if (tickCount++ % TICKS_PER_SECOND == 0) {
       moveQueue.refreshManualMoves();
+      replacer.expireBackoffs();
       loads.removeObsoleteEntries();
       coordinatorStates.recordChanges();
       capacities.updateEstimates();
@@ -244,6 +266,7 @@ public final class Supervisor implements AutoCloseable {
     attempts.reconcileAttempts();
     recoveries.reconcileRecoveries(mayRecoverLostWal);
     takeovers.reconcileTakeovers();
+    replacer.reconcilePredecessors();
     moveQueue.dispatchMoves();
     events.reconcileEvents();
     deletions.reconcileDeletions();
@@ -275,7 +298,7 @@ public final class Supervisor implements AutoCloseable {
         status.movingPartitionCount(),
         autoscaler.getDesiredBrokerCount(),
         status.brokers().stream().map(loads::addReportedLoad).toList(),
-        status.wals(),
+        status.wals().stream().map(replicas::addRedundancy).toList(),
         status.volumes(),
         events.getEvents(),
         Stream.of(

@@ -8,8 +8,10 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
@@ -20,6 +22,9 @@ public final class SupervisorMetrics {
 
   private final List<StatusGauge> gauges = new ArrayList<>();
   private final Histogram eventDurations;
+  private final Gauge missingReplicas;
+  private Set<String> publishedWalEpochs = Set.of();
+
   final Counter committedHandoffs;
   final Counter abortedHandoffs;
   final Counter fencedBrokers;
@@ -88,6 +93,17 @@ public final class SupervisorMetrics {
         "wals_without_standby",
         "WALs whose volume is attached to no other running broker",
         status -> status.wals().stream().filter(wal -> wal.standbyBrokerIds().isEmpty()).count());
+    missingReplicas =
+        Gauge.builder()
+            .name("tidelog_controller_wal_missing_replicas")
+            .help("Replicas that a WAL lacks, for each WAL that lacks any")
+            .labelNames("wal_epoch")
+            .register(registry);
+    addGauge(
+        registry,
+        "under_replicated_wals",
+        "WALs with fewer working replicas than wal.replicas",
+        status -> status.listUnderReplicatedWals().size());
     committedHandoffs =
         addCounter(registry, "committed_handoffs", "Partitions that changed their owner");
     abortedHandoffs =
@@ -112,10 +128,25 @@ public final class SupervisorMetrics {
 
   void publishStatus(ClusterStatus status) {
     gauges.forEach(entry -> entry.gauge().set((double) entry.getValue().applyAsLong(status)));
+    publishMissingReplicas(status.listUnderReplicatedWals());
+  }
+
+  private void publishMissingReplicas(List<ClusterStatus.WalStatus> wals) {
+    Set<String> walEpochs = new HashSet<>();
+    for (ClusterStatus.WalStatus wal : wals) {
+      String walEpoch = String.valueOf(wal.wal().walEpoch());
+      walEpochs.add(walEpoch);
+      missingReplicas.labelValues(walEpoch).set(wal.missingReplicaCount());
+    }
+    publishedWalEpochs.stream()
+        .filter(walEpoch -> !walEpochs.contains(walEpoch))
+        .forEach(missingReplicas::remove);
+    publishedWalEpochs = walEpochs;
   }
 
   void clearStatus() {
     gauges.forEach(entry -> entry.gauge().set(0));
+    publishMissingReplicas(List.of());
   }
 
   void recordEvent(ClusterStatus.Event event) {

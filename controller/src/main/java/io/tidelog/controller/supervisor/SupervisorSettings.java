@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
@@ -14,6 +15,13 @@ public final class SupervisorSettings {
           64L << 20,
           1L << 40,
           "The size of each new WAL and of its volume. It bounds a broker's backlog. It also bounds a batch, to about 3/16 of it and at most 64 MiB, even if max.message.bytes is higher.");
+  public static final Setting<Integer> WAL_REPLICAS =
+      Setting.ofInt(
+          "wal.replicas",
+          1,
+          0,
+          3,
+          "The number of volumes of each new WAL. They are on distinct volume services, and in distinct zones if there are three. A majority confirms each write. 0 selects 3 with three or more volume services, and otherwise 1. Each replica adds the WAL's disk use and traffic once.");
   public static final Setting<Integer> STANDBY_COUNT =
       Setting.ofInt(
           "volume.standby.count",
@@ -129,6 +137,7 @@ public final class SupervisorSettings {
   static void validateSettings(Settings settings) {
     List.of(
             WAL_CAPACITY_BYTES,
+            WAL_REPLICAS,
             STANDBY_COUNT,
             SPARE_COUNT,
             ATTACH_TIMEOUT_MS,
@@ -144,6 +153,14 @@ public final class SupervisorSettings {
             AUTOSCALE_CPU_PERCENT,
             AUTOSCALE_DOWN_DELAY_MS)
         .forEach(settings::getValue);
+    int replicaCount = settings.getValue(WAL_REPLICAS);
+    if (replicaCount > 1
+        && !(settings.getValue(VolumeSettings.BACKEND).equals("service")
+            && settings.getValue(VolumeSettings.SERVICE_ADDRESSES).size() >= replicaCount)) {
+      throw new ConfigurationException(
+          "wal.replicas=%d needs volume.backend=service and as many entries in volume.service.addresses"
+              .formatted(replicaCount));
+    }
     int minBrokerCount = settings.getValue(AUTOSCALE_MIN_BROKERS);
     int maxBrokerCount = settings.getValue(AUTOSCALE_MAX_BROKERS);
     if (minBrokerCount > maxBrokerCount) {

@@ -109,6 +109,7 @@ final class TakeoverPlanner {
     List<Wal> targetWals =
         context.getFleet().getWals().stream()
             .filter(wal -> wal.phase() == Wal.Phase.OPEN && detector.isHolderResponsive(wal))
+            .filter(wal -> context.getFleet().findSuccessor(wal) == null)
             .toList();
     Load unit = loads.computeUnit(Math.max(1, targetWals.size()));
     List<WalLoad> targets = capacities.createTargets(targetWals);

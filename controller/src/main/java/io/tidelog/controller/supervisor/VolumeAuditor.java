@@ -4,6 +4,9 @@ import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Volume.Attachment;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import io.tidelog.metadata.state.FleetTable;
@@ -30,7 +33,10 @@ final class VolumeAuditor {
   private static final long INTERVAL_MS = 2_000;
   private static final int RECENT_AUDIT_COUNT = 6;
 
-  /** Missing and leaked volumes are not urgent, and are handled once in this many listings. */
+  /**
+   * Leaked volumes and missing unreplicated spares are not urgent, and are handled once in this
+   * many listings.
+   */
   private static final int LISTINGS_PER_CLEANUP = 15;
 
   private final LeaderContext context;
@@ -79,18 +85,39 @@ final class VolumeAuditor {
       VolumeDescription description = descriptionsById.get(volumeId);
       if (description != null) {
         repairAttachments(volume, description.attachedHostIds());
-      } else if (cleanupDue && volumeId != null && volume.phase() == Volume.Phase.SPARE) {
-        releaseIfMissing(volume.volumeNumber(), volumeId);
+      } else if (volumeId != null && (cleanupDue || isExpectedReplica(volume))) {
+        Wal wal = context.getFleet().findVolumeWal(volume);
+        if (volume.phase() == Volume.Phase.SPARE) {
+          submitIfMissing(volumeId, new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
+        } else if (wal != null
+            && wal.phase() != Wal.Phase.REVOKED
+            && wal.getVolumeIds().size() > 1
+            && wal.listIntactVolumeIds().contains(volumeId)) {
+          submitIfMissing(
+              volumeId, new BrokerCommand.DropWalReplicas(wal.walEpoch(), Set.of(volumeId)));
+        }
       }
     }
   }
 
-  private void releaseIfMissing(long volumeNumber, String volumeId) {
+  /**
+   * Returns whether {@code volume} is a replica that existed before its service answered the
+   * listing.
+   */
+  private boolean isExpectedReplica(Volume volume) {
+    Volume earlier = recentStates.getLast().get(volume.volumeNumber());
+    return volume.location() != null
+        && earlier != null
+        && earlier.volumeId() != null
+        && manager.getAvailabilityByServiceId().getOrDefault(volume.location().serviceId(), false);
+  }
+
+  private void submitIfMissing(String volumeId, Command command) {
     context.onCompletion(
         manager.hasVolume(volumeId),
         exists -> {
           if (!exists) {
-            context.submitCommand(new SupervisorCommand.ReleaseVolume(volumeNumber));
+            context.submitCommand(command);
           }
         },
         error -> LOG.debug("Cannot find volumeId={}: {}", volumeId, error.toString()));

@@ -14,6 +14,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class VolumeDriver {
   private static final Logger LOG = LoggerFactory.getLogger(VolumeDriver.class);
   private static final int MAX_CALLS_PER_TICK = 32;
   private static final long RETRY_DELAY_MS = 1_000;
+  private static final long WARNING_INTERVAL_MS = 30_000;
   private static final long MAX_REPEAT_INTERVAL_MS = 60_000;
 
   /** How long a host that has reached its attachment limit is not chosen as a standby. */
@@ -81,16 +83,24 @@ final class VolumeDriver {
   private final LeaderContext context;
   private final VolumeManager manager;
   private final SlowVolumeServices slowServices;
+  private final WalReplacer replacer;
   private final long attachTimeoutMs;
 
   private final Map<CallKey, Operation> operations = new HashMap<>();
   private final Map<String, Long> rejectionTimeMsByHostId = new HashMap<>();
 
+  private final Map<Action, Integer> failureCountByAction = new EnumMap<>(Action.class);
+  private final Map<Action, Long> nextWarningTimeMsByAction = new EnumMap<>(Action.class);
   private int callsPerTick = MAX_CALLS_PER_TICK;
   private int remainingCallCount = MAX_CALLS_PER_TICK;
   private long optionalAttachTimeMs = Long.MIN_VALUE;
 
-  VolumeDriver(LeaderContext context, VolumeManager manager, SlowVolumeServices slowServices) {
+  VolumeDriver(
+      LeaderContext context,
+      VolumeManager manager,
+      SlowVolumeServices slowServices,
+      WalReplacer replacer) {
+    this.replacer = replacer;
     this.context = context;
     this.manager = manager;
     this.slowServices = slowServices;
@@ -124,9 +134,7 @@ final class VolumeDriver {
   /** Returns whether the attachment has been in progress for more than volume.attach.timeout.ms. */
   boolean isAttachmentOverdue(Volume volume, String hostId) {
     Operation operation = operations.get(new CallKey(Action.ATTACH, volume.volumeNumber(), hostId));
-    return operation != null
-        && operation.callCount > 0
-        && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
+    return operation != null && isOverdue(operation);
   }
 
   /**
@@ -140,11 +148,26 @@ final class VolumeDriver {
         && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
   }
 
+  /** Returns whether the creation has failed, or it or the attachment to the writer is overdue. */
+  boolean isProvisioningDelayed(Volume volume) {
+    Operation creation =
+        operations.get(new CallKey(Action.CREATE, volume.volumeNumber(), volume.writerHostId()));
+    return (creation != null && (creation.failed || isOverdue(creation)))
+        || isAttachmentOverdue(volume, volume.writerHostId());
+  }
+
+  private boolean isOverdue(Operation operation) {
+    return operation.callCount > 0 && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
+  }
+
   boolean hasRejectedAttachment(String hostId) {
     return rejectionTimeMsByHostId.containsKey(hostId);
   }
 
   private boolean isDeferred(Call call) {
+    if (call.priority() == Priority.CLEANUP) {
+      return slowServices.isUnavailable(call.volume());
+    }
     return (call.priority() == Priority.SECOND_STANDBY || call.priority() == Priority.SPARE)
         && call.key().action() == Action.ATTACH
         && context.getTimeMs() < optionalAttachTimeMs;
@@ -192,8 +215,7 @@ final class VolumeDriver {
         && brokers.stream()
             .noneMatch(
                 broker ->
-                    broker.hostId().equals(volume.writerHostId())
-                        && !context.getFleet().hasWritableWal(broker.brokerId()))) {
+                    broker.hostId().equals(volume.writerHostId()) && replacer.needsWal(broker))) {
       return Priority.SPARE;
     }
     return standbyRank == 0 ? Priority.REQUIRED : Priority.SECOND_STANDBY;
@@ -234,7 +256,9 @@ final class VolumeDriver {
               .createVolume(
                   getClientTokenPrefix(context.getFleet()) + volumeNumber,
                   volume.capacityBytes(),
-                  getPlacement(hostId))
+                  volume.location() == null
+                      ? getPlacement(hostId)
+                      : VolumePlacement.requireService(hostId, volume.location().serviceId()))
               .thenApply(id -> new SupervisorCommand.RecordVolumeId(volumeNumber, id));
       case ATTACH ->
           manager
@@ -287,12 +311,7 @@ final class VolumeDriver {
       return;
     }
     CallKey key = call.key();
-    LOG.warn(
-        "{} of volumeNumber={} for hostId={} failed: {}",
-        key.action(),
-        key.volumeNumber(),
-        key.hostId(),
-        error.toString());
+    logFailure(key, error);
     context.metrics.volumeCallFailures.inc();
     operation.nextCallTimeMs = Math.min(operation.nextCallTimeMs, nowMs + RETRY_DELAY_MS);
     operation.failed |= !VolumeException.hasKind(error, Kind.REJECTED);
@@ -308,6 +327,23 @@ final class VolumeDriver {
             new UpdateAttachment(
                 key.volumeNumber(), key.hostId(), Attachment.ATTACHING, Attachment.DETACHING));
       }
+    }
+  }
+
+  /** Logs one failure of each action per WARNING_INTERVAL_MS. */
+  private void logFailure(CallKey key, Throwable error) {
+    long nowMs = context.getTimeMs();
+    int failureCount = failureCountByAction.merge(key.action(), 1, Integer::sum);
+    if (nowMs >= nextWarningTimeMsByAction.getOrDefault(key.action(), Long.MIN_VALUE)) {
+      nextWarningTimeMsByAction.put(key.action(), nowMs + WARNING_INTERVAL_MS);
+      failureCountByAction.remove(key.action());
+      LOG.warn(
+          "{} of volumeNumber={} for hostId={} failed (failureCount={} since the last warning): {}",
+          key.action(),
+          key.volumeNumber(),
+          key.hostId(),
+          failureCount,
+          error.toString());
     }
   }
 }

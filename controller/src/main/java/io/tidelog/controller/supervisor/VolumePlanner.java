@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Volume.Attachment;
@@ -7,14 +9,17 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import io.tidelog.metadata.state.FleetTable;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,10 @@ final class VolumePlanner {
   private final FailureDetector detector;
   private final VolumeDriver driver;
   private final StandbyZones zones;
+  private final SlowVolumeServices services;
+  private final ReplicaPlacement placement;
+  private final ReplicaSpares replicaSpares;
+  private final WalReplacer replacer;
   private final long capacityBytes;
   private final int standbyCount;
   private final int spareCount;
@@ -58,8 +67,19 @@ final class VolumePlanner {
   private final Map<Long, String> addedHostIdByVolumeNumber = new HashMap<>();
 
   VolumePlanner(
-      LeaderContext context, FailureDetector detector, VolumeDriver driver, StandbyZones zones) {
+      LeaderContext context,
+      FailureDetector detector,
+      VolumeDriver driver,
+      StandbyZones zones,
+      SlowVolumeServices services,
+      ReplicaPlacement placement,
+      ReplicaSpares replicaSpares,
+      WalReplacer replacer) {
     this.zones = zones;
+    this.services = services;
+    this.placement = placement;
+    this.replicaSpares = replicaSpares;
+    this.replacer = replacer;
     this.context = context;
     this.detector = detector;
     this.driver = driver;
@@ -78,24 +98,37 @@ final class VolumePlanner {
   /** A FENCED broker keeps its spare, so that a cluster that restarts needs no cloud call. */
   private void reconcileSpares() {
     FleetTable fleet = context.getFleet();
-    Map<String, Volume> spareByHostId = new HashMap<>();
+    List<Broker> brokers = new ArrayList<>();
     int rank = 0;
     for (Broker broker : fleet.getBrokers()) {
       boolean active = broker.phase() == Broker.Phase.ACTIVE;
       if ((active || broker.phase() == Broker.Phase.FENCED)
-          && (rank++ < spareCount || (active && !fleet.hasWritableWal(broker.brokerId())))) {
-        Volume spare = fleet.findSpareVolume(broker.hostId());
-        if (spare != null) {
-          spareByHostId.put(broker.hostId(), spare);
-          if (driver.hasRejectedAttachment(broker.hostId())
-              && driver.isAttachmentOverdue(spare, broker.hostId())) {
-            detachOneStandby(broker.hostId());
-          }
+          && (rank++ < spareCount || (active && replacer.needsWal(broker)))) {
+        brokers.add(broker);
+      }
+    }
+    if (placement.isReplicated()) {
+      replicaSpares.reconcileSpares(brokers, detector::isResponsive);
+    } else {
+      reconcileUnreplicatedSpares(brokers);
+    }
+  }
+
+  private void reconcileUnreplicatedSpares(List<Broker> brokers) {
+    FleetTable fleet = context.getFleet();
+    Map<String, Volume> spareByHostId = new HashMap<>();
+    for (Broker broker : brokers) {
+      Volume spare = fleet.findSpareVolume(broker.hostId());
+      if (spare != null) {
+        spareByHostId.put(broker.hostId(), spare);
+        if (driver.hasRejectedAttachment(broker.hostId())
+            && driver.isAttachmentOverdue(spare, broker.hostId())) {
+          detachOneStandby(broker.hostId());
         }
-        if (detector.isResponsive(broker) && (spare == null || needsSecondSpare(spare))) {
-          context.submitCommand(
-              new SupervisorCommand.RequestVolume(broker.hostId(), capacityBytes, spare != null));
-        }
+      }
+      if (detector.isResponsive(broker) && (spare == null || needsSecondSpare(spare))) {
+        context.submitCommand(
+            new SupervisorCommand.RequestVolume(broker.hostId(), capacityBytes, spare != null));
       }
     }
     for (Volume volume : fleet.getVolumes()) {
@@ -135,7 +168,7 @@ final class VolumePlanner {
                     && !fleet.getHolder(wal).hostId().equals(hostId))
         .filter(wal -> wal.isWritable() || awaitsOnlyUpload(wal))
         .sorted(Comparator.comparing(Wal::isWritable))
-        .map(fleet::getVolume)
+        .map(this::selectReferenceVolume)
         .filter(volume -> volume.isAttached(hostId))
         .findFirst()
         .ifPresent(
@@ -159,19 +192,12 @@ final class VolumePlanner {
     if (wals.isEmpty()) {
       return;
     }
-    Map<String, Integer> retainedCounts = new HashMap<>();
-    for (Volume volume : fleet.getVolumes()) {
-      volume
-          .attachments()
-          .forEach(
-              (hostId, attachment) -> {
-                if (volume.phase() != Volume.Phase.RELEASED && attachment != Attachment.DETACHING) {
-                  retainedCounts.merge(hostId, 1, Integer::sum);
-                }
-              });
-    }
+    Map<String, Integer> retainedCounts =
+        countAttachments(
+            (volume, attachment) ->
+                volume.phase() != Volume.Phase.RELEASED && attachment != Attachment.DETACHING);
     for (Wal wal : wals) {
-      Volume volume = fleet.getVolume(wal);
+      Volume volume = selectReferenceVolume(wal);
       for (String hostId : volume.attachments().keySet()) {
         if (volume.isAttached(hostId)
             && !hostId.equals(fleet.getHolder(wal).hostId())
@@ -196,19 +222,101 @@ final class VolumePlanner {
     for (Wal wal : fleet.getWals()) {
       if (!wal.isLost()) {
         Broker holder = fleet.findBroker(wal.holderBrokerId());
-        reconcileAttachments(
-            fleet.getVolume(wal),
-            holder == null ? null : holder.hostId(),
-            activeHostIds,
-            awaitsOnlyUpload(wal));
+        String holderHostId = holder == null ? null : holder.hostId();
+        Volume reference = selectReferenceVolume(wal);
+        reconcileAttachments(reference, holderHostId, activeHostIds, awaitsOnlyUpload(wal));
+        copyAttachments(reference, fleet.getWalVolumes(wal), holderHostId);
       }
     }
     for (Volume volume : fleet.getVolumes()) {
-      if (volume.phase() == Volume.Phase.SPARE
-          && volume.equals(fleet.findSpareVolume(volume.writerHostId()))) {
-        reconcileAttachments(volume, volume.writerHostId(), activeHostIds, false);
+      if (volume.phase() != Volume.Phase.SPARE) {
+        continue;
+      }
+      String hostId = volume.writerHostId();
+      List<Volume> spares =
+          placement.isReplicated()
+              ? fleet.getSpareVolumes(hostId)
+              : List.of(requireNonNull(fleet.findSpareVolume(hostId)));
+      if (volume.equals(spares.getFirst())) {
+        reconcileAttachments(volume, hostId, activeHostIds, false);
+        copyAttachments(volume, spares, hostId);
       }
     }
+  }
+
+  /** Returns the replica for which the standbys are chosen: the first that works. */
+  private Volume selectReferenceVolume(Wal wal) {
+    List<String> workingIds = services.listWorkingVolumeIds(wal);
+    return context
+        .getFleet()
+        .getWalVolumes(wal)
+        .get(workingIds.isEmpty() ? 0 : wal.getVolumeIds().indexOf(workingIds.getFirst()));
+  }
+
+  /**
+   * Attaches all {@code replicas} to the holder and to the hosts of {@code reference}, and to no
+   * others.
+   */
+  private void copyAttachments(
+      Volume reference, List<Volume> replicas, @Nullable String holderHostId) {
+    if (replicas.size() == 1) {
+      return;
+    }
+    Set<String> hostIds = new TreeSet<>(reference.attachments().keySet());
+    hostIds.removeIf(hostId -> reference.attachments().get(hostId) == Attachment.DETACHING);
+    if (holderHostId != null) {
+      hostIds.add(holderHostId);
+    }
+    for (Volume replica : replicas) {
+      long volumeNumber = replica.volumeNumber();
+      for (String hostId : hostIds) {
+        if (!replica.attachments().containsKey(hostId) && !driver.hasRejectedAttachment(hostId)) {
+          context.submitCommand(
+              new UpdateAttachment(volumeNumber, hostId, null, Attachment.ATTACHING));
+        }
+      }
+      replica
+          .attachments()
+          .forEach(
+              (hostId, attachment) -> {
+                if (!hostIds.contains(hostId) && attachment != Attachment.DETACHING) {
+                  context.submitCommand(
+                      new UpdateAttachment(volumeNumber, hostId, attachment, Attachment.DETACHING));
+                }
+              });
+    }
+  }
+
+  /**
+   * Counts by host. Each volume service has its own limit, so only the replicas on a host's most
+   * used service count.
+   */
+  private Map<String, Integer> countAttachments(BiPredicate<Volume, Attachment> filter) {
+    Map<String, Integer> counts = new HashMap<>();
+    Map<String, Map<Volume.Location, Integer>> replicaCounts = new HashMap<>();
+    for (Volume volume : context.getFleet().getVolumes()) {
+      Volume.Location location = volume.location();
+      if (location != null && services.isServiceUnavailable(location.serviceId())) {
+        continue;
+      }
+      volume
+          .attachments()
+          .forEach(
+              (hostId, attachment) -> {
+                int count = filter.test(volume, attachment) ? 1 : 0;
+                if (location == null) {
+                  counts.merge(hostId, count, Integer::sum);
+                } else {
+                  replicaCounts
+                      .computeIfAbsent(hostId, _ -> new HashMap<>())
+                      .merge(location, count, Integer::sum);
+                }
+              });
+    }
+    replicaCounts.forEach(
+        (hostId, countByLocation) ->
+            counts.merge(hostId, Collections.max(countByLocation.values()), Integer::sum));
+    return counts;
   }
 
   /**
@@ -297,11 +405,9 @@ final class VolumePlanner {
    * removes after the writer ranks equally, so that every broker can follow a WAL.
    */
   private @Nullable String chooseStandbyHost(Volume volume, int maxAttachmentCount) {
-    Map<String, Integer> attachmentCounts = new HashMap<>();
-    Stream.concat(
-            addedHostIdByVolumeNumber.values().stream(),
-            context.getFleet().getVolumes().stream()
-                .flatMap(other -> other.attachments().keySet().stream()))
+    Map<String, Integer> attachmentCounts = countAttachments((_, _) -> true);
+    addedHostIdByVolumeNumber
+        .values()
         .forEach(hostId -> attachmentCounts.merge(hostId, 1, Integer::sum));
     List<Broker> brokers = zones.listCandidates(volume);
     Set<String> coveredZones = zones.listCoveredZones(volume);

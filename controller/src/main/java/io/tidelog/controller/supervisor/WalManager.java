@@ -1,14 +1,16 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand.AssignReplicatedWal;
 import io.tidelog.metadata.state.FleetTable;
 import io.tidelog.metadata.state.PartitionTable;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -27,6 +29,9 @@ final class WalManager {
   private final TakeoverPlanner takeovers;
   private final SlowVolumeServices slowServices;
   private final StallReports stalls;
+  private final ReplicaPlacement placement;
+  private final ReplicaSpares replicaSpares;
+  private final WalReplacer replacer;
   private final long capacityBytes;
   private final Map<Long, Long> attachTimeMsByVolumeNumber = new HashMap<>();
   private final Map<Long, Long> assignmentTimeMsByWalEpoch = new HashMap<>();
@@ -37,7 +42,13 @@ final class WalManager {
       LoadTracker loads,
       TakeoverPlanner takeovers,
       SlowVolumeServices slowServices,
-      StallReports stalls) {
+      StallReports stalls,
+      ReplicaPlacement placement,
+      ReplicaSpares replicaSpares,
+      WalReplacer replacer) {
+    this.placement = placement;
+    this.replicaSpares = replicaSpares;
+    this.replacer = replacer;
     this.stalls = stalls;
     this.loads = loads;
     this.takeovers = takeovers;
@@ -47,10 +58,15 @@ final class WalManager {
     capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
   }
 
-  /** Must be called for RetireWal with failed=true, which also ends the WAL of a drained broker. */
+  /**
+   * Must be called for RetireWal with failed=true, which also ends a replaced WAL and that of a
+   * drained broker.
+   */
   void onWalFailed(long walEpoch) {
     Wal wal = context.getFleet().findWal(walEpoch);
-    if (wal != null && context.getFleet().isHolderInPhase(wal, Broker.Phase.ACTIVE)) {
+    if (wal != null
+        && context.getFleet().isHolderInPhase(wal, Broker.Phase.ACTIVE)
+        && !context.getFleet().hasWritableWal(wal.holderBrokerId())) {
       slowServices.recordSlowWal(wal);
     }
   }
@@ -69,31 +85,74 @@ final class WalManager {
             new SupervisorCommand.CompleteDrain(broker.brokerId(), broker.brokerEpoch()));
       } else if (broker.phase() == Broker.Phase.ACTIVE
           && detector.isResponsive(broker)
-          && !broker.isEvacuated()
-          && !fleet.hasWritableWal(broker.brokerId())) {
-        Volume spare = fleet.findSpareVolume(broker.hostId());
-        if (spare != null
-            && spare.isAttached(broker.hostId())
-            && spare.capacityBytes() == capacityBytes
-            && !releasedVolumeNumbers.contains(spare.volumeNumber())
-            && !awaitsStandby(spare)
-            && !awaitsWarmUp(broker, spare)) {
-          context.submitCommand(
-              new SupervisorCommand.AssignWal(
-                  broker.brokerId(), broker.brokerEpoch(), spare.volumeNumber()));
+          && !broker.isEvacuated()) {
+        if (placement.isReplicated()) {
+          assignReplicatedWal(broker);
+        } else if (!fleet.hasWritableWal(broker.brokerId())) {
+          Volume spare = fleet.findSpareVolume(broker.hostId());
+          if (spare != null
+              && spare.isAttached(broker.hostId())
+              && spare.capacityBytes() == capacityBytes
+              && !releasedVolumeNumbers.contains(spare.volumeNumber())) {
+            assignWal(broker, List.of(spare), AssignReplicatedWal.NO_PREDECESSOR);
+          }
         }
       }
     }
   }
 
+  /** Waits for all selected spares except the delayed ones, whose replicas a successor adds. */
+  private void assignReplicatedWal(Broker broker) {
+    Wal predecessor = replacer.findReplaceableWal(broker);
+    if (predecessor == null && context.getFleet().hasWritableWal(broker.brokerId())) {
+      return;
+    }
+    List<Volume> spares =
+        replicaSpares.listSelectedSpares(broker.hostId()).stream()
+            .filter(spare -> !replicaSpares.isDelayed(spare))
+            .toList();
+    int minCount =
+        predecessor == null
+            ? ReplicaPlacement.MIN_REPLICA_COUNT
+            : placement.getMinSuccessorReplicaCount(predecessor);
+    if (spares.size() >= minCount && isAttached(spares, broker.hostId())) {
+      assignWal(
+          broker,
+          spares,
+          predecessor == null ? AssignReplicatedWal.NO_PREDECESSOR : predecessor.walEpoch());
+    }
+  }
+
+  private void assignWal(Broker broker, List<Volume> spares, long predecessorWalEpoch) {
+    if (awaitsStandby(spares) || awaitsWarmUp(broker, spares.getLast())) {
+      return;
+    }
+    List<Long> volumeNumbers = spares.stream().map(Volume::volumeNumber).toList();
+    context.submitCommand(
+        context.getFeatureLevel() >= FeatureLevel.REPLICATED_WAL
+            ? new AssignReplicatedWal(
+                broker.brokerId(), broker.brokerEpoch(), volumeNumbers, predecessorWalEpoch)
+            : new SupervisorCommand.AssignWal(
+                broker.brokerId(), broker.brokerEpoch(), volumeNumbers.getFirst()));
+  }
+
+  private static boolean isAttached(List<Volume> volumes, String hostId) {
+    return volumes.stream().allMatch(volume -> volume.isAttached(hostId));
+  }
+
   /**
-   * An OPEN WAL makes its broker ready and a target of moves, so its volume needs a standby first,
+   * An OPEN WAL makes its broker ready and a target of moves, so its volumes need a standby first,
    * unless the cluster has no partitions or they have no other WAL.
    */
-  private boolean awaitsStandby(Volume spare) {
-    return getWaitDurationMs(spare) < STANDBY_TIMEOUT_MS
-        && Collections.frequency(spare.attachments().values(), Volume.Attachment.ATTACHED) == 1
-        && spare.attachments().containsValue(Volume.Attachment.ATTACHING)
+  private boolean awaitsStandby(List<Volume> spares) {
+    Volume first = spares.getFirst();
+    return getWaitDurationMs(spares.getLast()) < STANDBY_TIMEOUT_MS
+        && first.attachments().keySet().stream()
+                .filter(hostId -> isAttached(spares, hostId))
+                .count()
+            == 1
+        && spares.stream()
+            .anyMatch(spare -> spare.attachments().containsValue(Volume.Attachment.ATTACHING))
         && canPartitionsWait();
   }
 
@@ -135,7 +194,7 @@ final class WalManager {
     // The leader alone may have lost the service, so an OPEN WAL also needs its writer's report.
     boolean unreachable =
         (wal.phase() == Wal.Phase.ASSIGNED || stalls.hasRecentReport(walEpoch))
-            && slowServices.isUnavailable(wal.volumeId());
+            && slowServices.listWorkingVolumeIds(wal).size() < wal.getWriteQuorum();
     if (timedOut || drained || unreachable) {
       context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
     }
@@ -147,6 +206,6 @@ final class WalManager {
     return fleet.getHostBrokers(broker.hostId()).stream()
             .noneMatch(other -> other.phase() == Broker.Phase.ACTIVE)
         && fleet.getWals().stream()
-            .anyMatch(wal -> !wal.isLost() && fleet.getVolume(wal).isAttached(broker.hostId()));
+            .anyMatch(wal -> !wal.isLost() && fleet.isQuorumAttached(wal, broker.hostId()));
   }
 }

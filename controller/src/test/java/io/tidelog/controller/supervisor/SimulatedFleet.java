@@ -106,8 +106,11 @@ final class SimulatedFleet {
     return zoneByBrokerId.apply(brokerId);
   }
 
-  /** Divides the volumes between two services, as RemoteVolumeManager does. */
+  /** Divides the volumes of a single node between two services, as RemoteVolumeManager does. */
   String getServiceId(String volumeId) {
+    if (volumes.getZoneByServiceId().size() > 1) {
+      return volumes.getServiceId(volumeId);
+    }
     return "service-"
         + state.getFleet().getVolumes().stream()
                 .filter(volume -> volumeId.equals(volume.volumeId()))

@@ -25,6 +25,10 @@ public record ClusterStatus(
     List<Volume> volumes,
     List<Event> events,
     List<String> warnings) {
+  public List<WalStatus> listUnderReplicatedWals() {
+    return wals.stream().filter(wal -> wal.missingReplicaCount() > 0).toList();
+  }
+
   /** A broker, the partitions of the WALs that it holds, and its last reported load. */
   public record BrokerStatus(
       Broker broker,
@@ -40,10 +44,25 @@ public record ClusterStatus(
    * A WAL.
    *
    * @param sealedPartitionCount partitions that it does not own but of which it has a sealed tail
-   * @param standbyBrokerIds running brokers, other than the holder, to which the volume is attached
+   * @param standbyBrokerIds running brokers, other than the holder, to which enough volumes are
+   *     attached
+   * @param missingReplicaCount by how many its working replicas in distinct failure domains fall
+   *     short of wal.replicas
+   * @param unavailableVolumeIds its volumes whose service does not answer the leader
    */
   public record WalStatus(
-      Wal wal, int partitionCount, int sealedPartitionCount, List<Integer> standbyBrokerIds) {}
+      Wal wal,
+      int partitionCount,
+      int sealedPartitionCount,
+      List<Integer> standbyBrokerIds,
+      int missingReplicaCount,
+      List<String> unavailableVolumeIds) {
+    /** Creates a status without the leader's observations. */
+    public WalStatus(
+        Wal wal, int partitionCount, int sealedPartitionCount, List<Integer> standbyBrokerIds) {
+      this(wal, partitionCount, sealedPartitionCount, standbyBrokerIds, 0, List.of());
+    }
+  }
 
   /** The cause of an ownership change. */
   public enum EventType {

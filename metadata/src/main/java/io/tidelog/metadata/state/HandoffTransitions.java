@@ -50,6 +50,7 @@ final class HandoffTransitions {
           && target.walEpoch() != source.walEpoch()
           && new CoordinatorCapacity(fleet, partitions).allowsMove(move)
           && (new Placement(tables).getFreeCount(target) > 0
+              || target.equals(fleet.findSuccessor(source))
               || tables.topics.isInternalPartition(move.partitionId()))) {
         int leaderEpoch = partitions.getRow(move.partitionId()).lastLeaderEpoch() + 1;
         setAttempt(partition, new Attempt(leaderEpoch, target.walEpoch()));

@@ -66,12 +66,19 @@ public final class Placement {
     return best;
   }
 
-  /** Returns how many partitions an OPEN WAL can take beyond those that it owns or is receiving. */
+  /**
+   * Returns how many partitions an OPEN WAL can take beyond those that it or its predecessor owns,
+   * and those that it is receiving.
+   */
   public int getFreeCount(Wal wal) {
+    int ownedCount = 0;
+    for (Wal writable : fleet.getWritableWals(wal.holderBrokerId())) {
+      ownedCount += partitions.getOwnedIds(writable.walEpoch()).size();
+    }
     return Math.max(
         0,
         fleet.getHolder(wal).getMaxPartitionCount()
-            - partitions.getOwnedIds(wal.walEpoch()).size()
+            - ownedCount
             - partitions.getIncomingIds(wal.walEpoch()).size());
   }
 

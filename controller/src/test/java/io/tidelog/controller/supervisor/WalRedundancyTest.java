@@ -1,0 +1,199 @@
+package io.tidelog.controller.supervisor;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.service.FakeVolumeNode;
+import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fleets in three zones that start with unreplicated WALs, and then activate the feature level. */
+class WalRedundancyTest {
+  @Test
+  void replacesEachWalOnItsOwnBrokerOnlyAfterTheUpgrade() {
+    SimulatedFleet fleet = createFleet(6, "a,b,c", 3);
+    List<Long> partitionIds = fleet.createTopic(600);
+    List<Integer> ownerIds = partitionIds.stream().map(fleet::getOwnerId).toList();
+    fleet.scheduler.runFor(30_000);
+    assertTrue(listWals(fleet).stream().allMatch(wal -> wal.replicas() == null));
+    assertEquals(List.of(), fleet.describeCluster().listUnderReplicatedWals());
+
+    finishUpgrade(fleet);
+
+    assertEquals(6, fleet.describeCluster().listUnderReplicatedWals().size());
+    awaitRedundancy(fleet);
+    assertEquals(ownerIds, partitionIds.stream().map(fleet::getOwnerId).toList());
+  }
+
+  @Test
+  void keepsOneReplicaIfConfigured() {
+    SimulatedFleet fleet = createFleet(3, "a,b,c", 1);
+    List<Long> walEpochs = listWalEpochs(fleet);
+    finishUpgrade(fleet);
+    fleet.scheduler.runFor(60_000);
+    assertEquals(walEpochs, listWalEpochs(fleet));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 20})
+  void replacesNoWalUntilAServiceReturnsAndThenAllWithinAMinute(int brokerCount) {
+    SimulatedFleet fleet = createReplicatedFleet(brokerCount, "a,b,c");
+    List<Long> walEpochs = listWalEpochs(fleet);
+    fleet.volumes.getNode(0).killProcess();
+    fleet.scheduler.runFor(40_000);
+    assertEquals(walEpochs, listWalEpochs(fleet));
+    assertEquals(brokerCount, fleet.describeCluster().listUnderReplicatedWals().size());
+
+    fleet.volumes.getNode(0).restartProcess(FakeVolumeNode.DiskImage.EMPTY);
+
+    long durationMs =
+        fleet.runUntil(() -> Collections.disjoint(walEpochs, listWalEpochs(fleet)))
+            + awaitRedundancy(fleet);
+    assertTrue(durationMs < 60_000, "durationMs=" + durationMs);
+    fleet.runUntil(
+        () ->
+            fleet.state.getFleet().getVolumes().stream()
+                .noneMatch(volume -> volume.phase() == Volume.Phase.RELEASED));
+  }
+
+  @Test
+  void replacesAFailedServiceOnlyByOneInAnUnusedZone() {
+    SimulatedFleet fleet = createReplicatedFleet(6, "a,a,b,c");
+    fleet.volumes.getNode(0).killProcess();
+    fleet.scheduler.runFor(3_000);
+    awaitRedundancy(fleet);
+    List<Long> walEpochs = listWalEpochs(fleet);
+
+    fleet.volumes.getNode(0).restartProcess();
+    fleet.volumes.getNode(3).killProcess();
+    fleet.scheduler.runFor(60_000);
+
+    assertEquals(walEpochs, listWalEpochs(fleet));
+  }
+
+  @Test
+  void assignsTwoReplicasWhileAServiceIsDownAndNeverOne() {
+    SimulatedFleet fleet = createReplicatedFleet(3, "a,b,c");
+    fleet.volumes.getNode(0).setPaused(true);
+    fleet.startBroker(3);
+    fleet.runUntil(fleet::isSettled);
+    assertEquals(2, fleet.getWal(3).getVolumeIds().size());
+
+    fleet.volumes.getNode(1).killProcess();
+    fleet.startBroker(4);
+    fleet.scheduler.runFor(60_000);
+    assertFalse(fleet.state.getFleet().hasWritableWal(4));
+
+    fleet.volumes.getNode(0).setPaused(false);
+    fleet.volumes.getNode(1).restartProcess();
+    awaitRedundancy(fleet);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void takesOverAZoneWithoutItsVolumeService(int zoneIndex) {
+    SimulatedFleet fleet = createReplicatedFleet(9, "a,b,c");
+    fleet.volumes.getNode(zoneIndex).setPaused(true);
+    IntStream.range(0, 3).forEach(index -> fleet.getBroker(3 * index + zoneIndex).paused = true);
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 1_700);
+  }
+
+  @Test
+  void backsOffWhileAServiceFailsTheWritesOfEachSuccessor() {
+    SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
+    Set<Long> walEpochs = new HashSet<>();
+    for (int second = 0; second < 600; second++) {
+      Wal wal = fleet.state.getFleet().findOpenWal(0);
+      walEpochs.add(wal.walEpoch());
+      fleet.applyCommand(new BrokerCommand.DropWalReplicas(wal.walEpoch(), Set.of(wal.volumeId())));
+      fleet.scheduler.runFor(1_000);
+    }
+    assertTrue(walEpochs.size() > 2 && walEpochs.size() <= 10, walEpochs.toString());
+  }
+
+  @Test
+  void aNewLeaderCompletesAReplacement() {
+    SimulatedFleet fleet = createFleet(3, "a,b,c", 3);
+    fleet.createTopic(3_000);
+    finishUpgrade(fleet);
+    fleet.runUntil(() -> fleet.committedMoveCount > 0);
+    fleet.replaceLeader();
+    awaitRedundancy(fleet);
+    assertEquals(3_000, fleet.committedMoveCount);
+  }
+
+  /** Returns the duration, throughout which each partition must have an OPEN WAL. */
+  @CanIgnoreReturnValue
+  private static long awaitRedundancy(SimulatedFleet fleet) {
+    long durationMs =
+        fleet.runUntil(
+            () -> {
+              assertTrue(fleet.isAvailable());
+              return fleet.isSettled()
+                  && fleet.describeCluster().listUnderReplicatedWals().isEmpty();
+            });
+    for (Wal wal : listWals(fleet)) {
+      assertEquals(
+          List.of("a", "b", "c"),
+          wal.getVolumeIds().stream()
+              .map(fleet::getServiceId)
+              .map(fleet.volumes.getZoneByServiceId()::get)
+              .sorted()
+              .toList());
+    }
+    return durationMs;
+  }
+
+  private static Collection<Wal> listWals(SimulatedFleet fleet) {
+    return fleet.state.getFleet().getWals();
+  }
+
+  private static List<Long> listWalEpochs(SimulatedFleet fleet) {
+    return listWals(fleet).stream().map(Wal::walEpoch).toList();
+  }
+
+  private static void finishUpgrade(SimulatedFleet fleet) {
+    fleet.applyCommand(
+        new TopicCommand.UpdateEntries(
+            ActiveFeatureLevel.createEntry(FeatureLevel.REPLICATED_WAL), List.of()));
+  }
+
+  private static SimulatedFleet createReplicatedFleet(int brokerCount, String serviceZones) {
+    SimulatedFleet fleet = createFleet(brokerCount, serviceZones, 3);
+    finishUpgrade(fleet);
+    awaitRedundancy(fleet);
+    fleet.createTopic(50 * brokerCount);
+    return fleet;
+  }
+
+  private static SimulatedFleet createFleet(
+      int brokerCount, String serviceZones, int replicaCount) {
+    Map<String, String> settings =
+        Map.of(
+            FakeVolumeService.NODE_COUNT_KEY,
+            String.valueOf(serviceZones.split(",").length),
+            "volume.service.zones",
+            serviceZones,
+            "wal.replicas",
+            String.valueOf(replicaCount));
+    return new SimulatedFleet(
+        1, brokerCount, settings, 10_000, id -> List.of("a", "b", "c").get(id % 3), false);
+  }
+}
