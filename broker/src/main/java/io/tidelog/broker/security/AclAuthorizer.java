@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -93,17 +94,16 @@ class AclAuthorizer implements Authorizer {
   /** Kafka's {@link #authorizeByResourceType} converts every ACL, so it gets only the client's. */
   boolean isAllowedOnAnyResource(
       AuthorizableRequestContext context, AclOperation operation, ResourceType type) {
-    String principal = context.principal().toString();
-    List<Acl> ownAcls =
-        currentAcls.get().listAll().stream()
-            .filter(
-                acl -> acl.principal().equals(principal) || acl.principal().equals(ANY_PRINCIPAL))
-            .toList();
+    AclSet acls = currentAcls.get();
     var filtered =
-        new AclAuthorizer(currentAcls, superUsers, allowsWithoutAcl) {
+        new AclAuthorizer(() -> acls, superUsers, allowsWithoutAcl) {
           @Override
           public Iterable<AclBinding> acls(AclBindingFilter filter) {
-            return ownAcls.stream().map(AclFinder::toBinding).filter(filter::matches).toList();
+            return Stream.of(context.principal().toString(), ANY_PRINCIPAL)
+                .flatMap(principal -> acls.findAclsOfPrincipal(principal).stream())
+                .map(AclFinder::toBinding)
+                .filter(filter::matches)
+                .toList();
           }
         };
     return filtered.authorizeByResourceType(context, operation, type)

@@ -4,8 +4,6 @@ import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.AclSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -31,7 +29,6 @@ final class AclFinder {
   }
 
   private final AclSet acls;
-  private @Nullable Map<String, List<Acl>> aclsByPrincipal;
   private long comparisonCount;
 
   AclFinder(AclSet acls) {
@@ -98,12 +95,6 @@ final class AclFinder {
           .flatMap(pattern -> pattern.findAcls(acls, principal).stream())
           .toList();
     }
-    if (principal == null) {
-      return acls.listAll();
-    }
-    if (aclsByPrincipal == null) {
-      aclsByPrincipal = acls.listAll().stream().collect(Collectors.groupingBy(Acl::principal));
-    }
-    return aclsByPrincipal.getOrDefault(principal, List.of());
+    return principal == null ? acls.listAll() : acls.findAclsOfPrincipal(principal);
   }
 }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ public final class AclSet {
   private final Acl[] acls;
   private final long sizeBytes;
   private final Object generation = new Object();
+  private volatile @Nullable Map<String, List<Acl>> aclsByPrincipal;
 
   private AclSet(Acl[] acls, long sizeBytes) {
     this.acls = acls;
@@ -53,6 +56,18 @@ public final class AclSet {
     return startIndex == acls.length || compareToRange.applyAsInt(acls[startIndex]) > 0
         ? List.of()
         : listAll().subList(startIndex, findFirstIndex(acl -> compareToRange.applyAsInt(acl) > 0));
+  }
+
+  /** The first call builds an index of all ACLs, so it must not run on a network thread. */
+  public List<Acl> findAclsOfPrincipal(String principal) {
+    Map<String, List<Acl>> index = aclsByPrincipal;
+    if (index == null) {
+      index =
+          Arrays.stream(acls)
+              .collect(Collectors.groupingBy(Acl::principal, Collectors.toUnmodifiableList()));
+      aclsByPrincipal = index;
+    }
+    return index.getOrDefault(principal, List.of());
   }
 
   /** Returns the resource names of the given types with which {@code name} starts. */
