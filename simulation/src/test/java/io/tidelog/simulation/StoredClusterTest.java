@@ -219,21 +219,30 @@ class StoredClusterTest {
         StoredCluster.readFile(FIXTURE_DIRECTORY.resolve("0.1.0").resolve(DATA_FILE_NAME))
             .loadCluster();
     Partition stored = cluster.getState().getPartitions().getPartition(PartitionIds.of(1, 0));
-    Tail lostTail = sealed ? stored.tails().getFirst() : stored.tails().getLast();
-    assertEquals(sealed, lostTail.endOffset() != Tail.OPEN_END);
+    Tail lostTail = stored.tails().getLast();
     long startOffset = lostTail.startOffset();
+    cluster.getController().electLeader();
     List<Command> commands = new ArrayList<>();
-    for (Broker broker : cluster.getState().getFleet().getBrokers()) {
-      commands.add(new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch()));
+    if (sealed) {
+      // The takeover seals the tail, and cannot upload it.
+      cluster.getObjects().setFaultProbability(FakeObjectStore.Fault.LATE_PUT, 1);
+      startBrokers(cluster);
+      cluster.runUntil("the tail is sealed", () -> cluster.getState().getPartitions().getOwnedIds(lostTail.walEpoch()).isEmpty());
+    } else {
+      for (Broker broker : cluster.getState().getFleet().getBrokers()) {
+        commands.add(new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch()));
+      }
     }
     commands.add(new OperatorCommand.AbandonWal(lostTail.walEpoch()));
-    cluster.getController().electLeader();
     for (Command command : commands) {
       CommandResult applied =
           cluster.getScheduler().awaitResult(cluster.getOperator().submitCommand(command));
       assertEquals(CommandResult.Status.OK, applied.status(), applied::toString);
     }
-    startBrokers(cluster);
+    cluster.getObjects().setFaultProbability(FakeObjectStore.Fault.LATE_PUT, 0);
+    if (!sealed) {
+      startBrokers(cluster);
+    }
     cluster.runUntil(
         "the WAL is removed",
         () -> cluster.getState().getFleet().findWal(lostTail.walEpoch()) == null);
