@@ -25,3 +25,15 @@ Requiring two replays doubles every reset's cost, and fails at the second discar
 
 **Tests.** `AbandonWalTest.replaysACompactedTopicOnceAndStartsAfterALostBeginning` covers the seek to an offset.
 `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning` is expected to fail.
+
+## Two other designs, built and dropped
+
+Each ran `AbandonWalTest`, whose Java consumers have `auto.offset.reset=earliest`.
+
+| Design | Result |
+|---|---|
+| The range stays unreadable until an operator releases it. Only the refusal was built | The test had not ended after 9 minutes, and was stopped: a reset leads back to the same error. After a release, the crossing would be silent again |
+| After the rewind, the range returns `CORRUPT_MESSAGE` once, and is readable only if the next Fetch has the same position | `poll()` threw `KafkaException: Encountered corrupt message`. An application that exits on it gets a new connection, and starts again |
+
+Both stop every group with `earliest`, in order to warn a consumer that seeks to the beginning across a loss that an operator has confirmed.
+With three WAL replicas, a lost range now needs the loss of two of them.

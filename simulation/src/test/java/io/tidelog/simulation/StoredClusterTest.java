@@ -227,7 +227,9 @@ class StoredClusterTest {
       // The takeover seals the tail, and cannot upload it.
       cluster.getObjects().setFaultProbability(FakeObjectStore.Fault.LATE_PUT, 1);
       startBrokers(cluster);
-      cluster.runUntil("the tail is sealed", () -> cluster.getState().getPartitions().getOwnedIds(lostTail.walEpoch()).isEmpty());
+      cluster.runUntil(
+          "the tail is sealed",
+          () -> cluster.getState().getPartitions().getOwnedIds(lostTail.walEpoch()).isEmpty());
     } else {
       for (Broker broker : cluster.getState().getFleet().getBrokers()) {
         commands.add(new SupervisorCommand.FenceBroker(broker.brokerId(), broker.brokerEpoch()));
