@@ -91,7 +91,13 @@ public final class AbandonWalCommand implements Runnable {
       Runnable volumeCheck =
           forced
               ? () -> {}
-              : () -> requireMissingVolume(settings, wal, clusterId, cluster.volumes());
+              : () ->
+                  wal.getVolumeIds().stream()
+                      .filter(volumeId -> !wal.getLostVolumeIds().contains(volumeId))
+                      .forEach(
+                          volumeId ->
+                              requireMissingVolume(
+                                  settings, wal, volumeId, clusterId, cluster.volumes()));
       volumeCheck.run();
       if (!forced && hasRunningHolder) {
         throw new OperationException(
@@ -135,7 +141,7 @@ public final class AbandonWalCommand implements Runnable {
       System.out.printf(
           "WAL %d on volume %s is %s: %d partitions are offline, and %d more have data in it.%n",
           status.wal().walEpoch(),
-          status.wal().volumeId(),
+          String.join(", ", status.wal().getVolumeIds()),
           status.wal().phase(),
           status.partitionCount(),
           status.sealedPartitionCount());
@@ -214,22 +220,22 @@ public final class AbandonWalCommand implements Runnable {
   }
 
   private static void requireMissingVolume(
-      Settings settings, Wal wal, String clusterId, List<Volume> volumes) {
+      Settings settings, Wal wal, String missingId, String clusterId, List<Volume> volumes) {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     try (VolumeManager manager =
         VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
-      if (manager.hasVolume(wal.volumeId()).orTimeout(1, TimeUnit.MINUTES).join()) {
+      if (manager.hasVolume(missingId).orTimeout(1, TimeUnit.MINUTES).join()) {
         throw new OperationException(
             "Volume %s still exists, so WAL %d may be recovered. Add --force to delete both."
-                .formatted(wal.volumeId(), wal.walEpoch()));
+                .formatted(missingId, wal.walEpoch()));
       }
       // A wrong pool, region or address also reports that the volume does not exist.
-      String serviceId = manager.getServiceId(wal.volumeId());
+      String serviceId = manager.getServiceId(missingId);
       // A listing may omit new volumes, but only a listing has the mirror's.
       for (Volume volume : volumes) {
         String volumeId = volume.volumeId();
         if (volumeId != null
-            && !volumeId.equals(wal.volumeId())
+            && !volumeId.equals(missingId)
             && manager.getServiceId(volumeId).equals(serviceId)
             && manager.hasVolume(volumeId).orTimeout(1, TimeUnit.MINUTES).join()) {
           return;
@@ -242,12 +248,12 @@ public final class AbandonWalCommand implements Runnable {
                       && manager.getServiceId(volume.volumeId()).equals(serviceId))) {
         throw new OperationException(
             "The storage that lacks volume %s has no other volume of cluster %s either. Check the volume.* settings. If they are right, add --force."
-                .formatted(wal.volumeId(), clusterId));
+                .formatted(missingId, clusterId));
       }
     } catch (CompletionException e) {
       throw new OperationException(
           "Cannot verify that volume %s is lost (%s). Add --force to skip this check."
-              .formatted(wal.volumeId(), e.getMessage()));
+              .formatted(missingId, e.getMessage()));
     } finally {
       Transport.closeGroup(group);
     }
