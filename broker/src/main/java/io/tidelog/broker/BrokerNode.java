@@ -296,7 +296,8 @@ public final class BrokerNode implements Node {
         controlPlane.getCoordinatorState(),
         stateUsage.computeMeanPartitionBytes(),
         statistics.unloadedHolderEpochs(),
-        stateUsage.partitionCount());
+        stateUsage.partitionCount(),
+        listener.getHomeLoad());
   }
 
   private ViewFreshness getViewFreshness() {

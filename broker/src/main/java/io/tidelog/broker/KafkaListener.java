@@ -10,6 +10,7 @@ import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
 import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
+import io.tidelog.broker.forwarding.HomeService;
 import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.forwarding.RequestRouter;
 import io.tidelog.broker.limits.FairExecutor;
@@ -35,6 +36,7 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.HomeLoad;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,7 @@ public final class KafkaListener implements AutoCloseable {
   private final RequestRouter router;
   private final SocketServer server;
   private final FenceCheck fenceCheck;
+  private final HomeService homes;
 
   /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
   public KafkaListener(
@@ -96,7 +99,11 @@ public final class KafkaListener implements AutoCloseable {
         new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
     metadataHandler =
         new MetadataHandler(
-            log::getView, security.getAccessControl(), apis.getTopicCreator(), detector);
+            log::getView,
+            security.getAccessControl(),
+            apis.getTopicCreator(),
+            detector,
+            forwarder.getHomeSelector());
 
     var directory =
         new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
@@ -112,12 +119,24 @@ public final class KafkaListener implements AutoCloseable {
             traffic,
             pacer,
             clock);
-    endpoints.put(ApiKeys.PRODUCE, produceService.getEndpoint(security));
     var fetchService =
         new FetchService(
             settings, directory, fenceCheck, loops.getLoops(), this::getWorker, traffic, pacer);
     fetchService.registerMetrics(metrics);
-    endpoints.put(ApiKeys.FETCH, fetchService.getEndpoint(security));
+    homes =
+        new HomeService(
+            settings,
+            forwarder,
+            directory,
+            fenceCheck,
+            security,
+            fetchService.getEntryBudget(),
+            metrics);
+    homes.startSampling(server);
+    endpoints.put(
+        ApiKeys.PRODUCE, homes.wrapEndpoint(ApiKeys.PRODUCE, produceService.getEndpoint(security)));
+    endpoints.put(
+        ApiKeys.FETCH, homes.wrapEndpoint(ApiKeys.FETCH, fetchService.getEndpoint(security)));
 
     log.addListener(directory);
     log.addListener(detector);
@@ -162,6 +181,10 @@ public final class KafkaListener implements AutoCloseable {
 
   public SocketServer getServer() {
     return server;
+  }
+
+  public HomeLoad getHomeLoad() {
+    return homes.getLoad();
   }
 
   public int getPort() {

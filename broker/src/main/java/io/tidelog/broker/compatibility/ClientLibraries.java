@@ -16,6 +16,9 @@ final class ClientLibraries {
   /** The software names of the load generator and of the broker's warm-up. */
   private static final Set<String> OWN_CLIENT_NAMES = Set.of("tidelog-bench", "warm-up");
 
+  /** The connection of Tidelog's checkers, which sends each request to the broker of its choice. */
+  private static final String WIRE_CLIENT_ID = "wire-client";
+
   /** Captures librdkafka's major and minor version in "NAME VERSION". A wrapper may hide them. */
   private static final Pattern LIBRDKAFKA_VERSION =
       Pattern.compile(
@@ -33,7 +36,6 @@ final class ClientLibraries {
   private static final short BROD_FETCH_VERSION = 10;
   private static final short BROD_BEFORE_4_4_FETCH_VERSION = 7;
   private static final short PLATFORMATIC_LIST_GROUPS_VERSION = 5;
-  private static final short PLATFORMATIC_MIN_FETCH_VERSION = 16;
 
   /** 2.2 is the first release that compares racks (KIP-881). */
   private static final short LIBRDKAFKA_2_2_METADATA_VERSION = 9;
@@ -73,7 +75,9 @@ final class ClientLibraries {
   private ClientLibraries() {}
 
   static boolean isDefaultClientId(@Nullable String clientId) {
-    return SARAMA_NAME.equals(clientId) || LIBRDKAFKA_CLIENT_ID.equals(clientId);
+    return SARAMA_NAME.equals(clientId)
+        || LIBRDKAFKA_CLIENT_ID.equals(clientId)
+        || WIRE_CLIENT_ID.equals(clientId);
   }
 
   static EnumSet<ClientTrait> findConnectionTraits(ClientFingerprint client) {
@@ -100,6 +104,9 @@ final class ClientLibraries {
       if (client.nonIdempotentProduceVersion() == KAFKAJS_PRODUCE_VERSION) {
         traits.add(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY);
       }
+    }
+    if (client.defaultClientId().equals(WIRE_CLIENT_ID)) {
+      traits.add(ClientTrait.ROUTES_TO_OWNER);
     }
     if (!hasHandshake(client)) {
       traits.add(ClientTrait.MAY_PROBE_BROKER_VERSION);
@@ -131,12 +138,14 @@ final class ClientLibraries {
     boolean metadata = header.apiKey() == ApiKeys.METADATA;
     short version = header.apiVersion();
     return switch (trait) {
-      // KafkaJS may look for a coordinator on a connection that has carried no Metadata.
+      // KafkaJS may send these requests on a connection that has carried no Metadata.
       case NEEDS_HOME_ON_EVERY_LISTENER ->
           hasKafkaJsHandshake(client)
               && client.metadataVersion() < 0
               && client.defaultClientId().isEmpty()
-              && isRequest(header, ApiKeys.FIND_COORDINATOR, KAFKAJS_FIND_COORDINATOR_VERSION);
+              && (isRequest(header, ApiKeys.FIND_COORDINATOR, KAFKAJS_FIND_COORDINATOR_VERSION)
+                  || isRequest(header, ApiKeys.PRODUCE, KAFKAJS_PRODUCE_VERSION)
+                  || isRequest(header, ApiKeys.FETCH, KAFKAJS_FETCH_VERSION));
       case NEEDS_SHARED_REFRESH ->
           hasKafkaJsHandshake(client)
               && isRequest(header, ApiKeys.METADATA, KAFKAJS_METADATA_VERSION)
@@ -174,22 +183,6 @@ final class ClientLibraries {
               && !hasLogStartOffset;
       default -> false;
     };
-  }
-
-  /**
-   * A consumer of {@code @platformatic/kafka} sends no ApiVersions on its Fetch connections,
-   * repeats the topic for each partition, and sets the last fetched epoch.
-   */
-  static boolean needsFetchRedirect(
-      ClientFingerprint client,
-      short version,
-      boolean repeatedTopic,
-      int leaderEpoch,
-      int lastFetchedEpoch) {
-    return (repeatedTopic || lastFetchedEpoch >= 0)
-        && lastFetchedEpoch == leaderEpoch
-        && version >= PLATFORMATIC_MIN_FETCH_VERSION
-        && !hasHandshake(client);
   }
 
   private static boolean isRequest(RequestHeader header, ApiKeys apiKey, short version) {

@@ -62,16 +62,6 @@ public final class ClientProfile {
         fingerprint, trait, fetchVersion, hasLogStartOffset);
   }
 
-  /**
-   * Returns whether one partition of a Fetch request reveals a client that keeps its metadata after
-   * NOT_LEADER_OR_FOLLOWER. {@code repeatedTopic} means that the request lists its topic twice.
-   */
-  public boolean needsFetchRedirect(
-      short fetchVersion, boolean repeatedTopic, int leaderEpoch, int lastFetchedEpoch) {
-    return ClientLibraries.needsFetchRedirect(
-        fingerprint, fetchVersion, repeatedTopic, leaderEpoch, lastFetchedEpoch);
-  }
-
   /** Adds a valid ApiVersions request. */
   public ClientProfile withHandshake(short version, String softwareName, String softwareVersion) {
     return new ClientProfile(

@@ -27,7 +27,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps KafkaJS from dropping records when it retries a `send()`.
+/// Keeps KafkaJS from dropping records when it retries a `send()`, until `finish-upgrade` activates
+/// feature level 2 and it gets a home. A broker of 0.3.0 accepts no forwarded request.
 ///
 /// The retry partitions all records again, and then skips each broker object that has already
 /// answered that call. A new rack makes KafkaJS replace a broker's object, so every response to its
@@ -43,7 +44,9 @@ final class KafkaJsRacks {
   private static final int IPV6_GROUP_DIGIT_COUNT = 4;
 
   /** The host and the rack that one Metadata response reports for each broker. */
-  record NodeFormat(UnaryOperator<String> formatHost, Function<Broker, @Nullable String> getRack) {}
+  record NodeFormat(UnaryOperator<String> formatHost, Function<Broker, @Nullable String> getRack) {
+    static final NodeFormat UNCHANGED = new NodeFormat(host -> host, Broker::getRack);
+  }
 
   private KafkaJsRacks() {}
 
@@ -70,7 +73,7 @@ final class KafkaJsRacks {
   static NodeFormat selectFormat(
       ClientState client, RequestContext context, MetadataRequest request, ClusterView view) {
     if (!client.hasTrait(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY) || request.isAllTopics()) {
-      return new NodeFormat(host -> host, Broker::getRack);
+      return NodeFormat.UNCHANGED;
     }
     // A certificate for an IPv4 address does not match its IPv6 notation. With the real hosts,
     // racks change only in a move, because each change also disconnects the seed object.

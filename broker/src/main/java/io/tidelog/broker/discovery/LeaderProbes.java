@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 
 /**
  * Delays a Metadata response that would name a killed leader. franz-go refreshes as soon as its
- * connection is reset, which precedes the fence, and then not again for 5 s. Thread-safe.
+ * connection is reset, which precedes the fence, and then not again for 5 s. Sarama exhausts its
+ * retries before the fence. Thread-safe.
  */
 final class LeaderProbes {
   private static final int CONNECT_TIMEOUT_MS = 100;
@@ -57,8 +58,13 @@ final class LeaderProbes {
             .distinct()
             .map(view.brokers()::get)
             .filter(Objects::nonNull)
-            .map(leader -> scheduledProbes.computeIfAbsent(leader, this::scheduleProbe))
+            .map(this::probeBroker)
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** Completes once {@code broker} accepts a connection or has been fenced, or after a timeout. */
+  CompletableFuture<Void> probeBroker(Broker broker) {
+    return scheduledProbes.computeIfAbsent(broker, this::scheduleProbe);
   }
 
   private CompletableFuture<Void> scheduleProbe(Broker leader) {

@@ -1,10 +1,13 @@
 package io.tidelog.broker.discovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientState;
@@ -23,6 +26,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -74,12 +78,15 @@ public final class MetadataHandler implements EncodingHandler {
   private final TakeoverDelay takeoverDelay;
   private final LeaderProbes leaderProbes;
   private final UnresponsiveBrokerDetector detector;
+  private final HomeSelector homeSelector;
 
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
       ApiRegistry.AutomaticTopicCreator topicCreator,
-      UnresponsiveBrokerDetector detector) {
+      UnresponsiveBrokerDetector detector,
+      HomeSelector homeSelector) {
+    this.homeSelector = homeSelector;
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
@@ -102,15 +109,7 @@ public final class MetadataHandler implements EncodingHandler {
     Map<String, CompletableFuture<Errors>> creations = startCreations(request.context(), body);
     Supplier<CompletableFuture<ResponseBody>> encoder =
         () ->
-            KafkaJsRacks.awaitConcurrentCalls(client, request.context().header, body, topicLists)
-                .thenCompose(
-                    _ ->
-                        leaderProbes.probeLeaders(
-                            client.hasTrait(ClientTrait.REFRESHES_ONCE_AFTER_DISCONNECT)
-                                    && !body.isAllTopics()
-                                ? body.topics()
-                                : List.of()))
-                .thenCompose(_ -> awaitView(client))
+            awaitView(request, body)
                 .thenApplyAsync(
                     view -> createResponse(request, body, creations, client, view),
                     request.executor());
@@ -120,18 +119,45 @@ public final class MetadataHandler implements EncodingHandler {
             .thenComposeAsync(_ -> encoder.get(), request.executor());
   }
 
-  /**
-   * Completes with the view that the response shows. Java and librdkafka retry a partition without
-   * a leader, and need the response before the takeover has ended to leave a frozen broker.
-   */
-  private CompletableFuture<ClusterView> awaitView(ClientState client) {
-    if (!client.hasTrait(ClientTrait.RETRIES_WITHOUT_LEADER)) {
-      return takeoverDelay.awaitLeaders();
+  /** Completes with the view that the response shows. */
+  private CompletableFuture<ClusterView> awaitView(KafkaRequest request, MetadataRequest body) {
+    ClientState client = request.client();
+    ClusterView view = viewSupplier.get();
+    OptionalInt homeId = homeSelector.findHome(view, request);
+    if (homeId.isPresent()) {
+      // The home holds requests through a takeover, so only its own failure matters. KafkaJS
+      // retries
+      // for long enough, and would wait for one probe per topic.
+      return request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
+          ? CompletableFuture.completedFuture(view)
+          : leaderProbes
+              .probeBroker(requireNonNull(view.brokers().get(homeId.getAsInt())))
+              .thenCompose(_ -> awaitFailureProbes(client));
     }
+    return KafkaJsRacks.awaitConcurrentCalls(client, request.context().header, body, topicLists)
+        .thenCompose(
+            _ ->
+                leaderProbes.probeLeaders(
+                    client.hasTrait(ClientTrait.REFRESHES_ONCE_AFTER_DISCONNECT)
+                            && !body.isAllTopics()
+                        ? body.topics()
+                        : List.of()))
+        .thenCompose(
+            _ ->
+                client.hasTrait(ClientTrait.RETRIES_WITHOUT_LEADER)
+                    ? awaitFailureProbes(client)
+                    : takeoverDelay.awaitLeaders());
+  }
+
+  /**
+   * Completes with a view that may lack leaders. Java and librdkafka retry a partition without a
+   * leader, and need the response before the takeover has ended to leave a frozen broker.
+   */
+  private CompletableFuture<ClusterView> awaitFailureProbes(ClientState client) {
     ClusterView view = viewSupplier.get();
     CompletableFuture<Void> probes = detector.awaitProbes(view);
     return client.hasTrait(ClientTrait.REBOOTSTRAPS) && !probes.isDone()
-        ? probes.thenCompose(_ -> awaitView(client))
+        ? probes.thenCompose(_ -> awaitFailureProbes(client))
         : CompletableFuture.completedFuture(view);
   }
 
@@ -181,12 +207,18 @@ public final class MetadataHandler implements EncodingHandler {
       ClusterView view) {
     RequestContext context = request.context();
     short version = body.version();
+    int homeId = homeSelector.findHome(view, request).orElse(Broker.NO_BROKER);
+    boolean hasHome = homeId != Broker.NO_BROKER;
     var format =
         new TopicMetadataCache.Format(
             version,
             client.hasTrait(ClientTrait.REBOOTSTRAPS)
                 && takeoverWindow.isOpen(view, System.nanoTime()),
-            client.getProfile().hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE, context.header));
+            client.getProfile().hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE, context.header),
+            homeId,
+            hasHome
+                && (request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
+                    || takeoverWindow.isOpen(view, System.nanoTime())));
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(view);
     limitCacheSize(format);
@@ -195,7 +227,10 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
-    KafkaJsRacks.NodeFormat nodeFormat = KafkaJsRacks.selectFormat(client, context, body, view);
+    KafkaJsRacks.NodeFormat nodeFormat =
+        hasHome
+            ? KafkaJsRacks.NodeFormat.UNCHANGED
+            : KafkaJsRacks.selectFormat(client, context, body, view);
     List<Broker> frozenBrokers =
         FrozenBrokerListing.listBrokers(client, context.header, body, view, detector);
     boolean rebootstrap =

@@ -42,8 +42,22 @@ final class TopicMetadataCache {
    * positions, when the racks of a partition's replicas change. {@code spansZones} prevents that if
    * the replication factor is at least the number of zones. See
    * journal/bugs/drivers-1-librdkafka-group-client-rack-skips-records.md.
+   *
+   * @param homeId replaces every leader, unless it is {@link Broker#NO_BROKER}
+   * @param hidesOfflinePartitions whether the home also leads the partitions without an owner
    */
-  record Format(short version, boolean omitsOfflineEpochs, boolean spansZones) {}
+  record Format(
+      short version,
+      boolean omitsOfflineEpochs,
+      boolean spansZones,
+      int homeId,
+      boolean hidesOfflinePartitions) {
+    int getLeaderId(int ownerId) {
+      return homeId != Broker.NO_BROKER && (ownerId != Broker.NO_BROKER || hidesOfflinePartitions)
+          ? homeId
+          : ownerId;
+    }
+  }
 
   private record EncodedTopic(TopicView source, byte[] bytes) {}
 
@@ -200,7 +214,8 @@ final class TopicMetadataCache {
             .setTopicId(TopicLookup.toKafkaId(topic.topicId()));
     for (Partition partition : source.partitions()) {
       int leaderId =
-          snapshot.fleet.leadersByWal().getOrDefault(partition.walEpoch(), Broker.NO_BROKER);
+          format.getLeaderId(
+              snapshot.fleet.leadersByWal().getOrDefault(partition.walEpoch(), Broker.NO_BROKER));
       int index = PartitionIds.getPartitionIndex(partition.partitionId());
       ReportedReplicas.Replicas replicas = snapshot.replicas.getReplicas(leaderId, topic, index);
       message

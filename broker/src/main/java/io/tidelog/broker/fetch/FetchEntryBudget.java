@@ -9,9 +9,9 @@ import java.util.Map;
  * Bounds the heap memory of fetch sessions. A tenant may hold no more than remains free, so it
  * never takes the last of it from the others. Thread-safe.
  */
-final class FetchEntryBudget {
+public final class FetchEntryBudget {
   /** Sessions reserve entries in blocks, of which the first is free. */
-  static final int BLOCK_ENTRY_COUNT = 16;
+  public static final int BLOCK_ENTRY_COUNT = 16;
 
   private static final int ENTRY_SIZE_BYTES = 256;
 
@@ -26,7 +26,7 @@ final class FetchEntryBudget {
   }
 
   /** Throws {@link MalformedRequestException} if the tenant has its share. */
-  synchronized void reserveBlock(Object tenant) {
+  public synchronized void reserveBlock(Object tenant) {
     int blockCount = blockCountsByTenant.getOrDefault(tenant, 0);
     if (blockCount >= freeBlockCount) {
       throw new MalformedRequestException(
@@ -37,7 +37,7 @@ final class FetchEntryBudget {
     freeBlockCount--;
   }
 
-  synchronized void releaseBlock(Object tenant) {
+  public synchronized void releaseBlock(Object tenant) {
     blockCountsByTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
     freeBlockCount++;
   }

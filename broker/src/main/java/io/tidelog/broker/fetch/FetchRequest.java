@@ -34,9 +34,6 @@ final class FetchRequest {
   /** Whether the broker lacks evidence that it still owns its partitions. */
   boolean mayBeFenced;
 
-  /** Whether the client would keep its metadata after NOT_LEADER_OR_FOLLOWER. */
-  boolean needsRedirect;
-
   int sessionId;
   int sessionEpoch;
 

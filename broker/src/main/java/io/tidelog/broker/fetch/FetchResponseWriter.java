@@ -31,7 +31,6 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
 
   private static final int CURRENT_LEADER_TAG = 1;
   private static final int NO_READ_REPLICA = -1;
-  private static final int UNKNOWN_READ_REPLICA = Integer.MAX_VALUE;
   private static final int ENTRY_SIZE_BYTES = 64;
 
   /** Below this size, one more buffer in a gathering write costs more than the copy. */
@@ -116,14 +115,11 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   private void writeEntry(FetchEntry entry, ClientState client) {
-    // After an error, this client repeats the whole request at one broker until it gives up. A read
-    // replica that it does not know makes it refresh its metadata and regroup its partitions.
-    boolean redirected = request.needsRedirect && entry.error == Errors.NOT_LEADER_OR_FOLLOWER;
     ByteBuf buffer = writer.getBuffer();
     int errorIndex = buffer.writerIndex() + Integer.BYTES;
     buffer
         .writeInt(entry.partitionIndex)
-        .writeShort((redirected ? Errors.NONE : entry.error).code())
+        .writeShort(entry.error.code())
         .writeLong(entry.highWatermark)
         .writeLong(entry.lastStableOffset);
     if (request.version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION) {
@@ -131,7 +127,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     ReadResult coldResult = entry.coldResult;
     if (entry.recordBytes == 0) {
-      beginRecords(List.of(), redirected ? UNKNOWN_READ_REPLICA : NO_READ_REPLICA, 0);
+      beginRecords(List.of(), 0);
     } else if (coldResult == null) {
       writeHotRecords(entry, client);
     } else {
@@ -143,7 +139,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         sorter.addBatches(batches, 0, entry.recordBytes);
         aborted = sorter.listTransactions();
       }
-      beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
+      beginRecords(aborted, entry.recordBytes);
       if (needsReplacement(entry, client, aborted)) {
         var replacer = new AbortedBatchReplacer(aborted);
         int lengthIndex = buffer.writerIndex() - Integer.BYTES;
@@ -189,7 +185,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
                   sorter.addBatches(segment.getBuffer(), index, sizeBytes));
       aborted = sorter.listTransactions();
     }
-    beginRecords(aborted, NO_READ_REPLICA, entry.recordBytes);
+    beginRecords(aborted, entry.recordBytes);
     HotReader.BatchConsumer consumer = this;
     if (needsReplacement(entry, client, aborted)) {
       var replacer = new AbortedBatchReplacer(aborted);
@@ -202,7 +198,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       // The batches were evicted after the plan. The next request starts a cold read.
       entry.recordBytes = 0;
       writer.getBuffer().writerIndex(startIndex);
-      beginRecords(List.of(), NO_READ_REPLICA, 0);
+      beginRecords(List.of(), 0);
     }
   }
 
@@ -243,7 +239,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   /** Writes the fields up to the records. */
-  private void beginRecords(List<AbortedTransaction> aborted, int readReplicaId, int recordBytes) {
+  private void beginRecords(List<AbortedTransaction> aborted, int recordBytes) {
     writer.writeLength(request.readCommitted ? aborted.size() : -1);
     for (int index = 0; request.readCommitted && index < aborted.size(); index++) {
       writer
@@ -253,7 +249,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       writer.writeTaggedFieldCount(0);
     }
     if (request.version >= FetchRequest.FIRST_READ_REPLICA_VERSION) {
-      writer.getBuffer().writeInt(readReplicaId);
+      writer.getBuffer().writeInt(NO_READ_REPLICA);
     }
     writer.writeLength(recordBytes);
   }

@@ -65,6 +65,10 @@ public final class FetchService implements Log.Listener {
         .register(registry);
   }
 
+  public FetchEntryBudget getEntryBudget() {
+    return entryBudget;
+  }
+
   public ApiEndpoint getEndpoint(BrokerSecurity security) {
     return new ApiEndpoint(
         FetchRequest.MIN_VERSION,

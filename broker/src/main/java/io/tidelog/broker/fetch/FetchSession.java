@@ -237,16 +237,13 @@ final class FetchSession {
   private boolean readPartitions(FetchRequest request, WireReader reader) {
     boolean allKnown = true;
     int remainingCount = MAX_ENTRY_COUNT;
-    WireTopic previousTopic = null;
     for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
       WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
-      boolean repeatedTopic = topic.equals(previousTopic);
-      previousTopic = topic;
       for (int partitionCount = reader.readCount(remainingCount);
           partitionCount > 0;
           partitionCount--) {
         FetchEntry entry = findOrAddEntry(topic, reader.readInt());
-        readPosition(entry, request, repeatedTopic, reader);
+        readPosition(entry, request, reader);
         entry.fullRequestNumber = fullRequestNumber;
         entry.forgotten = false;
         entry.listedSinceCheck = true;
@@ -259,19 +256,12 @@ final class FetchSession {
     return allKnown;
   }
 
-  private void readPosition(
-      FetchEntry entry, FetchRequest request, boolean repeatedTopic, WireReader reader) {
+  private void readPosition(FetchEntry entry, FetchRequest request, WireReader reader) {
     short version = request.version;
     entry.expectedLeaderEpoch =
         version >= FetchRequest.FIRST_LEADER_EPOCH_VERSION ? reader.readInt() : NO_LEADER_EPOCH;
     entry.setFetchOffset(reader.readLong());
-    int lastFetchedEpoch = reader.isFlexible() ? reader.readInt() : NO_LEADER_EPOCH;
-    request.needsRedirect |=
-        connection
-            .getClient()
-            .getProfile()
-            .needsFetchRedirect(
-                version, repeatedTopic, entry.expectedLeaderEpoch, lastFetchedEpoch);
+    reader.skipBytes(reader.isFlexible() ? Integer.BYTES : 0); // The last fetched epoch.
     entry.requestHasLogStartOffset =
         version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION && reader.readLong() >= 0;
     entry.maxBytes = Math.max(0, reader.readInt());

@@ -46,14 +46,7 @@ final class ClientTunnels implements PeerTransport {
       int brokerId, ByteBuf request, long timeoutMs, boolean outlivesClient) {
     Tunnel tunnel = tunnelsByBrokerId.get(brokerId);
     if (tunnel == null || tunnel.isClosed()) {
-      Broker peer = forwarder.getView().brokers().get(brokerId);
-      if (peer == null || !peer.isRunning()) {
-        request.release();
-        return CompletableFuture.failedFuture(
-            new ForwardingException(
-                "brokerId=" + brokerId + " is not running", /* mayHaveExecuted= */ false));
-      }
-      tunnel = openTunnel(peer);
+      tunnel = openTunnel(brokerId);
     }
     return tunnel.sendRequest(request, timeoutMs, outlivesClient);
   }
@@ -66,17 +59,9 @@ final class ClientTunnels implements PeerTransport {
     }
   }
 
-  /** A frozen or unreachable broker does not close its end. */
   void closeTunnelsToFailedBrokers() {
-    Map<Integer, Broker> brokers = forwarder.getView().brokers();
-    for (Tunnel tunnel : List.copyOf(tunnelsByBrokerId.values())) {
-      Broker current = brokers.get(tunnel.getPeer().brokerId());
-      if (current == null
-          || current.brokerEpoch() != tunnel.getPeer().brokerEpoch()
-          || current.phase() == Broker.Phase.FENCED) {
-        tunnel.closeTunnel("it was fenced or removed");
-      }
-    }
+    List.copyOf(tunnelsByBrokerId.values())
+        .forEach(tunnel -> tunnel.closeIfPeerFailed(forwarder.getView()));
     tunnelsByBrokerId.values().removeIf(Tunnel::isClosed);
   }
 
@@ -85,9 +70,19 @@ final class ClientTunnels implements PeerTransport {
     tunnelsByBrokerId.values().forEach(Tunnel::onClientClosed);
   }
 
-  private Tunnel openTunnel(Broker peer) {
-    var tunnel = new Tunnel(peer, loop.eventLoop(), this::tryAllocateResponse);
-    tunnelsByBrokerId.put(peer.brokerId(), tunnel);
+  private Tunnel openTunnel(int brokerId) {
+    Broker peer = forwarder.getView().brokers().get(brokerId);
+    var tunnel =
+        new Tunnel(
+            brokerId,
+            peer == null ? 0 : peer.brokerEpoch(),
+            loop.eventLoop(),
+            this::tryAllocateResponse);
+    tunnelsByBrokerId.put(brokerId, tunnel);
+    if (peer == null || !peer.isRunning()) {
+      loop.eventLoop().execute(() -> tunnel.closeTunnel("it is not running"));
+      return tunnel;
+    }
     if (clientClosed) {
       tunnel.onClientClosed();
     }

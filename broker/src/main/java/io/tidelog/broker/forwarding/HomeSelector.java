@@ -10,6 +10,8 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Homes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -38,12 +40,32 @@ public final class HomeSelector {
     return home == null ? OptionalInt.empty() : OptionalInt.of(home.brokerId());
   }
 
+  /** Returns false if no later request can give the client a home. */
+  boolean mayNeedHome(ClientState client) {
+    return !client.isForwarded()
+        && (getRouting(client) == ClientRouting.HOME
+            || !client.hasTrait(ClientTrait.ROUTES_TO_OWNER));
+  }
+
   boolean needsHome(ClientState client, RequestHeader header) {
-    return switch (getRouting(client)) {
-      case AUTO -> !client.hasTrait(ClientTrait.ROUTES_TO_OWNER);
-      case OWNER -> client.getProfile().hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER, header);
-      case HOME -> true;
-    };
+    return mayNeedHome(client)
+        && (getRouting(client) != ClientRouting.OWNER
+            || client.getProfile().hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER, header));
+  }
+
+  /**
+   * Returns the slot of each connection that uses this broker as a home, and not only for Metadata.
+   */
+  List<Integer> listSlots(List<ClientState> clients) {
+    List<Integer> slots = new ArrayList<>();
+    for (ClientState client : clients) {
+      RequestHeader header = client.findLastHeader();
+      if (header != null
+          && (client.isHomed() || (client.usesCoordinator() && needsHome(client, header)))) {
+        slots.add(Homes.computeSlot(client.getAddress(), header.clientId()));
+      }
+    }
+    return slots;
   }
 
   private ClientRouting getRouting(ClientState client) {

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Carries the requests of one client connection to any broker, this one included. Each broker gets
  * its requests in the order of the calls. Confined to one forwarding loop, where its futures
- * complete.
+ * complete, but never within a call.
  */
 interface PeerTransport {
   /**

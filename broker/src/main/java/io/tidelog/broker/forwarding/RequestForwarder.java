@@ -20,6 +20,7 @@ import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.SocketServer;
+import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
@@ -193,6 +194,11 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
     Transport.closeGroup(group);
   }
 
+  /** Returns the scheduler for work that belongs to no connection. */
+  Scheduler getScheduler() {
+    return loops.getFirst().networkLoop().getScheduler();
+  }
+
   ClusterView getView() {
     return viewSupplier.get();
   }
@@ -232,7 +238,7 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
   private synchronized void scheduleRetry(long delayMs) {
     CompletableFuture<Void> retry = nextRetry;
     if (!retry.isDone()) {
-      loops.getFirst().networkLoop().getScheduler().scheduleMs(delayMs, () -> retry.complete(null));
+      getScheduler().scheduleMs(delayMs, () -> retry.complete(null));
     }
   }
 

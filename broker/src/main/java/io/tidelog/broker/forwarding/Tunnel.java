@@ -12,6 +12,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.RpcMethod;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -43,7 +44,8 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   private record Call(
       CompletableFuture<ByteBuf> response, Future<?> timer, boolean outlivesClient) {}
 
-  private final Broker peer;
+  private final int brokerId;
+  private final long brokerEpoch;
   private final EventLoop eventLoop;
   private final ResponseAllocator allocator;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
@@ -56,14 +58,19 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   private boolean clientClosed;
   private boolean closed;
 
-  Tunnel(Broker peer, EventLoop eventLoop, ResponseAllocator allocator) {
-    this.peer = peer;
+  Tunnel(int brokerId, long brokerEpoch, EventLoop eventLoop, ResponseAllocator allocator) {
+    this.brokerId = brokerId;
+    this.brokerEpoch = brokerEpoch;
     this.eventLoop = eventLoop;
     this.allocator = allocator;
   }
 
-  Broker getPeer() {
-    return peer;
+  /** A frozen or unreachable broker does not close its end. */
+  void closeIfPeerFailed(ClusterView view) {
+    Broker peer = view.brokers().get(brokerId);
+    if (peer == null || peer.brokerEpoch() != brokerEpoch || peer.phase() == Broker.Phase.FENCED) {
+      closeTunnel("it was fenced or removed");
+    }
   }
 
   boolean isClosed() {
@@ -130,7 +137,7 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
     }
     var error =
         new ForwardingException(
-            "Forwarding to brokerId=%d failed: %s".formatted(peer.brokerId(), reason),
+            "Forwarding to brokerId=%d failed: %s".formatted(brokerId, reason),
             /* mayHaveExecuted= */ channel != null);
     while (!calls.isEmpty()) {
       removeOldestCall().completeExceptionally(error);

@@ -35,6 +35,14 @@ public final class ClientState {
           ApiKeys.SASL_HANDSHAKE,
           ApiKeys.SASL_AUTHENTICATE,
           ApiKeys.METADATA);
+  private static final Set<ApiKeys> COORDINATOR_APIS =
+      Set.of(
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.HEARTBEAT,
+          ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+          ApiKeys.OFFSET_COMMIT,
+          ApiKeys.ADD_PARTITIONS_TO_TXN,
+          ApiKeys.END_TXN);
 
   /** The handlers' time since the last response, which the next one charges to the quota. */
   final AtomicLong unchargedThreadTimeNs = new AtomicLong();
@@ -50,7 +58,10 @@ public final class ClientState {
   private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private final AtomicReference<@Nullable Object> deferredCommit = new AtomicReference<>();
 
+  private volatile @Nullable RequestHeader lastHeader;
   private volatile boolean forwarded;
+  private volatile boolean homed;
+  private volatile boolean usesCoordinator;
   private volatile boolean consumer;
   private volatile boolean bootstrapConnection;
   private volatile boolean metadataAnswered;
@@ -100,6 +111,20 @@ public final class ClientState {
    */
   public boolean isForwarded() {
     return forwarded;
+  }
+
+  public void markAsHomed() {
+    homed = true;
+  }
+
+  /** Returns whether this broker forwards the connection's Produce and Fetch requests. */
+  public boolean isHomed() {
+    return homed;
+  }
+
+  /** Returns whether the connection belongs to a group's member or to a transactional producer. */
+  public boolean usesCoordinator() {
+    return usesCoordinator;
   }
 
   /** Runs {@code listener} on any thread once the connection has closed. */
@@ -153,8 +178,18 @@ public final class ClientState {
     return principal.equals(KafkaPrincipal.ANONYMOUS) ? address : principal;
   }
 
+  /** Adds what {@code header} reveals to the profile. */
+  public void recordHeader(RequestHeader header) {
+    lastHeader = header;
+    profile.updateAndGet(previous -> previous.withRequestHeader(header));
+  }
+
+  public @Nullable RequestHeader findLastHeader() {
+    return lastHeader;
+  }
+
   public RequestContext createContext(RequestHeader header) {
-    ClientProfile current = profile.updateAndGet(previous -> previous.withRequestHeader(header));
+    recordHeader(header);
     return new RequestContext(
         header,
         address.toString(),
@@ -163,7 +198,7 @@ public final class ClientState {
         principal,
         new ListenerName(listenerName),
         protocol,
-        current.getInformation(),
+        getProfile().getInformation(),
         false);
   }
 
@@ -188,6 +223,9 @@ public final class ClientState {
   void recordApi(ApiKeys apiKey) {
     if (!SETUP_APIS.contains(apiKey)) {
       onlySetupRequests = false;
+    }
+    if (COORDINATOR_APIS.contains(apiKey)) {
+      usesCoordinator = true;
     }
   }
 

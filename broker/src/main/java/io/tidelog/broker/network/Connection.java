@@ -324,15 +324,16 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       scheduleClose();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS && input.isHoldingScarceMemory()) {
       closeChannel("its request arrives slowly while request memory is exhausted");
-    } else if (output.isDraining()
-        && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
-        && output.isHoldingScarceMemory()) {
+    } else if (isReadingSlowly(nowNs) && output.isHoldingScarceMemory()) {
       closeChannel("it reads its response slowly while response memory is exhausted");
-    } else if (output.isDraining()
-        && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS
-        && input.isHoldingScarceMemory()) {
+    } else if (isReadingSlowly(nowNs) && input.isHoldingScarceMemory()) {
       closeChannel("it reads its response slowly while request memory is exhausted");
     }
+  }
+
+  /** Returns whether the client has left a response unread for seconds. */
+  public boolean isReadingSlowly(long nowNs) {
+    return output.isDraining() && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS;
   }
 
   /** See {@link RequestProcessor#prefetchState}. */
@@ -382,7 +383,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Starts no further request on this loop, and continues on {@code target}. */
-  void moveToLoop(NetworkLoop target) {
+  public void moveToLoop(NetworkLoop target) {
     targetLoop = target;
     wakeUp();
   }
@@ -560,7 +561,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     int waitingBytes = source.readableBytes();
     boolean produceIsNext = peekApiKey(source) == ApiKeys.PRODUCE;
     if (!finishing && waitingBytes > 0) {
-      input.setMemory(produceIsNext ? resources.requestMemory() : resources.otherRequestMemory());
+      input.setMemory(produceIsNext ? getProduceMemory() : resources.otherRequestMemory());
     }
     boolean readable = input.bufferUnreadBytes(source, requiredBytes, startable && !finishing);
     if (startable && !readable && !finishing) {
@@ -655,8 +656,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     PendingResponse latest = pendingResponses.peekLast();
     return paused
         || (latest != null && !latest.allowsPipelining())
-        || resources.requestMemory().isExhausted()
+        || getProduceMemory().isExhausted()
         || resources.otherRequestMemory().isExhausted();
+  }
+
+  private MemoryBudget getProduceMemory() {
+    return client.isHomed() ? resources.forwardedRequestMemory() : resources.requestMemory();
   }
 
   /** Returns the next request's API, if it has arrived. Follows {@link #getRequiredBytes}. */

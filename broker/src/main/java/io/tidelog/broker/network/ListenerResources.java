@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
  * The limits that all connections of a listener share.
  *
  * @param requestMemory for Produce requests, which may wait for the WAL
+ * @param forwardedRequestMemory for the Produce requests that this broker forwards. With one budget
+ *     for both kinds, two brokers could each wait for the other to read
  * @param otherRequestMemory for the requests of all other APIs, until they start
  * @param closedConnectionMemory for the requests that outlive their connections
  * @param throttledShares limits the throttled connections' part of {@code closedConnectionMemory}
@@ -20,6 +22,7 @@ public record ListenerResources(
     int maxRequestFieldCount,
     long idleTimeoutNs,
     MemoryBudget requestMemory,
+    MemoryBudget forwardedRequestMemory,
     MemoryBudget otherRequestMemory,
     MemoryBudget closedConnectionMemory,
     ThrottledMemoryShares throttledShares,
@@ -29,6 +32,7 @@ public record ListenerResources(
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
+    var forwardedRequestMemory = new MemoryBudget(requestMemory.getLimitBytes() / 2);
     var otherRequestMemory = new MemoryBudget(requestMemory.getLimitBytes() / 2);
     var closedConnectionMemory = new MemoryBudget(requestMemory.getLimitBytes());
     var responseMemory =
@@ -44,6 +48,7 @@ public record ListenerResources(
               callback.call(
                   (double) (requestMemory.getUsedBytes() + otherRequestMemory.getUsedBytes()),
                   "request");
+              callback.call((double) forwardedRequestMemory.getUsedBytes(), "forwarded_request");
               callback.call((double) closedConnectionMemory.getUsedBytes(), "closed_connection");
               callback.call((double) responseMemory.getUsedBytes(), "response");
               callback.call(
@@ -56,6 +61,7 @@ public record ListenerResources(
         settings.getValue(ListenerSettings.REQUEST_MAX_FIELDS),
         TimeUnit.MILLISECONDS.toNanos(settings.getValue(ListenerSettings.IDLE_TIMEOUT_MS)),
         requestMemory,
+        forwardedRequestMemory,
         otherRequestMemory,
         closedConnectionMemory,
         new ThrottledMemoryShares(closedConnectionMemory.getLimitBytes()),

@@ -13,4 +13,10 @@ public record RequestOrigin(
     short securityProtocolId,
     String principalType,
     String principalName,
-    ClientFingerprint fingerprint) {}
+    ClientFingerprint fingerprint) {
+  /**
+   * Marks a forwarded Produce request in which each batch is the oldest unanswered one of its
+   * partition. A tunnel's responses are in order, so its correlation ids have no other use.
+   */
+  public static final int RESUMING_CORRELATION_ID = 1;
+}

@@ -86,7 +86,7 @@ public final class ResponseOutput {
   }
 
   /** Appends a complete response without a copy, and takes ownership of it. */
-  void addResponse(ByteBuf response) {
+  public void addResponse(ByteBuf response) {
     queueBuffer();
     queueWrite(response);
   }

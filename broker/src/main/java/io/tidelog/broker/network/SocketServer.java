@@ -26,6 +26,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -185,13 +186,16 @@ public final class SocketServer implements AutoCloseable {
 
   /** Gives each client its notice before it returns, so that no later response precedes that. */
   public void requestMetadataRefresh() {
-    for (Channel channel : clientChannels) {
-      ClientState client = channel.attr(CLIENT).get();
-      if (client != null) {
-        client.requestMetadataRefresh();
-      }
-    }
+    listClients().forEach(ClientState::requestMetadataRefresh);
     forEachConnection(Connection::wakeUp);
+  }
+
+  /** Returns the clients that are connected to this broker itself. */
+  public List<ClientState> listClients() {
+    return clientChannels.stream()
+        .map(channel -> channel.attr(CLIENT).get())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Applies {@code action} to each connection, later and on its event loop. */

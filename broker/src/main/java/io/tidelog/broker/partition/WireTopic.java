@@ -2,6 +2,7 @@ package io.tidelog.broker.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
@@ -98,6 +99,12 @@ public final class WireTopic {
     return version >= FIRST_TOPIC_ID_VERSION && !view.topicsByNumber().containsKey(topicNumber)
         ? Errors.UNKNOWN_TOPIC_ID
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** Skips what {@link #writeTo} writes. */
+  public static void skipTopic(WireReader reader, short version) {
+    reader.skipBytes(
+        version >= FIRST_TOPIC_ID_VERSION ? 2 * Long.BYTES : reader.readStringLength());
   }
 
   /** Writes the id or the name, whichever {@code version} of Produce or Fetch has. */

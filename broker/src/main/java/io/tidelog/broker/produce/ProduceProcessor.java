@@ -42,6 +42,9 @@ final class ProduceProcessor implements RequestProcessor {
   /** Whether there are blockedOperations. The log's thread sets it. */
   volatile boolean blocked;
 
+  /** Is null unless another broker forwards the requests. */
+  final @Nullable RefusedPartitions refusedPartitions;
+
   private final DataRequestAuthorizer guard;
   private final TrafficCounters principalCounters;
   private final RetryTracker retries = new RetryTracker();
@@ -61,6 +64,7 @@ final class ProduceProcessor implements RequestProcessor {
     this.service = service;
     this.connection = connection;
     this.guard = guard;
+    refusedPartitions = connection.getClient().isForwarded() ? new RefusedPartitions() : null;
     principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
 
     inlineDecompressionTimeNs = connection.getTimeNs();

@@ -102,7 +102,8 @@ final class RequestAppender {
     // After a full WAL, a smaller batch must not overtake a larger one of the same partition.
     for (int index = 0; index < endIndex && !walFull; index++) {
       ProduceEntry entry = request.entries[index];
-      LeaderPartition partition = entry.decided ? null : findWritablePartition(entry, nowNs);
+      LeaderPartition partition =
+          entry.decided ? null : findWritablePartition(operation, entry, nowNs);
       walFull = partition != null && !appendEntry(operation, entry, partition);
       complete &= entry.decided;
     }
@@ -136,11 +137,19 @@ final class RequestAppender {
   }
 
   /** Returns null if the entry must wait or has been refused. */
-  private @Nullable LeaderPartition findWritablePartition(ProduceEntry entry, long nowNs) {
-    LeaderPartition partition = log.findPartition(entry.partitionId);
+  private @Nullable LeaderPartition findWritablePartition(
+      ProduceOperation operation, ProduceEntry entry, long nowNs) {
+    RefusedPartitions refused = operation.getProcessor().refusedPartitions;
+    LeaderPartition partition =
+        refused == null || refused.tryAdmitBatch(entry.partitionId, operation.request.correlationId)
+            ? log.findPartition(entry.partitionId)
+            : null;
     if (partition == null || partition.getStatus() != LeaderPartition.Status.ACTIVE) {
       if (partition == null || nowNs - directory.getPauseDeadlineNs(partition) >= 0) {
         entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
+        if (refused != null) {
+          refused.recordRefusal(entry.partitionId);
+        }
       }
       return null;
     }

@@ -1,5 +1,7 @@
 package io.tidelog.broker.protocol;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +27,9 @@ public final class WireReader {
 
   /** The topics and partitions that a network loop processes in about a millisecond. */
   public static final int MAX_INLINE_ELEMENT_COUNT = 4096;
+
+  /** The API key, the version and the correlation id precede the client id. */
+  private static final int CLIENT_ID_POSITION = 8;
 
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private boolean refusesCostlyRequests;
@@ -167,6 +172,13 @@ public final class WireReader {
   public @Nullable String readNullableString() {
     int length = readStringLength();
     return length < 0 ? null : buffer.toString(skipBytes(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Returns the client id of the request's header, or "" for null. Does not advance. */
+  public String peekClientId() {
+    var header = new WireReader();
+    header.wrapBuffer(buffer, startIndex + CLIENT_ID_POSITION, getSizeBytes() - CLIENT_ID_POSITION);
+    return requireNonNullElse(header.readNullableString(), "");
   }
 
   public void skipNullableString() {

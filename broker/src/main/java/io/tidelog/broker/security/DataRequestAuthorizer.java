@@ -1,7 +1,6 @@
 package io.tidelog.broker.security;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.partition.WireTopic;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * to the connection's event loop.
  */
 public final class DataRequestAuthorizer {
-  /** The API key, the version and the correlation id precede the client id. */
-  private static final int CLIENT_ID_POSITION = 8;
-
   private static final int MAX_CACHED_TOPIC_COUNT = 1 << 13;
 
   // request_percentage is charged an estimate, because a request's work is batched with others'.
@@ -64,17 +60,10 @@ public final class DataRequestAuthorizer {
   public void beginRequest(short version, WireReader reader) {
     if (context == null) {
       // The first client id stands for the connection, so that changing it evades no quota.
-      var header = new WireReader();
-      header.wrapBuffer(
-          reader.getBuffer(),
-          reader.getStartIndex() + CLIENT_ID_POSITION,
-          reader.getSizeBytes() - CLIENT_ID_POSITION);
       context =
           connection
               .getClient()
-              .createContext(
-                  new RequestHeader(
-                      apiKey, version, requireNonNullElse(header.readNullableString(), ""), 0));
+              .createContext(new RequestHeader(apiKey, version, reader.peekClientId(), 0));
       session = new Session(context.principal, context.clientAddress);
     }
     if (aclsEnabled) {

@@ -40,7 +40,12 @@ class TakeoverMetadataTest {
       boolean omitsOfflineEpochs, long minBackoffMs, long maxBackoffMs) {
     var cache =
         new TopicMetadataCache(
-            new TopicMetadataCache.Format(VERSION, omitsOfflineEpochs, /* spansZones= */ false));
+            new TopicMetadataCache.Format(
+                VERSION,
+                omitsOfflineEpochs,
+                /* spansZones= */ false,
+                Broker.NO_BROKER,
+                /* hidesOfflinePartitions= */ false));
     TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(createView(7));
     var data = new MetadataResponseData();
     data.topics()

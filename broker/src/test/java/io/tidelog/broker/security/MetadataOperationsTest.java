@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.discovery.MetadataHandler;
 import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
+import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientStates;
 import io.tidelog.broker.network.KafkaRequest;
@@ -61,7 +62,8 @@ class MetadataOperationsTest {
             () -> view,
             access,
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
-            new UnresponsiveBrokerDetector(0, view, _ -> {}));
+            new UnresponsiveBrokerDetector(0, view, _ -> {}),
+            new HomeSelector(new Settings(Map.of())));
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
 
@@ -94,7 +96,8 @@ class MetadataOperationsTest {
             view::get,
             new AccessControl(new Settings(Map.of()), view::get),
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
-            new UnresponsiveBrokerDetector(0, oldView, _ -> {}));
+            new UnresponsiveBrokerDetector(0, oldView, _ -> {}),
+            new HomeSelector(new Settings(Map.of())));
     KafkaRequest request = createRequest(allTopics);
     request
         .getBody(MetadataRequest.class)

@@ -28,6 +28,7 @@ enum ClientProgram {
   private static final Path TOOLS = Path.of("..", ".tools").toAbsolutePath().normalize();
   static final Path PYTHON = TOOLS.resolve("python/bin/python");
   static final Path NODE_MODULES = TOOLS.resolve("node_modules");
+  static final Path PLATFORMATIC = TOOLS.resolve("platformatic");
   static final Path SCRIPTS = Path.of("src/test/resources/clients");
 
   private final boolean idempotent;

@@ -28,11 +28,11 @@ class DefaultGoProducerTest {
 
   /** kafka-go retries at the former leader until a timer of up to 6 s refreshes its metadata. */
   @Test
-  @ExpectedFailure(bug = "J11")
   void acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove() throws InterruptedException {
     FIXTURE.createTopic("moved", 1);
     FIXTURE.moveTopics(0, "moved");
     try (WireClient client = FIXTURE.connectTo(0)) {
+      client.setClientId("");
       var _ = client.callBroker(new ApiVersionsRequestData(), 0);
       FIXTURE.moveTopics(1, "moved");
       Thread.sleep(MAX_MOVE_MS);

@@ -3,7 +3,6 @@ package io.tidelog.system.compatibility;
 import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
 import java.io.IOException;
@@ -80,7 +79,6 @@ class KafkaJsMoveTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J2")
   void storesRecordsOfIdempotentProducer() throws IOException {
     List<String> topics = createTopicPerBroker(sharedFixture, "idempotent-0", "idempotent-1");
     try (var run = new ProducerRun(sharedFixture.getBootstrap(), true, true, 1, topics)) {
@@ -93,7 +91,6 @@ class KafkaJsMoveTest {
 
   /** Each producer sends Metadata to broker 2, which got no Produce, with a probability of 1/3. */
   @Test
-  @ExpectedFailure(bug = "J3", deterministic = false)
   void storesRecordsAfterRefreshOnConnectionWithoutProduce() throws IOException {
     List<String> topics = createTopicPerBroker(sharedFixture, "refresh-0", "refresh-1");
     String seed = sharedFixture.getCluster().getKafkaAddress(2).toString();

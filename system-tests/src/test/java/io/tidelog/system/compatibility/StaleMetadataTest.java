@@ -12,7 +12,6 @@ import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,8 +25,6 @@ import org.junit.jupiter.api.Test;
 
 /** Clients that keep using a former leader or coordinator. */
 class StaleMetadataTest {
-  private static final Path PLATFORMATIC =
-      ClientProgram.NODE_MODULES.resolveSibling("platformatic");
   private static KafkaFixture fixture;
 
   @BeforeAll
@@ -58,7 +55,6 @@ class StaleMetadataTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J10")
   void platformaticProducerFollowsTheMoveOfOnePartition() throws IOException {
     String topic = "platformatic-producer";
     try (CommandRun producer = startPlatformatic("produce", topic)) {
@@ -130,7 +126,6 @@ class StaleMetadataTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "adapters-1")
   void kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove() throws IOException {
     Programs.requirePrecondition(
         ClientProgram.KAFKAJS.isInstalled(), "KafkaJS is not installed; see .ci/install-clients");
@@ -172,18 +167,20 @@ class StaleMetadataTest {
   /** Creates {@code topic} with two partitions on broker 0. */
   private static CommandRun startPlatformatic(String mode, String topic) {
     Programs.requirePrecondition(
-        Files.exists(PLATFORMATIC),
+        Files.exists(ClientProgram.PLATFORMATIC),
         "@platformatic/kafka is not installed; see .ci/install-clients");
     fixture.createTopic(topic, 2);
     fixture.moveTopics(0, topic);
     var builder =
         new ProcessBuilder(
-            PLATFORMATIC.resolve("bin/node").toString(),
+            ClientProgram.PLATFORMATIC.resolve("bin/node").toString(),
             ClientProgram.SCRIPTS.resolve("platformatic_client.js").toString(),
             mode,
             fixture.getBootstrap(),
             topic);
-    builder.environment().put("NODE_PATH", PLATFORMATIC.resolve("node_modules").toString());
+    builder
+        .environment()
+        .put("NODE_PATH", ClientProgram.PLATFORMATIC.resolve("node_modules").toString());
     return CommandRun.startCommand(builder);
   }
 

@@ -3,6 +3,7 @@ package io.tidelog.system.failover;
 import static io.tidelog.system.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.common.ExpectedFailure;
@@ -19,7 +20,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -61,6 +65,7 @@ class StalledProducerThreadTest {
   private final List<Breakpoint> breakpoints = new CopyOnWriteArrayList<>();
   private final Map<String, Long> acknowledgedOffsets = new HashMap<>();
   private Optional<String> fatalError = Optional.empty();
+  private volatile boolean hasLoggedRefusal;
 
   @Test
   void acknowledgesNoBatchThatWasOvertaken() throws ReflectiveOperationException {
@@ -72,10 +77,20 @@ class StalledProducerThreadTest {
     assertOvertakenBatchFails("wrapper", "rdkafka");
   }
 
+  /** It has a home, so its metadata never names another leader, and no batch is refused. */
   @Test
-  @ExpectedFailure(bug = "J14", deterministic = false)
-  void recognizesWrapperThatReplacesEveryName() throws ReflectiveOperationException {
-    assertOvertakenBatchFails("wrapper", "application");
+  void storesBothBatchesOfAWrapperThatReplacesEveryName() throws ReflectiveOperationException {
+    runWithStaleLeader(
+        "wrapper",
+        "application",
+        (fixture, client) -> {
+          moveTopic(fixture, 1);
+          sendValue(client, "overtaken");
+          client.loadMetadata(List.of());
+          sendValue(client, "overtaking");
+        },
+        List.of("overtaken", "overtaking"));
+    assertFalse(hasLoggedRefusal);
   }
 
   @Test
@@ -86,6 +101,38 @@ class StalledProducerThreadTest {
   }
 
   private void assertOvertakenBatchFails(String softwareName, String clientId)
+      throws ReflectiveOperationException {
+    runWithStaleLeader(softwareName, clientId, this::sendOvertakingBatch, List.of("overtaking"));
+  }
+
+  private void sendOvertakingBatch(FailoverFixture fixture, LibrdkafkaProducer client) {
+    Breakpoint metadataReceived = addBreakpoint("Received metadata");
+    Breakpoint overtakenSent = addBreakpoint("Sent ProduceRequest");
+    Breakpoint overtakenRefused = addBreakpoint("\\[NOT LEADER]");
+    Breakpoint overtakingStored = addBreakpoint("BaseSeq 1\\) (delivered|.*duplicate sequence)");
+    moveTopic(fixture, 1);
+
+    var refresh = CompletableFuture.runAsync(() -> client.loadMetadata(List.of()));
+    metadataReceived.waitUntilReached();
+    sendValue(client, "overtaken");
+    overtakenSent.waitUntilReached();
+    metadataReceived.resumeThread();
+    refresh.join();
+    overtakenSent.resumeThread();
+    overtakenRefused.waitUntilReached();
+    sendValue(client, "overtaking");
+    overtakingStored.waitUntilReached();
+    overtakenRefused.resumeThread();
+    // Nothing is logged after the requeue. A longer delay than this only makes the case harmless.
+    Polling.sleepFor(Duration.ofMillis(200));
+    overtakingStored.resumeThread();
+  }
+
+  private void runWithStaleLeader(
+      String softwareName,
+      String clientId,
+      BiConsumer<FailoverFixture, LibrdkafkaProducer> scenario,
+      List<String> expectedValues)
       throws ReflectiveOperationException {
     try (var fixture = new FailoverFixture(2, Map.of());
         var producer =
@@ -105,7 +152,12 @@ class StalledProducerThreadTest {
                     600_000))) {
       var client = (LibrdkafkaProducer) producer.client;
       client.setLogListener(
-          message -> breakpoints.forEach(breakpoint -> breakpoint.onLogMessage(message)));
+          message -> {
+            if (message.contains("[NOT LEADER]")) {
+              hasLoggedRefusal = true;
+            }
+            breakpoints.forEach(breakpoint -> breakpoint.onLogMessage(message));
+          });
       // A topic treats every producer that is older than itself as expired.
       var _ = fixture.createTopic("earlier", 1, 0);
       producer.sendValue("earlier", 0, "");
@@ -115,33 +167,21 @@ class StalledProducerThreadTest {
 
       client.loadMetadata(List.of(TOPIC));
 
-      Breakpoint metadataReceived = addBreakpoint("Received metadata");
-      Breakpoint overtakenSent = addBreakpoint("Sent ProduceRequest");
-      Breakpoint overtakenRefused = addBreakpoint("\\[NOT LEADER]");
-      Breakpoint overtakingStored = addBreakpoint("BaseSeq 1\\) (delivered|.*duplicate sequence)");
-      moveTopic(fixture, 1);
-
-      var refresh = CompletableFuture.runAsync(() -> client.loadMetadata(List.of()));
-      metadataReceived.waitUntilReached();
-      sendValue(client, "overtaken");
-      overtakenSent.waitUntilReached();
-      metadataReceived.resumeThread();
-      refresh.join();
-      overtakenSent.resumeThread();
-      overtakenRefused.waitUntilReached();
-      sendValue(client, "overtaking");
-      overtakingStored.waitUntilReached();
-      overtakenRefused.resumeThread();
-      // Nothing is logged after the requeue. A longer delay than this only makes the case harmless.
-      Polling.sleepFor(Duration.ofMillis(200));
-      overtakingStored.resumeThread();
+      scenario.accept(fixture, client);
       producer.waitForAcknowledgements();
 
       fatalError = client.findFatalError();
-      assertEquals(Map.of("overtaking", 0L), acknowledgedOffsets);
       assertEquals(
-          "overtaking",
-          KafkaClients.readRecords(fixture.cluster.getBootstrap(), TOPIC, 1).getFirst().value());
+          expectedValues.stream()
+              .collect(
+                  Collectors.toMap(value -> value, value -> (long) expectedValues.indexOf(value))),
+          acknowledgedOffsets);
+      assertEquals(
+          expectedValues,
+          KafkaClients.readRecords(fixture.cluster.getBootstrap(), TOPIC, expectedValues.size())
+              .stream()
+              .map(ConsumerRecord::value)
+              .toList());
     }
   }
 

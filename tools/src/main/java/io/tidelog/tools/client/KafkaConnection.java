@@ -24,6 +24,7 @@ public class KafkaConnection implements AutoCloseable {
   private final Socket socket;
   private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private int nextCorrelationId;
+  private String clientId = "wire-client";
 
   public KafkaConnection(String host, int port, Duration timeout) {
     this(new Socket(), timeout);
@@ -44,6 +45,11 @@ public class KafkaConnection implements AutoCloseable {
     }
   }
 
+  /** Brokers recognize the default id, and then do not forward Produce or Fetch. */
+  public void setClientId(String clientId) {
+    this.clientId = clientId;
+  }
+
   @SuppressWarnings({
     "unchecked",
     "TypeParameterUnusedInFormals"
@@ -56,7 +62,7 @@ public class KafkaConnection implements AutoCloseable {
   public void sendRequest(ApiMessage request, int version) {
     var header =
         new RequestHeader(
-            ApiKeys.forId(request.apiKey()), (short) version, "wire-client", nextCorrelationId++);
+            ApiKeys.forId(request.apiKey()), (short) version, clientId, nextCorrelationId++);
     pendingHeaders.add(header);
     sendBytes(encodeRequest(header, request));
   }

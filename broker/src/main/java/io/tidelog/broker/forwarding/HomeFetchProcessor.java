@@ -1,0 +1,118 @@
+package io.tidelog.broker.forwarding;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.fetch.FetchEntryBudget;
+import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.broker.network.PendingResponse;
+import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.partition.WireTopicTable;
+import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.broker.security.DataRequestAuthorizer;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** Applies the quota and the memory limits to a connection's Fetch requests, and forwards them. */
+final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
+  private static final int LOW_MEMORY_MAX_BYTES = 16 << 10;
+
+  /** What the forwarded Fetch requests of all connections share. */
+  record SharedLimits(
+      int maxResponseBytes, MemoryBudget responseMemory, FetchEntryBudget entryBudget) {}
+
+  private final Connection connection;
+  private final DataRequestAuthorizer quota;
+  private final HomeTraffic traffic;
+  private final ForwardingContext context;
+  private final SharedLimits limits;
+  private final FetchForwarder forwarder;
+  private int reservedBlockCount;
+
+  HomeFetchProcessor(
+      Connection connection,
+      DataRequestAuthorizer quota,
+      HomeTraffic traffic,
+      ForwardingContext context,
+      SharedLimits limits) {
+    this.connection = connection;
+    this.quota = quota;
+    this.traffic = traffic;
+    this.context = context;
+    this.limits = limits;
+    forwarder = new FetchForwarder(context);
+    connection.getClient().markAsConsumer();
+  }
+
+  @Override
+  public PendingResponse startRequest(
+      RequestHeader header, WireReader reader, WireTopicTable topics) {
+    quota.beginRequest(header.apiVersion(), reader);
+    int throttleMs = quota.checkThrottleTimeMs();
+    boolean lowMemory =
+        limits.responseMemory().isExhausted()
+            || connection.getResources().responseMemory().isExhausted();
+    int maxBytes = Math.min(limits.maxResponseBytes(), quota.getMaxResponseBytes());
+    var request =
+        new ForwardedFetch(
+            header,
+            reader,
+            topics,
+            connection.getClient().getProfile(),
+            new ForwardedFetch.Limits(
+                lowMemory ? Math.min(maxBytes, LOW_MEMORY_MAX_BYTES) : maxBytes,
+                connection.getResources().idleTimeoutNs(),
+                throttleMs > 0),
+            connection.getTimeNs());
+    setReservedBlockCount(request.positions.size() / FetchEntryBudget.BLOCK_ENTRY_COUNT);
+    var _ = request.response.thenRun(connection::wakeUp);
+    context.submitTask(() -> forwarder.startRequest(request));
+    return new PendingResponse() {
+      @Override
+      public boolean tryWrite(ResponseOutput output) {
+        ByteBuf response = request.response.getNow(null);
+        if (response == null) {
+          return false;
+        }
+        traffic.recordFetch(response.readableBytes());
+        request.setThrottleTime(
+            response, throttleMs > 0 ? throttleMs : quota.chargeBytes(response.readableBytes()));
+        output.addResponse(response);
+        return true;
+      }
+
+      @Override
+      public void endWait() {
+        context.submitTask(() -> forwarder.endWait(request));
+      }
+
+      @Override
+      public void cancelRequest() {
+        var _ = request.response.thenAccept(ByteBuf::release);
+      }
+    };
+  }
+
+  @Override
+  public void onPeriodicCheck(long nowNs) {
+    context.submitTask(forwarder::discardIdleState);
+    if (limits.responseMemory().isExhausted() && connection.isReadingSlowly(nowNs)) {
+      connection.closeChannel(
+          "it reads its response slowly while the memory for forwarded responses is exhausted");
+    }
+  }
+
+  @Override
+  public void onConnectionClosed() {
+    setReservedBlockCount(0);
+    context.submitTask(forwarder::discardState);
+  }
+
+  private void setReservedBlockCount(int blockCount) {
+    Object tenant = connection.getClient().getTenant();
+    for (; reservedBlockCount < blockCount; reservedBlockCount++) {
+      limits.entryBudget().reserveBlock(tenant);
+    }
+    for (; reservedBlockCount > blockCount; reservedBlockCount--) {
+      limits.entryBudget().releaseBlock(tenant);
+    }
+  }
+}

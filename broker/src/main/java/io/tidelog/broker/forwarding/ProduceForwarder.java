@@ -1,0 +1,288 @@
+package io.tidelog.broker.forwarding;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.broker.forwarding.ForwardedProduce.Batch;
+import io.tidelog.broker.forwarding.ForwardedProduce.Result;
+import io.tidelog.broker.network.RequestOrigin;
+import io.tidelog.metadata.model.Broker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/// Sends the batches of one client connection to their owners, and holds them while a partition has
+/// none. Confined to the connection's forwarding loop.
+///
+/// Each partition's batches are stored in the order of their arrival:
+///
+/// - All of a partition's unanswered batches are at one broker. Only the oldest is sent until that
+///   broker has accepted one.
+/// - After refusing a batch, an owner refuses the partition until a request has
+///   [RequestOrigin#RESUMING_CORRELATION_ID].
+/// - Refused batches are repeated once none is unanswered, before any later one.
+///
+/// A batch whose outcome is unknown is repeated only if it is idempotent.
+final class ProduceForwarder {
+  /** An owner recognizes the duplicates of a producer's last five batches. */
+  private static final int MAX_IDEMPOTENT_IN_FLIGHT_COUNT = 5;
+
+  private static final int MAX_IDLE_QUEUE_COUNT = 256;
+
+  /** The owner's own timeout comes first, since the tunnel's also fails all later requests. */
+  private static final long RESPONSE_GRACE_MS = 3000;
+
+  /** Covers the requests that a client sends before it has read an error, but not its retry. */
+  private static final long ERROR_DELIVERY_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** The incomplete batches of one partition, oldest first: refused, in flight, and unsent. */
+  private static final class PartitionQueue {
+    final ArrayDeque<Batch> refused = new ArrayDeque<>(1);
+    final ArrayDeque<Batch> unsent = new ArrayDeque<>(1);
+    int inFlightCount;
+    int ownerId = Broker.NO_BROKER;
+
+    /** Whether {@code ownerId} accepted the last answered batch. */
+    boolean confirmed;
+
+    /** The latest request with a batch of this partition that the client is expected to repeat. */
+    @Nullable ForwardedProduce failedRequest;
+
+    boolean isIdle() {
+      return inFlightCount == 0 && refused.isEmpty() && unsent.isEmpty();
+    }
+
+    /** Returns whether a batch from {@code arrivalNs} would overtake the client's retry. */
+    boolean precedesRetry(long arrivalNs) {
+      return failedRequest != null
+          && arrivalNs - failedRequest.responseTimeNs.orElse(arrivalNs) < ERROR_DELIVERY_NS;
+    }
+  }
+
+  private record Destination(int brokerId, boolean resuming) {}
+
+  private final ForwardingContext context;
+  private final Long2ObjectHashMap<PartitionQueue> queuesByPartitionId = new Long2ObjectHashMap<>();
+
+  /** In the order of arrival. */
+  private final Set<ForwardedProduce> incompleteRequests = new LinkedHashSet<>();
+
+  private int unsentCount;
+  private boolean dispatchScheduled;
+  private boolean retryScheduled;
+
+  ProduceForwarder(ForwardingContext context) {
+    this.context = context;
+  }
+
+  void startRequest(ForwardedProduce request) {
+    incompleteRequests.add(request);
+    var _ = request.completion.thenRun(() -> incompleteRequests.remove(request));
+    for (Batch batch : request.batches) {
+      queuesByPartitionId
+          .computeIfAbsent(batch.partitionId, (long _) -> new PartitionQueue())
+          .unsent
+          .add(batch);
+    }
+    unsentCount += request.batches.size();
+    request.completeIfDone();
+    dispatchRequest(request);
+  }
+
+  /** Bounds the memory of a connection that has written to many partitions. Called periodically. */
+  void removeIdleQueues() {
+    long nowNs = context.scheduler().getTimeNs();
+    boolean excessive = queuesByPartitionId.size() > MAX_IDLE_QUEUE_COUNT;
+    for (var queues = queuesByPartitionId.values().iterator(); queues.hasNext(); ) {
+      PartitionQueue queue = queues.next();
+      if (queue.isIdle() && !queue.precedesRetry(nowNs)) {
+        queue.failedRequest = null;
+        if (excessive) {
+          queues.remove();
+        }
+      }
+    }
+  }
+
+  private void dispatchRequest(ForwardedProduce request) {
+    long nowNs = context.scheduler().getTimeNs();
+    Map<Destination, List<Batch>> batchesByDestination = new LinkedHashMap<>();
+    for (Batch batch : request.batches) {
+      PartitionQueue queue = queuesByPartitionId.get(batch.partitionId);
+      if (queue != null && queue.refused.isEmpty() && batch.equals(queue.unsent.peekFirst())) {
+        Destination destination = dispatchBatch(batch, queue, nowNs);
+        if (destination != null) {
+          batchesByDestination.computeIfAbsent(destination, _ -> new ArrayList<>()).add(batch);
+        }
+      }
+    }
+    int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(request.deadlineNs - nowNs);
+    batchesByDestination.forEach(
+        (destination, batches) -> sendBatches(request, destination, batches, timeoutMs));
+  }
+
+  /** Returns where the oldest unsent batch of {@code queue} goes, or null if it waits or fails. */
+  private @Nullable Destination dispatchBatch(Batch batch, PartitionQueue queue, long nowNs) {
+    ForwardedProduce request = batch.getRequest();
+    PartitionRoute route = context.findRoute().apply(batch.partitionId);
+    boolean offline = route != null && !route.hasOwner();
+    if (request.cancelled
+        || nowNs - request.deadlineNs >= 0
+        || (request.acks != 0 && queue.precedesRetry(request.arrivalNs))
+        || (offline && !recordFailure(batch))) {
+      removeUnsent(queue);
+      completeBatch(batch, queue, null);
+      return null;
+    }
+    if (offline) {
+      scheduleRetry();
+      return null;
+    }
+    // This broker answers for an unknown partition, with an error that depends on the client's
+    // ACLs.
+    int ownerId = route == null ? context.brokerId() : route.ownerId();
+    boolean confirmed = queue.confirmed && ownerId == queue.ownerId;
+    if (batch.partitionId >= 0
+        && queue.inFlightCount >= (confirmed ? getMaxInFlightCount(batch) : 1)) {
+      return null;
+    }
+    removeUnsent(queue);
+    queue.inFlightCount++;
+    queue.ownerId = ownerId;
+    queue.confirmed = confirmed;
+    return new Destination(ownerId, !confirmed);
+  }
+
+  /** An owner does not refuse the batches that follow one whose transaction it failed to verify. */
+  private static int getMaxInFlightCount(Batch batch) {
+    if (batch.getRequest().transactionalId != null) {
+      return 1;
+    }
+    return batch.isIdempotent() ? MAX_IDEMPOTENT_IN_FLIGHT_COUNT : Integer.MAX_VALUE;
+  }
+
+  private void sendBatches(
+      ForwardedProduce request, Destination destination, List<Batch> batches, int timeoutMs) {
+    int correlationId = destination.resuming() ? RequestOrigin.RESUMING_CORRELATION_ID : 0;
+    context.handleResponse(
+        context
+            .transport()
+            .sendRequest(
+                destination.brokerId(),
+                request.encodeRequest(batches, correlationId, timeoutMs),
+                timeoutMs + RESPONSE_GRACE_MS,
+                /* outlivesClient= */ request.acks == 0),
+        frame -> {
+          List<Result> results = request.parseResults(frame, batches.size());
+          for (int index = 0; index < batches.size(); index++) {
+            handleResult(batches.get(index), results.get(index).error(), results.get(index));
+          }
+        },
+        failure -> {
+          Errors error =
+              failure.mayHaveExecuted() ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER;
+          batches.forEach(batch -> handleResult(batch, error, null));
+        });
+  }
+
+  /** Sends nothing, because the later requests of a failed tunnel still count as in flight. */
+  private void handleResult(Batch batch, Errors error, @Nullable Result result) {
+    PartitionQueue queue = requireNonNull(queuesByPartitionId.get(batch.partitionId));
+    queue.inFlightCount--;
+    queue.confirmed = error == Errors.NONE;
+    batch.error = error;
+    batch.mayBeStored |= error == Errors.REQUEST_TIMED_OUT;
+    if (shouldRepeat(batch, error)) {
+      queue.refused.add(batch);
+      scheduleRetry();
+    } else {
+      if (error == Errors.NONE) {
+        context.outages().recordSuccess(batch.partitionId);
+      }
+      completeBatch(batch, queue, batch.mayBeStored && isRetriable(error) ? null : result);
+    }
+    scheduleDispatch();
+  }
+
+  private boolean shouldRepeat(Batch batch, Errors error) {
+    if (error == Errors.NOT_ENOUGH_REPLICAS && batch.getRequest().transactionalId != null) {
+      // The transaction's coordinator is moving, which is no outage of this partition.
+      return context.scheduler().getTimeNs() - batch.getRequest().arrivalNs
+          < PartitionOutages.MAX_HOLD_NS;
+    }
+    return (ForwardingContext.isRoutingError(error)
+            || (error == Errors.REQUEST_TIMED_OUT && batch.isIdempotent()))
+        && recordFailure(batch);
+  }
+
+  /** Returns whether the batch should still be held. */
+  private boolean recordFailure(Batch batch) {
+    PartitionRoute route = context.findRoute().apply(batch.partitionId);
+    return route != null
+        && !batch.getRequest().cancelled
+        && context
+            .outages()
+            .recordFailure(batch.partitionId, route.leaderEpoch(), context.scheduler().getTimeNs());
+  }
+
+  private void removeUnsent(PartitionQueue queue) {
+    queue.unsent.removeFirst();
+    unsentCount--;
+  }
+
+  private static void completeBatch(Batch batch, PartitionQueue queue, @Nullable Result result) {
+    ForwardedProduce request = batch.getRequest();
+    if (isRetriable(batch.error)
+        && request.acks != 0
+        && batch.partitionId >= 0
+        && !queue.precedesRetry(request.arrivalNs)) {
+      queue.failedRequest = request;
+    }
+    batch.completeBatch(result);
+  }
+
+  private static boolean isRetriable(Errors error) {
+    return ForwardingContext.isRoutingError(error)
+        || error == Errors.REQUEST_TIMED_OUT
+        || error == Errors.NOT_ENOUGH_REPLICAS;
+  }
+
+  private void scheduleDispatch() {
+    if (unsentCount > 0 && !dispatchScheduled) {
+      dispatchScheduled = true;
+      context.submitTask(
+          () -> {
+            dispatchScheduled = false;
+            List.copyOf(incompleteRequests).forEach(this::dispatchRequest);
+          });
+    }
+  }
+
+  private void scheduleRetry() {
+    if (!retryScheduled) {
+      retryScheduled = true;
+      context.scheduleRetry(this::repeatRefusedBatches);
+    }
+  }
+
+  private void repeatRefusedBatches() {
+    retryScheduled = false;
+    for (PartitionQueue queue : queuesByPartitionId.values()) {
+      while (queue.inFlightCount == 0 && !queue.refused.isEmpty()) {
+        queue.unsent.addFirst(queue.refused.removeLast());
+        unsentCount++;
+      }
+      if (!queue.refused.isEmpty()) {
+        scheduleRetry();
+      }
+    }
+    scheduleDispatch();
+  }
+}

@@ -1,0 +1,211 @@
+package io.tidelog.broker.forwarding;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.produce.RefusedPartitions;
+import io.tidelog.metadata.model.Broker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ProduceForwarderTest {
+  private final FakePeers peers = new FakePeers();
+  private final ProduceForwarder forwarder = new ProduceForwarder(peers.context);
+
+  /** The actual owners, which the forwarder's view follows late or early. */
+  private final int[] ownerIds = peers.ownerIds.clone();
+
+  /** The sequences of each partition's stored batches. */
+  private final List<List<Long>> logs =
+      Stream.<List<Long>>generate(ArrayList::new).limit(4).toList();
+
+  private final Map<Integer, RefusedPartitions> refusalsByBrokerId = new HashMap<>();
+  private final int[] nextSequences = new int[4];
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void storesEachBatchOnceAndInOrderWhileOwnersAndViewsChange(int seed) {
+    var random = new SplittableRandom(seed);
+    boolean idempotent = seed % 2 == 0;
+    List<ForwardedProduce> requests = new ArrayList<>();
+    for (int step = 0; step < 1000; step++) {
+      int index = random.nextInt(4);
+      int brokerId = random.nextInt(1, 3);
+      switch (random.nextInt(12)) {
+        case 0, 1, 2 -> requests.add(startRequest(idempotent, index, (index + 1) % 4));
+        case 3 -> ownerIds[index] = brokerId;
+        case 4 -> peers.ownerIds[index] = random.nextInt(4) == 0 ? Broker.NO_BROKER : brokerId;
+        case 5, 6 -> peers.ownerIds[index] = ownerIds[index];
+        case 7 -> peers.scheduler.runFor(random.nextInt(30));
+        default -> answerRequest(brokerId, idempotent && random.nextInt(10) == 0);
+      }
+    }
+    System.arraycopy(ownerIds, 0, peers.ownerIds, 0, 4);
+    for (int step = 0; step < 2000; step++) {
+      answerRequest(1, false);
+      answerRequest(2, false);
+      peers.scheduler.runFor(1);
+    }
+
+    for (int index = 0; index < 4; index++) {
+      assertEquals(LongStream.range(0, nextSequences[index]).boxed().toList(), logs.get(index));
+    }
+    requests.forEach(request -> assertErrors(request, Errors.NONE, Errors.NONE));
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @Test
+  void failsABatchWithAnUnknownOutcomeAndThoseThatWouldOvertakeItsRetry() {
+    startRequest(false, 0);
+    answerRequest(1, false);
+    ForwardedProduce first = startRequest(false, 0);
+    ForwardedProduce pipelined = startRequest(false, 0);
+    assertEquals(2, peers.getCalls(1).size());
+
+    answerRequest(1, /* losesResponse= */ true);
+    first.responseTimeNs = OptionalLong.of(peers.scheduler.getTimeNs());
+    ForwardedProduce overtaking = startRequest(false, 0, 1);
+    answerRequest(2, false);
+    peers.scheduler.runFor(100);
+    ForwardedProduce retry = startRequest(false, 0);
+    answerRequest(1, false);
+
+    assertErrors(first, Errors.REQUEST_TIMED_OUT);
+    assertErrors(pipelined, Errors.REQUEST_TIMED_OUT);
+    assertErrors(overtaking, Errors.NOT_LEADER_OR_FOLLOWER, Errors.NONE);
+    assertErrors(retry, Errors.NONE);
+    assertEquals(List.of(0L, 1L, 4L), logs.getFirst());
+  }
+
+  @Test
+  void holdsRequestsOnlyDuringTheFirstSecondsOfAnOutage() {
+    peers.ownerIds[0] = Broker.NO_BROKER;
+    ForwardedProduce held = startRequest(false, 0);
+    peers.scheduler.runFor(7900);
+    assertFalse(held.completion.isDone());
+
+    peers.scheduler.runFor(200);
+    assertErrors(held, Errors.NOT_LEADER_OR_FOLLOWER);
+    held.responseTimeNs = OptionalLong.of(peers.scheduler.getTimeNs());
+    peers.scheduler.runFor(100);
+    assertErrors(startRequest(false, 0), Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void sendsNoHeldBatchOfADisconnectedClient() {
+    peers.ownerIds[0] = Broker.NO_BROKER;
+    ForwardedProduce held = startRequest(false, 0);
+    held.cancelled = true;
+    peers.ownerIds[0] = 1;
+    peers.scheduler.runFor(100);
+
+    assertTrue(held.completion.isDone());
+    assertEquals(0, peers.getCalls(1).size());
+  }
+
+  /** Each batch has its sequence as its timestamp. */
+  @CanIgnoreReturnValue
+  private ForwardedProduce startRequest(boolean idempotent, int... partitionIndexes) {
+    var topic = new ProduceRequestData.TopicProduceData().setName(FakePeers.TOPIC);
+    for (int index : partitionIndexes) {
+      int sequence = nextSequences[index]++;
+      var record = new SimpleRecord(sequence, new byte[sequence % 50 == 7 ? 20_000 : 1]);
+      topic
+          .partitionData()
+          .add(
+              new ProduceRequestData.PartitionProduceData()
+                  .setIndex(index)
+                  .setRecords(
+                      idempotent
+                          ? MemoryRecords.withIdempotentRecords(
+                              Compression.NONE, 1, (short) 0, sequence, record)
+                          : MemoryRecords.withRecords(Compression.NONE, record)));
+    }
+    var body = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    body.topicData().add(topic);
+    var header = new RequestHeader(ApiKeys.PRODUCE, (short) (idempotent ? 9 : 7), "client", 0);
+    var request =
+        new ForwardedProduce(
+            header,
+            FakePeers.createReader(header, body),
+            FakePeers.TOPICS,
+            peers.scheduler.getTimeNs());
+    forwarder.startRequest(request);
+    return request;
+  }
+
+  /** Executes the oldest request to a broker, if there is one. */
+  private void answerRequest(int brokerId, boolean losesResponse) {
+    FakePeers.Call call = peers.getCalls(brokerId).peek();
+    if (call == null) {
+      return;
+    }
+    RefusedPartitions refusals =
+        refusalsByBrokerId.computeIfAbsent(brokerId, _ -> new RefusedPartitions());
+    var topic = new ProduceResponseData.TopicProduceResponse().setName(FakePeers.TOPIC);
+    for (var partition :
+        ((ProduceRequestData) call.body()).topicData().iterator().next().partitionData()) {
+      int index = partition.index();
+      var result = new ProduceResponseData.PartitionProduceResponse().setIndex(index);
+      RecordBatch batch = ((MemoryRecords) partition.records()).firstBatch();
+      if (!refusals.tryAdmitBatch(index, call.header().correlationId())
+          || ownerIds[index] != brokerId) {
+        refusals.recordRefusal(index);
+        result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      } else if (!batch.hasProducerId() || !logs.get(index).contains(batch.maxTimestamp())) {
+        logs.get(index).add(batch.maxTimestamp());
+      }
+      topic.partitionResponses().add(result);
+    }
+    if (losesResponse) {
+      refusalsByBrokerId.remove(brokerId);
+      peers.failTunnel(brokerId);
+    } else {
+      var response = new ProduceResponseData();
+      response.responses().add(topic);
+      peers.getCalls(brokerId).remove().sendResponse(response);
+    }
+  }
+
+  private static void assertErrors(ForwardedProduce request, Errors... expected) {
+    assertTrue(request.completion.isDone());
+    ByteBuf frame = request.encodeResponse(0);
+    var response =
+        (ProduceResponseData)
+            AbstractResponse.parseResponse(
+                    frame.skipBytes(Integer.BYTES).nioBuffer(), request.header)
+                .data();
+    frame.release();
+    assertEquals(
+        List.of(expected),
+        response.responses().iterator().next().partitionResponses().stream()
+            .map(result -> Errors.forCode(result.errorCode()))
+            .toList());
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidelog.system.compatibility;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.cli.config.Role;
+import io.tidelog.metadata.model.Homes;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.system.Programs;
+import io.tidelog.system.TestCluster;
+import io.tidelog.system.compatibility.StreamClient.Anomalies;
+import io.tidelog.system.compatibility.StreamClient.Variant;
+import io.tidelog.tools.harness.ClusterHarness;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stock clients with a home, while their partitions and coordinators change owners. */
+class HomeBrokerTest {
+  private static final int BROKER_COUNT = 3;
+  private static final int PARTITION_COUNT = 6;
+
+  private final List<StreamClient> clients = new ArrayList<>();
+  private static KafkaFixture fixture;
+  private static ClusterHarness harness;
+
+  @BeforeAll
+  static void startCluster() {
+    Programs.requirePrecondition(
+        ClientProgram.KAFKAJS.isInstalled() && Files.exists(ClientProgram.PLATFORMATIC),
+        "The clients are not installed; see .ci/install-clients");
+    fixture = new KafkaFixture(Map.of("balancer.enabled", "false"));
+    harness = new ClusterHarness(fixture.getCluster().getCluster());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (fixture != null) {
+      harness.close();
+      fixture.close();
+    }
+  }
+
+  @AfterEach
+  void stopClients() {
+    clients.forEach(StreamClient::close);
+  }
+
+  @Test
+  void hidesMovesAndAResize() throws IOException {
+    startClients("moves");
+    for (int round = 1; round < BROKER_COUNT; round++) {
+      spreadPartitions(round, BROKER_COUNT);
+    }
+    harness.getCluster().scaleBrokers(BROKER_COUNT + 1);
+    spreadPartitions(0, BROKER_COUNT + 1);
+    harness.getCluster().scaleBrokers(BROKER_COUNT);
+
+    stopProducers()
+        .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
+  }
+
+  /** A batch in flight to the killed broker has an unknown outcome, unless it is idempotent. */
+  @Test
+  void hidesKillsOfOtherBrokers() throws IOException {
+    startClients("kills");
+    int homeId = findHomeId();
+    for (int distance = 1; distance < BROKER_COUNT; distance++) {
+      fixture.killAndReplaceBroker((homeId + distance) % BROKER_COUNT, clients.getFirst().topic);
+      spreadPartitions(distance, BROKER_COUNT);
+    }
+
+    stopProducers()
+        .forEach(
+            (variant, actual) -> {
+              boolean withoutAcks = variant == Variant.KAFKAJS_WITHOUT_ACKS;
+              boolean repeatsBatches = !withoutAcks && !variant.name().endsWith("IDEMPOTENT");
+              assertEquals(
+                  new Anomalies(
+                      0,
+                      withoutAcks ? actual.lostCount() : 0,
+                      0,
+                      repeatsBatches ? actual.duplicatedCount() : 0,
+                      0),
+                  actual,
+                  variant.name());
+            });
+  }
+
+  /**
+   * Prints the table of docs/homes.md. The clients wait for up to a minute to rejoin their groups.
+   */
+  @ParameterizedTest(name = "killed={0}")
+  @ValueSource(booleans = {false, true})
+  @EnabledIfSystemProperty(named = "tidelog.test.homeExits", matches = "true")
+  void losesNoAcknowledgedRecordWhenTheHomeExits(boolean killed) throws IOException {
+    startClients(killed ? "home-kill" : "home-restart");
+    if (killed) {
+      fixture.killAndReplaceBroker(findHomeId(), clients.getFirst().topic);
+    } else {
+      harness.getCluster().restartNode(Role.BROKER, findHomeId(), TestCluster.TIMEOUT);
+    }
+
+    Map<Variant, Anomalies> anomalies = stopProducers();
+    anomalies.remove(Variant.KAFKAJS_WITHOUT_ACKS);
+    anomalies.forEach((variant, actual) -> assertEquals(0, actual.lostCount(), variant.name()));
+  }
+
+  private void startClients(String topicPrefix) {
+    for (Variant variant : Variant.listAvailableVariants()) {
+      String topic = topicPrefix + "-" + variant;
+      fixture.createTopic(topic, PARTITION_COUNT);
+      clients.add(new StreamClient(variant, fixture.getBootstrap(), topic));
+    }
+    waitForAcknowledgements();
+    spreadPartitions(0, BROKER_COUNT);
+  }
+
+  /** Each {@code round} gives every partition, those of the coordinators too, another owner. */
+  private void spreadPartitions(int round, int brokerCount) {
+    harness.assignPartitions(
+        harness.listPartitionIds(_ -> true).stream()
+            .collect(
+                Collectors.toMap(
+                    id -> id, id -> (PartitionIds.getPartitionIndex(id) + round) % brokerCount)));
+    waitForAcknowledgements();
+  }
+
+  private void waitForAcknowledgements() {
+    Map<StreamClient, Integer> initialCounts =
+        clients.stream()
+            .collect(Collectors.toMap(client -> client, StreamClient::countAcknowledgements));
+    initialCounts.forEach(
+        (client, count) ->
+            TestCluster.waitUntil(
+                client.variant + " has further acknowledgements",
+                () -> client.countAcknowledgements() >= count + 20));
+  }
+
+  private Map<Variant, Anomalies> stopProducers() throws IOException {
+    waitForAcknowledgements();
+    for (StreamClient client : clients) {
+      client.stopProducer();
+    }
+    Map<Variant, Anomalies> anomalies = new EnumMap<>(Variant.class);
+    for (StreamClient client : clients) {
+      anomalies.put(client.variant, client.countAnomalies(fixture));
+      System.out.printf(
+          "%s: %d acknowledged, %s%n",
+          client.topic, client.countAcknowledgements(), anomalies.get(client.variant));
+    }
+    return anomalies;
+  }
+
+  private static int findHomeId() {
+    int slot = Homes.computeSlot(InetAddress.getLoopbackAddress(), StreamClient.CLIENT_ID);
+    return harness.getAdmin().fetchView().selectHome(slot, _ -> true).brokerId();
+  }
+}
