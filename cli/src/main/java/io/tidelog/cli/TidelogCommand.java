@@ -3,6 +3,7 @@ package io.tidelog.cli;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.AbandonWalCommand;
 import io.tidelog.cli.command.ConsoleCommand;
+import io.tidelog.cli.command.DeclareLostCommand;
 import io.tidelog.cli.command.DownCommand;
 import io.tidelog.cli.command.DrainCommand;
 import io.tidelog.cli.command.FinishUpgradeCommand;
@@ -65,6 +66,7 @@ public final class TidelogCommand {
           HistoryCommands.class,
           QuorumCommands.class,
           InspectWalCommand.class,
+          DeclareLostCommand.class,
           AbandonWalCommand.class,
           SettingsReference.class,
           OptimizeCommand.class);

@@ -165,6 +165,29 @@ public final class ClusterAdmin implements AutoCloseable {
         () -> new DrainProgress(describeCluster(), List.of(Broker.NO_BROKER), false).isComplete());
   }
 
+  /**
+   * Returns once no WAL matches {@code isPending}, and passes those that do to {@code progress}.
+   */
+  public void waitForWalReplacement(
+      Predicate<ClusterStatus.WalStatus> isPending, Duration timeout, Consumer<String> progress) {
+    var reporter = new ProgressReporter(progress);
+    Polling.waitUntil(
+        "every WAL has all its replicas",
+        timeout,
+        () -> {
+          List<Long> walEpochs =
+              describeCluster().wals().stream()
+                  .filter(isPending)
+                  .map(status -> status.wal().walEpoch())
+                  .toList();
+          if (!walEpochs.isEmpty()) {
+            reporter.reportLine(
+                "Waiting for the replacement of under-replicated WALs " + walEpochs);
+          }
+          return walEpochs.isEmpty();
+        });
+  }
+
   /** Returns the ids of the ACTIVE brokers, in ascending order. */
   public List<Integer> listActiveBrokerIds() {
     return listIds(broker -> broker.phase() == Broker.Phase.ACTIVE);

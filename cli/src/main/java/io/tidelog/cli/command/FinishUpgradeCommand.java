@@ -28,8 +28,13 @@ import picocli.CommandLine.Mixin;
     name = "finish-upgrade",
     description =
         "Turns on this release's new commands and formats, once every node supports them.",
-    footer = "%nAfterwards, no node can return to a release that lacks them.")
+    footer =
+        "%nAfterwards, no node can return to a release that lacks them.%n"
+            + FinishUpgradeCommand.REPLICATION_NOTICE)
 public final class FinishUpgradeCommand implements Runnable {
+  static final String REPLICATION_NOTICE =
+      "With three or more volume services, feature level 2 gives each WAL three replicas. That triples the WAL's disk use and network traffic, also between zones. To keep one replica, set wal.replicas=1 on every controller.";
+
   private static final long CALL_TIMEOUT_MS = 10_000;
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -42,6 +47,10 @@ public final class FinishUpgradeCommand implements Runnable {
         var quorum = new QuorumClient(settings)) {
       QuorumClient.requireAllMembers(quorum.describeMembers());
       if (ActiveFeatureLevel.getLevel(admin.fetchView().entries()) < level) {
+        if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)
+            && settings.getValue(VolumeSettings.SERVICE_ADDRESSES).size() >= 3) {
+          System.out.println(REPLICATION_NOTICE);
+        }
         requireSupport(settings, listNodes(settings, admin), level);
         admin.submitCommand(
             new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(level), List.of()));

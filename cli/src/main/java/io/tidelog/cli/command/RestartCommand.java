@@ -5,11 +5,16 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
+import io.tidelog.cloud.service.RemoteVolumeManager;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.metadata.model.ClusterStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +23,8 @@ import picocli.CommandLine.Parameters;
 /** Restarts nodes one at a time. */
 @Command(
     name = "restart",
-    description = "Restarts nodes one at a time, or starts stopped ones. A broker drains first.",
+    description =
+        "Restarts nodes one at a time, or starts stopped ones. A broker drains first, and a volume service waits until its WALs have all their replicas.",
     footer =
         "%nIn a local cluster, --timeout limits the wait for each exit and for each start. A node that exits later stays stopped.%nIn a remote cluster, only brokers can be restarted: each drains and exits, and its process manager must start it again.")
 public final class RestartCommand implements Runnable {
@@ -59,14 +65,16 @@ public final class RestartCommand implements Runnable {
     }
   }
 
-  /** Stopped controllers start together and first, since each may need the others to get ready. */
+  /**
+   * Stopped controllers and volume services start together and first, since the others need them.
+   */
   private void restartLocalNodes(LocalCluster cluster, Duration timeout) {
     List<LocalNode> nodes =
         all ? cluster.getNodes(role) : ids.stream().map(id -> cluster.getNode(role, id)).toList();
     List<Integer> stoppedIds = new ArrayList<>();
     List<Integer> otherIds = new ArrayList<>();
     for (LocalNode node : nodes) {
-      if (role == Role.CONTROLLER && !node.isRunning()) {
+      if ((role == Role.CONTROLLER || role == Role.VOLUME_SERVICE) && !node.isRunning()) {
         node.startProcess();
         stoppedIds.add(node.getId().id());
       } else {
@@ -74,7 +82,34 @@ public final class RestartCommand implements Runnable {
       }
     }
     restartNodes(stoppedIds, id -> cluster.getNode(role, id).waitUntilReady(timeout));
-    restartNodes(otherIds, id -> cluster.restartNode(role, id, timeout));
+    restartNodes(otherIds, id -> restartLocalNode(cluster, id, timeout));
+  }
+
+  private void restartLocalNode(LocalCluster cluster, int id, Duration timeout) {
+    if (role != Role.VOLUME_SERVICE
+        || cluster.getNodes(role).size() == 1
+        || !cluster.getNode(role, id).isReady()) {
+      cluster.restartNode(role, id, timeout);
+      return;
+    }
+    Predicate<ClusterStatus.WalStatus> hasReplica =
+        status ->
+            status.wal().getVolumeIds().size() > 1
+                && status.listWorkingVolumeIds().stream()
+                    .anyMatch(volumeId -> RemoteVolumeManager.isOnNode(volumeId, id));
+    try (var admin = new ClusterAdmin(cluster.getClientSettings())) {
+      admin.waitForWalReplacement(
+          hasReplica.and(status -> status.missingReplicaCount() > 0), timeout, System.err::println);
+      // Their writers drop the replica, but may not have reported that when the service is ready.
+      Set<Long> walEpochs =
+          admin.describeCluster().wals().stream()
+              .filter(hasReplica)
+              .map(status -> status.wal().walEpoch())
+              .collect(Collectors.toSet());
+      cluster.restartNode(role, id, timeout);
+      admin.waitForWalReplacement(
+          status -> walEpochs.contains(status.wal().walEpoch()), timeout, System.err::println);
+    }
   }
 
   private void restartNodes(List<Integer> nodeIds, IntConsumer restartNode) {

@@ -2,16 +2,20 @@ package io.tidelog.cli.command;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.ObjectUsage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,16 +34,24 @@ public final class StatusCommand implements Callable<Integer> {
       description = "Exits with code 1 if there is a problem on which an operator has to act.")
   private boolean check;
 
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description =
+          "First waits up to this time until there is no problem, as between the steps of a rolling restart.")
+  private int waitSeconds;
+
   @Mixin private TargetOptions target = new TargetOptions();
 
   @Override
   public Integer call() throws JsonProcessingException {
-    LocalCluster cluster = target.findLocalCluster();
-    StatusReport report =
-        cluster != null
-            ? StatusCollector.collectLocalStatus(cluster)
-            : StatusCollector.collectRemoteStatus(
-                target.loadSettings(), target.hasSetting(ObjectStoreSettings.ENDPOINTS));
+    OptionChecks.checkRange("--wait", waitSeconds, 0, Integer.MAX_VALUE);
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
+    StatusReport report = collectStatus();
+    while (!report.problems().isEmpty() && System.nanoTime() - deadlineNs < 0) {
+      Polling.sleepFor(Duration.ofSeconds(1));
+      report = collectStatus();
+    }
     if (json) {
       System.out.println(
           new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report));
@@ -47,6 +59,33 @@ public final class StatusCommand implements Callable<Integer> {
       printText(report);
     }
     return check && !report.problems().isEmpty() ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  private StatusReport collectStatus() {
+    LocalCluster cluster = target.findLocalCluster();
+    return cluster != null
+        ? StatusCollector.collectLocalStatus(cluster)
+        : StatusCollector.collectRemoteStatus(
+            target.loadSettings(), target.hasSetting(ObjectStoreSettings.ENDPOINTS));
+  }
+
+  private static void printUnderReplicatedWals(StatusReport report) {
+    List<List<String>> rows = new ArrayList<>();
+    for (StatusReport.WalSummary wal : report.wals()) {
+      if (wal.missingReplicaCount() > 0) {
+        rows.add(
+            TextFormats.formatRow(
+                wal.walEpoch(),
+                wal.phase(),
+                wal.brokerId(),
+                wal.missingReplicaCount(),
+                String.join(",", wal.failedVolumeIds())));
+      }
+    }
+    if (!rows.isEmpty()) {
+      rows.addFirst(List.of("WAL", "PHASE", "BROKER", "MISSING REPLICAS", "FAILED VOLUMES"));
+      System.out.print("\n" + TextFormats.formatTable(rows));
+    }
   }
 
   private static void printText(StatusReport report) {
@@ -90,6 +129,7 @@ public final class StatusCommand implements Callable<Integer> {
                   : TextFormats.formatBytes(node.unuploadedBytes())));
     }
     System.out.print("\n" + TextFormats.formatTable(rows));
+    printUnderReplicatedWals(report);
     report.problems().forEach(problem -> System.out.println("\n" + problem.formatText()));
     report.warnings().forEach(System.err::println);
   }

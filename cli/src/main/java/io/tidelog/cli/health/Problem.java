@@ -28,7 +28,8 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
         Severity.CRITICAL,
         "Producers block once the WALs are full. Check the store, object.bucket and the credentials."),
     VOLUME_SERVICE_UNAVAILABLE(
-        Severity.CRITICAL, "Writes to its volumes wait. Start it, or repair the network to it."),
+        Severity.CRITICAL,
+        "Start it, or repair the network to it. If its disk is lost, start it with an empty one. Other volume services take its writes meanwhile, if there are enough."),
     NO_CONTROLLER_LEADER(
         Severity.CRITICAL,
         "Nothing is taken over or uploaded. Start a majority of the controllers; `tidelog quorum status` shows each."),
@@ -36,12 +37,15 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     WAL_CORRUPT(
         Severity.CRITICAL,
         "The broker's log names the WAL. Run `tidelog inspect-wal EPOCH --verify`; see docs/failover.md."),
+    WAL_UNREACHABLE(
+        Severity.CRITICAL,
+        "Start those volume services. If a disk is permanently lost, run `tidelog declare-lost SERVICE_INDEX`. If too few replicas remain, `tidelog abandon-wal EPOCH` reopens the partitions without the WAL's records; see docs/failover.md."),
     HISTORY_UNREADABLE(
         Severity.CRITICAL,
         "Consumers stop there. `tidelog history verify --read-data` names the offsets; see docs/history.md."),
     PARTITIONS_UNAVAILABLE(
         Severity.CRITICAL,
-        "A takeover ends within seconds. If this lasts, check the volumes and read the controller leader's log."),
+        "A takeover needs a running broker and the WAL's volumes. Resolve the problems above, or read the controller leader's log."),
     BROKER_NOT_READY(
         Severity.CRITICAL,
         "A thread is stuck, or the broker cannot use its storage. Read its log."),
@@ -51,6 +55,9 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     WAL_NEARLY_FULL(
         Severity.CRITICAL,
         "Producers block on a full WAL. Check the object store and the controllers, which uploads need."),
+    WAL_UNDER_REPLICATED(
+        Severity.WARNING,
+        "Stop no other volume service. The controller replaces these WALs once enough volume services work."),
     CONTROLLER_UNAVAILABLE(
         Severity.WARNING, "Start it or read its log, and stop no other controller meanwhile."),
     BROKER_UNRESPONSIVE(

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives the one list of problems that the status command, the console and the alerts show. */
@@ -41,6 +42,7 @@ public final class ProblemFinder {
     if (sample.cluster() != null) {
       finder.checkAvailability(sample.cluster());
       finder.checkWals(sample.cluster());
+      finder.checkReplicas(sample.cluster());
     }
     return finder.problems.stream().sorted(Comparator.comparing(Problem::kind)).toList();
   }
@@ -96,6 +98,37 @@ public final class ProblemFinder {
               Kind.PARTITIONS_UNAVAILABLE,
               "Consumers cannot read the records in %s until a broker has recovered %s"
                   .formatted(String.join(", ", walEpochs), walEpochs.size() == 1 ? "it" : "them")));
+    }
+  }
+
+  private void checkReplicas(ClusterStatus cluster) {
+    String blockedRecoveries =
+        cluster.wals().stream()
+            .filter(
+                status -> status.wal().awaitsRecovery() || status.wal().getVolumeIds().size() == 1)
+            .filter(status -> !status.wal().isWritable() && !status.wal().isLost())
+            .filter(
+                status ->
+                    !status.wal().getLostVolumeIds().containsAll(status.unavailableVolumeIds()))
+            .map(
+                status ->
+                    "WAL %d waits for the service of volume %s."
+                        .formatted(
+                            status.wal().walEpoch(),
+                            String.join(" and ", status.unavailableVolumeIds())))
+            .collect(Collectors.joining(" "));
+    if (!blockedRecoveries.isEmpty()) {
+      problems.add(Problem.of(Kind.WAL_UNREACHABLE, blockedRecoveries));
+    }
+    String walEpochs =
+        cluster.listUnderReplicatedWals().stream()
+            .map(status -> String.valueOf(status.wal().walEpoch()))
+            .collect(Collectors.joining(", "));
+    if (!walEpochs.isEmpty()) {
+      problems.add(
+          Problem.of(
+              Kind.WAL_UNDER_REPLICATED,
+              "These WALs have fewer working replicas than wal.replicas: " + walEpochs));
     }
   }
 

@@ -79,6 +79,7 @@ public final class StatusCollector {
         cluster.getConsoleUrl(),
         nodes,
         health.map(HealthSample::cluster).map(StatusReport.Totals::of).orElse(null),
+        health.map(HealthSample::cluster).map(StatusReport.WalSummary::listWals).orElse(List.of()),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
         problems);
@@ -128,6 +129,7 @@ public final class StatusCollector {
         null,
         Stream.concat(controllersFuture.join().stream(), nodes.stream()).toList(),
         StatusReport.Totals.of(status),
+        StatusReport.WalSummary.listWals(status),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
         problems);

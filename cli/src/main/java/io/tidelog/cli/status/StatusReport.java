@@ -5,6 +5,8 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.health.Problem;
 import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param console null for a remote cluster
  * @param cluster null if no controller leader answered
+ * @param wals empty if no controller leader answered
  * @param objectStore null if the object service did not answer
  * @param warnings the reasons for missing parts
  * @param problems the conditions on which an operator has to act
@@ -24,6 +27,7 @@ public record StatusReport(
     @Nullable String console,
     List<NodeStatus> nodes,
     @Nullable Totals cluster,
+    List<WalSummary> wals,
     @Nullable ObjectUsage objectStore,
     List<String> warnings,
     List<Problem> problems) {
@@ -63,6 +67,37 @@ public record StatusReport(
       @Nullable String httpAddress,
       @Nullable Integer partitionCount,
       @Nullable Long unuploadedBytes) {}
+
+  /**
+   * One WAL.
+   *
+   * @param brokerId its writer or recoverer, or -1
+   * @param failedVolumeIds those of volumeIds that are dropped, declared lost or unavailable
+   */
+  public record WalSummary(
+      long walEpoch,
+      String phase,
+      int brokerId,
+      List<String> volumeIds,
+      List<String> failedVolumeIds,
+      int missingReplicaCount) {
+    static List<WalSummary> listWals(ClusterStatus cluster) {
+      return cluster.wals().stream().map(WalSummary::of).toList();
+    }
+
+    private static WalSummary of(ClusterStatus.WalStatus status) {
+      Wal wal = status.wal();
+      List<String> failedIds = new ArrayList<>(wal.getVolumeIds());
+      failedIds.removeAll(status.listWorkingVolumeIds());
+      return new WalSummary(
+          wal.walEpoch(),
+          wal.phase().name().toLowerCase(Locale.ROOT),
+          wal.holderBrokerId(),
+          wal.getVolumeIds(),
+          failedIds,
+          status.missingReplicaCount());
+    }
+  }
 
   /** Counts over the whole cluster. */
   public record Totals(

@@ -38,6 +38,11 @@ public class RemoteVolumeManager implements VolumeManager {
     selector = new NodeSelector(router.getChannels().size(), zones);
   }
 
+  /** Returns whether the volume is on the node at {@code nodeIndex} of volume.service.addresses. */
+  public static boolean isOnNode(String volumeId, int nodeIndex) {
+    return volumeId.startsWith(VolumeRouter.formatIdPrefix(nodeIndex));
+  }
+
   static long getTimeoutMs(VolumeRequest request) {
     return request instanceof VolumeRequest.ListVolumes
             || request instanceof VolumeRequest.DeleteVolume

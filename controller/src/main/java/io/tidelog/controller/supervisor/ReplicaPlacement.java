@@ -67,13 +67,19 @@ final class ReplicaPlacement {
         services.listWorkingVolumeIds(wal).stream().map(manager::getServiceId).toList());
   }
 
-  /** Returns how many volumes a successor needs to be more redundant than {@code wal}. */
+  /** Returns how many volumes a successor needs to be better than {@code wal}. */
   int getMinSuccessorReplicaCount(Wal wal) {
-    return Math.max(MIN_REPLICA_COUNT, countWorkingDomains(wal) + 1);
+    return Math.clamp(countWorkingDomains(wal) + 1L, MIN_REPLICA_COUNT, getReplicaCount());
   }
 
-  /** Returns whether the available services allow a more redundant WAL than {@code wal}. */
+  /**
+   * Returns whether the available services allow a WAL that is closer to wal.replicas than {@code
+   * wal}.
+   */
   boolean hasBetterPlacement(Wal wal) {
+    if (wal.getVolumeIds().size() > getReplicaCount()) {
+      return true;
+    }
     return countMissingReplicas(wal) > 0
         && domains.countDomains(listAvailableServiceIds()) >= getMinSuccessorReplicaCount(wal);
   }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns WALs to brokers, retires and removes finished ones, and completes drains. Confined to the
@@ -85,16 +86,18 @@ final class WalManager {
             new SupervisorCommand.CompleteDrain(broker.brokerId(), broker.brokerEpoch()));
       } else if (broker.phase() == Broker.Phase.ACTIVE
           && detector.isResponsive(broker)
-          && !broker.isEvacuated()) {
+          && !broker.isEvacuated()
+          && replacer.needsWal(broker)) {
+        Wal predecessor = replacer.findReplaceableWal(broker);
         if (placement.isReplicated()) {
-          assignReplicatedWal(broker);
-        } else if (!fleet.hasWritableWal(broker.brokerId())) {
+          assignReplicatedWal(broker, predecessor);
+        } else {
           Volume spare = fleet.findSpareVolume(broker.hostId());
           if (spare != null
               && spare.isAttached(broker.hostId())
               && spare.capacityBytes() == capacityBytes
               && !releasedVolumeNumbers.contains(spare.volumeNumber())) {
-            assignWal(broker, List.of(spare), AssignReplicatedWal.NO_PREDECESSOR);
+            assignWal(broker, List.of(spare), predecessor);
           }
         }
       }
@@ -102,11 +105,7 @@ final class WalManager {
   }
 
   /** Waits for all selected spares except the delayed ones, whose replicas a successor adds. */
-  private void assignReplicatedWal(Broker broker) {
-    Wal predecessor = replacer.findReplaceableWal(broker);
-    if (predecessor == null && context.getFleet().hasWritableWal(broker.brokerId())) {
-      return;
-    }
+  private void assignReplicatedWal(Broker broker, @Nullable Wal predecessor) {
     List<Volume> spares =
         replicaSpares.listSelectedSpares(broker.hostId()).stream()
             .filter(spare -> !replicaSpares.isDelayed(spare))
@@ -116,17 +115,16 @@ final class WalManager {
             ? ReplicaPlacement.MIN_REPLICA_COUNT
             : placement.getMinSuccessorReplicaCount(predecessor);
     if (spares.size() >= minCount && isAttached(spares, broker.hostId())) {
-      assignWal(
-          broker,
-          spares,
-          predecessor == null ? AssignReplicatedWal.NO_PREDECESSOR : predecessor.walEpoch());
+      assignWal(broker, spares, predecessor);
     }
   }
 
-  private void assignWal(Broker broker, List<Volume> spares, long predecessorWalEpoch) {
+  private void assignWal(Broker broker, List<Volume> spares, @Nullable Wal predecessor) {
     if (awaitsStandby(spares) || awaitsWarmUp(broker, spares.getLast())) {
       return;
     }
+    long predecessorWalEpoch =
+        predecessor == null ? AssignReplicatedWal.NO_PREDECESSOR : predecessor.walEpoch();
     List<Long> volumeNumbers = spares.stream().map(Volume::volumeNumber).toList();
     context.submitCommand(
         context.getFeatureLevel() >= FeatureLevel.REPLICATED_WAL

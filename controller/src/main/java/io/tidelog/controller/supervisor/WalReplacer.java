@@ -53,7 +53,7 @@ final class WalReplacer {
 
   /** Returns the broker's only writable WAL if it should get a successor now. */
   @Nullable Wal findReplaceableWal(Broker broker) {
-    if (!placement.isReplicated() || broker.isEvacuated()) {
+    if (broker.isEvacuated()) {
       return null;
     }
     List<Wal> wals = context.getFleet().getWritableWals(broker.brokerId());

@@ -62,6 +62,13 @@ public record ClusterStatus(
         Wal wal, int partitionCount, int sealedPartitionCount, List<Integer> standbyBrokerIds) {
       this(wal, partitionCount, sealedPartitionCount, standbyBrokerIds, 0, List.of());
     }
+
+    /** Returns the volumes that are not dropped, declared lost or unavailable. */
+    public List<String> listWorkingVolumeIds() {
+      return wal.listIntactVolumeIds().stream()
+          .filter(id -> !unavailableVolumeIds.contains(id))
+          .toList();
+    }
   }
 
   /** The cause of an ownership change. */

@@ -121,6 +121,14 @@ final class WalTransitions {
 
   /** A recovery without an end restarts under a new holderEpoch, so its recoverer sees the loss. */
   void declareVolumesLost(Set<String> volumeIds) {
+    fleet.getVolumes().stream()
+        .filter(
+            volume ->
+                volume.phase() != Volume.Phase.IN_USE
+                    && volume.volumeId() != null
+                    && volumeIds.contains(volume.volumeId()))
+        .toList()
+        .forEach(fleet::removeVolume);
     for (Wal wal : List.copyOf(fleet.getWals())) {
       Set<String> lostIds = mergeVolumeIds(wal, wal.getLostVolumeIds(), volumeIds);
       if (wal.getVolumeIds().size() > 1 && !lostIds.equals(wal.getLostVolumeIds())) {
@@ -271,9 +279,13 @@ final class WalTransitions {
         Status.INVALID,
         "walEpoch=%d is OPEN or has tails",
         walEpoch);
-    fleet
-        .getWalVolumes(wal)
-        .forEach(volume -> fleet.putVolume(volume.withPhase(Volume.Phase.RELEASED)));
+    for (Volume volume : fleet.getWalVolumes(wal)) {
+      if (wal.getLostVolumeIds().contains(volume.volumeId())) {
+        fleet.removeVolume(volume);
+      } else {
+        fleet.putVolume(volume.withPhase(Volume.Phase.RELEASED));
+      }
+    }
     fleet.removeWal(walEpoch);
   }
 

@@ -14,14 +14,21 @@ import org.junit.jupiter.api.Test;
 
 class VolumeZoneTest {
   @Test
-  void createsEachWalOnTheVolumeServiceOfItsZone() {
+  void createsEachUnreplicatedWalOnTheVolumeServiceOfItsZone() {
     try (TestCluster cluster = TestCluster.reserveCluster()) {
       // Without zones, the two WALs would be on different services.
       LocalCluster.createCluster(
               cluster.getDirectory(),
               ClusterDefinition.of(cluster.getBasePort(), 2, 1, TestCluster.FAST_SETTINGS)
                   .withNodeCount(Role.VOLUME_SERVICE, 3)
-                  .withSettings(Map.of("volume.service.zones", "a,b,c", "broker/node.zone", "c")))
+                  .withSettings(
+                      Map.of(
+                          "volume.service.zones",
+                          "a,b,c",
+                          "broker/node.zone",
+                          "c",
+                          "wal.replicas",
+                          "1")))
           .startCluster();
 
       try (ClusterAdmin admin = cluster.createClusterAdmin()) {

@@ -7,7 +7,6 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.harness.ClusterHarness;
 import java.util.List;
-import java.util.Optional;
 
 /** Kills or freezes the controller leader, and requests a move at once. */
 record ControllerFailureScenario(ScenarioOptions options, boolean freezes) implements Scenario {
@@ -19,7 +18,9 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
   @Override
   public void prepareRun(ClusterHarness harness) {
     Polling.waitUntil(
-        "a controller leads", ClusterHarness.TIMEOUT, () -> findLeader(harness).isPresent());
+        "a controller leads",
+        ClusterHarness.TIMEOUT,
+        () -> harness.findControllerLeader().isPresent());
   }
 
   @Override
@@ -27,7 +28,9 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
     // The clients' figures should show the controller's failure, and not this move.
     long partitionId = Measurements.listLoadedPartitions(harness).getLast();
     LocalNode leader =
-        findLeader(harness).orElseThrow(() -> new OperationException("No controller leads."));
+        harness
+            .findControllerLeader()
+            .orElseThrow(() -> new OperationException("No controller leads."));
     long startTimeNs = System.nanoTime();
     if (freezes) {
       leader.pauseProcess();
@@ -44,11 +47,5 @@ record ControllerFailureScenario(ScenarioOptions options, boolean freezes) imple
     List<LocalNode> controllers = harness.getCluster().getNodes(Role.CONTROLLER);
     controllers.forEach(LocalNode::resumeProcess);
     harness.getCluster().startCluster();
-  }
-
-  private static Optional<LocalNode> findLeader(ClusterHarness harness) {
-    return harness.getCluster().getNodes(Role.CONTROLLER).stream()
-        .filter(node -> ClusterHarness.sumMetric(node, "tidelog_controller_leader") > 0)
-        .findFirst();
   }
 }

@@ -41,7 +41,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "EVENT",
       description =
-          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller, resize, or one of the partial faults client-cut, peer-cut, controller-cut, lossy-link, congested-link, stalled-volumes and slow-volumes.")
+          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller, pause-volume-service, kill-volume-service, lose-zone, crash-empty-disk, crash-old-disk, resize, or one of the partial faults client-cut, peer-cut, controller-cut, lossy-link, congested-link, stalled-volumes and slow-volumes.")
   private String eventName = "";
 
   @Parameters(
@@ -118,6 +118,16 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       case "stall" -> new BrokerFailureScenario(options, Fault.STALL);
       case "kill-controller" -> new ControllerFailureScenario(options, false);
       case "freeze-controller" -> new ControllerFailureScenario(options, true);
+      case "pause-volume-service" ->
+          new ReplicaFailureScenario(options, ReplicaFailureScenario.Fault.PAUSE_SERVICE);
+      case "kill-volume-service" ->
+          new ReplicaFailureScenario(options, ReplicaFailureScenario.Fault.KILL_SERVICE);
+      case "lose-zone" ->
+          new ReplicaFailureScenario(options, ReplicaFailureScenario.Fault.LOSE_ZONE);
+      case "crash-empty-disk" ->
+          new ReplicaFailureScenario(options, ReplicaFailureScenario.Fault.CRASH_WITH_EMPTY_DISK);
+      case "crash-old-disk" ->
+          new ReplicaFailureScenario(options, ReplicaFailureScenario.Fault.CRASH_WITH_OLD_DISK);
       case "client-cut" -> createPartialScenario(PartialFault.CLIENT_CUT);
       case "peer-cut" -> createPartialScenario(PartialFault.PEER_CUT);
       case "controller-cut" -> createPartialScenario(PartialFault.CONTROLLER_CUT);

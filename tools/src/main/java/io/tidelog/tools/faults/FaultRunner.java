@@ -55,6 +55,7 @@ final class FaultRunner {
   private final NetworkFaults networkFaults;
   private final ProcessFaults processFaults;
   private final ControllerDiskFaults diskFaults;
+  private final ReplicaFaults replicaFaults;
   private final OwnershipChanges ownershipChanges;
   private final PrintWriter output;
   private final PrintWriter faultLog;
@@ -77,6 +78,7 @@ final class FaultRunner {
     networkFaults = new NetworkFaults(cluster);
     processFaults = new ProcessFaults(cluster, monitor, networkFaults);
     diskFaults = new ControllerDiskFaults(cluster, control, monitor);
+    replicaFaults = new ReplicaFaults(cluster, monitor);
     ownershipChanges = new OwnershipChanges(cluster, control, trace);
   }
 
@@ -129,6 +131,7 @@ final class FaultRunner {
         Stream.of(
                 processFaults.listFaultTypes(),
                 diskFaults.listFaultTypes(),
+                replicaFaults.listFaultTypes(),
                 networkFaults.listFaultTypes(),
                 clockFaults.listFaultTypes(),
                 new ServiceFaults(cluster, control, networkFaults, processFaults).listFaultTypes())
@@ -160,6 +163,12 @@ final class FaultRunner {
       ownershipChanges.startChanges(seeds);
       runFaultFreePeriod();
       for (int round = 0; recovered && isUnfinished(); round++) {
+        try {
+          replicaFaults.startRound();
+        } catch (OperationException e) {
+          trace.addFailure(Anomaly.NO_PROGRESS, e + "; " + describeCluster());
+          return false;
+        }
         diskFaults.startRound();
         Runnable shortFaults = () -> runShortFaults(weightedTypes, seeds);
         if (options.longFaultSeconds == 0) {

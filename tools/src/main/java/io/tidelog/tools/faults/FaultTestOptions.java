@@ -69,6 +69,13 @@ final class FaultTestOptions {
   int controllerCount = 3;
 
   @Option(
+      names = "--volume-services",
+      paramLabel = "N",
+      description =
+          "From 3, WALs are replicated, and a service may also return with an empty, older or damaged disk (default: ${DEFAULT-VALUE}).")
+  int volumeServiceCount = 3;
+
+  @Option(
       names = "--long-faults",
       paramLabel = "SECONDS",
       description =
@@ -99,6 +106,7 @@ final class FaultTestOptions {
     OptionChecks.checkOption(
         controllerCount == 3 || controllerCount == 5,
         "Invalid --controllers " + controllerCount + ": expected 3 or 5.");
+    OptionChecks.checkRange("--volume-services", volumeServiceCount, 2, 6);
     OptionChecks.checkRange("--long-faults", longFaultSeconds, 0, 600);
     OptionChecks.checkOption(
         longFaultSeconds == 0 || profile != Profile.LOAD,

@@ -29,7 +29,6 @@ final class SandboxCluster {
 
   private static final int BASE_PORT = 9092;
   private static final int BROKER_COUNT = 4;
-  private static final int VOLUME_SERVICE_COUNT = 2;
 
   private final VirtualNetwork network = new VirtualNetwork();
   private final boolean hasMemoryDisks;
@@ -44,7 +43,7 @@ final class SandboxCluster {
         LocalCluster.createCluster(
             directory,
             ClusterDefinition.of(BASE_PORT, BROKER_COUNT, options.controllerCount, Map.of())
-                .withNodeCount(Role.VOLUME_SERVICE, VOLUME_SERVICE_COUNT));
+                .withNodeCount(Role.VOLUME_SERVICE, options.volumeServiceCount));
     options.loadSettings().forEach(cluster::setOverride);
     network.assignHosts(cluster, LocalNode::toString);
     if (options.cephScript != null) {

@@ -149,6 +149,13 @@ public final class ClusterHarness implements AutoCloseable {
     requestMoves(cancellations);
   }
 
+  /** All controllers must be running. */
+  public Optional<LocalNode> findControllerLeader() {
+    return cluster.getNodes(Role.CONTROLLER).stream()
+        .filter(node -> sumMetric(node, "tidelog_controller_leader") > 0)
+        .findFirst();
+  }
+
   /** Returns the WAL that the broker writes. */
   public Optional<WalStatus> findWritableWal(int brokerId) {
     return admin.describeCluster().wals().stream()
@@ -163,7 +170,9 @@ public final class ClusterHarness implements AutoCloseable {
             status -> status.wal().walEpoch() == wal.walEpoch() && status.partitionCount() > 0);
   }
 
-  /** Waits until the only WALs are one OPEN WAL per broker, each with a standby. */
+  /**
+   * Waits until the only WALs are one OPEN WAL per broker, each with a standby and all replicas.
+   */
   public void waitUntilSettled(int brokerCount) {
     Polling.waitUntil(
         "each of " + brokerCount + " brokers has one WAL, with a standby",
@@ -175,12 +184,15 @@ public final class ClusterHarness implements AutoCloseable {
               && status.wals().stream()
                   .allMatch(
                       wal ->
-                          wal.wal().phase() == Wal.Phase.OPEN && !wal.standbyBrokerIds().isEmpty());
+                          wal.wal().phase() == Wal.Phase.OPEN
+                              && !wal.standbyBrokerIds().isEmpty()
+                              && wal.missingReplicaCount() == 0);
         });
   }
 
   public void setVolumeStalled(Wal wal, boolean stalled) {
-    volumes.setFaultProbability(VolumeFault.STALL, wal.volumeId(), stalled ? 1 : 0);
+    wal.getVolumeIds()
+        .forEach(id -> volumes.setFaultProbability(VolumeFault.STALL, id, stalled ? 1 : 0));
   }
 
   public void setObjectStoreAvailable(boolean available) {
