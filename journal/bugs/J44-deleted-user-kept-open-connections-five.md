@@ -1,27 +1,16 @@
-# J44: a deleted user kept its open connections, and five documented limits
+# J44: access outlived a deleted user, a changed password and a revoked certificate
 
-**State:** open. A deleted user is fixed. The rest breaks no promise.
-**Expected-to-fail test:** None
+**State:** fixed.
+**Test:** `RevokedAccessTest`, `ConsoleRecordsTest`
 
-**Found by** the review of the documents. A producer went on writing after its user was deleted, for as long as its connection lasted.
+Only an authentication read the credentials. A connection now checks its own before each request, and once a second.
 
-**Cause.** Only an authentication read the credentials. That kept the documented promise, but whoever deletes a user expects its access to end.
-
-**Fix.** A PLAIN or SCRAM connection checks that its user still has a credential, before each request and once a second. Otherwise it closes.
-Tokens and certificates have no stored user. adapters-6 extends this to a user that is created again.
-
-**Cost.** One or two hash lookups for each request of such a connection. Requests with `acks=0` that have not started are dropped.
-
-**Test.** `RevokedAccessTest`.
-
-## The other statements
-
-None of them breaks a promise of the documents at 8f42828f, and the brief says nothing on them.
-
-| Statement | What was promised | Why it stays |
+| Case | Decision | Rejected |
 |---|---|---|
-| Open connections outlive a changed password | A new password applies at the next authentication (security.md) | A user has one password for each mechanism, so closing would stop every client before it could get the new one. After a leak, delete the user |
-| A broker without controllers keeps its old ACLs | Exactly that (security.md) | It cannot tell whether an ACL has changed. It could only refuse all clients, which would break that promise |
-| No certificate revocation | Listed as not supported (security.md) | A revocation list needs a new setting and input, so it is a feature. A DENY ACL applies at the next request, except to a super user |
-| The console ignores ACLs, and shows any topic's records, aborted ones too | Both, and that records need the operator's token (operations.md) | A token has no Kafka principal, so ACLs would need console users, a feature. `ConsoleApiTest.recordsNeedTheOperatorToken` checks the token |
-| Backups in the bucket contain SCRAM hashes | That they do, salted (security.md) | A restore without them would lock out every user. Encrypting them needs a key that outlives all controllers, a feature. A reader of the bucket already has every record |
+| A deleted user or a changed password | The connection compares the SCRAM credential that it proved with the stored one. This replaced the users' ids of adapters-6 | A grace period: a leaked password would work for that long, and a client that reconnects fails at once anyway. The second mechanism allows a rotation without an outage |
+| A revoked certificate | A file of revocation lists. After each reload, an open connection verifies its chain once | The JDK's revocation checker: it needs a current list for every issuer, so an outdated file would lock out all clients |
+| A broker without controllers | It keeps its last ACLs. If the controllers are down, none can change. If they run, they fence its WAL, and `FenceCheck` then stops its reads and its forwarding | A maximum age of the ACLs: an outage of the controllers would stop all clients |
+| The console's operator token | The broker authorizes each read as `Console:operator` | `User:console`, which a token or certificate could claim; a Kafka login in the browser, which would need SASL on the controllers |
+
+A broker that is cut off enforces old ACLs until its WAL is fenced, which needs another broker.
+The credentials in backups are described in [controllers.md](../../docs/controllers.md).
