@@ -17,7 +17,7 @@ The times are the ranges of three runs with 200,000 ACLs, in one JVM on a shared
 | One check, with 10 ACLs on each topic | 38 to 42 µs | 6 to 7 µs |
 | One check, with all ACLs on one topic, as with a principal for each vehicle | 61 to 80 ms | 2 to 3 µs |
 | Add one ACL | Not measured | 0.05 to 0.2 ms |
-| Encode all, 11 MB, for a broker that joins | | 80 to 130 ms |
+| Encode all, 11 MB, for a broker that joins | | 80 to 130 ms, so not on the controller's thread |
 
 The price is our own implementation of Kafka's rules. `AclAuthorizerTest` compares 120,000 random decisions and filters with Kafka's.
 

@@ -13,6 +13,7 @@ import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
 import io.tidelog.controller.client.ControllerProtocol.QueryRequest;
 import io.tidelog.controller.client.ControllerProtocol.QueryResponse;
+import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.mirror.MirrorLeader;
 import io.tidelog.controller.mirror.MirrorStatus;
@@ -20,6 +21,7 @@ import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.ReplicatedState;
+import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.Query;
@@ -112,8 +114,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                     new IOException("This controller has no cluster id yet"))
                 : backups.isProbeMissing(clusterId, key));
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
-    server.addHandler(
-        ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));
+    server.addHandler(ControllerProtocol.POLL_UPDATE, this::pollUpdate);
     server.addHandler(
         ControllerProtocol.HEARTBEAT,
         (heartbeat, connection) ->
@@ -292,6 +293,24 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
             _ ->
                 callLeadership(
                     leader -> CompletableFuture.completedFuture(runQuery(leader, request))));
+  }
+
+  /** The thread that completes a response also encodes it, which takes 100 ms for 200,000 ACLs. */
+  private CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
+    var response = new CompletableFuture<ClusterUpdate>();
+    var _ =
+        callLeadership(leader -> leader.pollUpdate(poll))
+            .whenComplete(
+                (update, failure) -> {
+                  if (failure != null) {
+                    response.completeExceptionally(failure);
+                  } else if (update.acls() == null || update.acls().added().isEmpty()) {
+                    response.complete(update);
+                  } else {
+                    var _ = response.completeAsync(() -> update);
+                  }
+                });
+    return response;
   }
 
   /** A query changes nothing, so one that fails is reported to its sender only. */
