@@ -1,5 +1,7 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.control.EndOffsetLookup;
+import io.tidelog.broker.group.StartOffsets;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
@@ -113,7 +115,9 @@ public final class ControlPlane implements AutoCloseable {
             rpcClient,
             logAccess));
     GroupApis.registerHandlers(registry, groups, logAccess);
-    new StreamsGroupApis(
+    var startOffsets = new StartOffsets(groups, logAccess::getView, new EndOffsetLookup(logAccess, rpcServer, rpcClient), groupSettings.getStartOffsetMode());
+registry.wrapHandler(ApiKeys.OFFSET_FETCH, startOffsets::wrapHandler);
+new StreamsGroupApis(
             groups,
             new CreateTopicsHandler(controller, topicCreator)::createTopics,
             security.getAccessControl()::authorizeTopicCreation)

@@ -1,5 +1,10 @@
 package io.tidelog.broker.admin;
 
+import java.util.stream.Stream;
+import java.util.Locale;
+import java.util.HashMap;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.broker.control.StartOffsetMode;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.group.GroupSettings;
@@ -37,14 +42,10 @@ final class GroupConfigStore implements ReplicatedConfigStore {
   @Override
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
     Map<String, String> overrides = getOverrides(view, resourceName);
-    return GroupConfig.CONFIG_DEF.configKeys().values().stream()
-        .filter(key -> isSupported(key.name))
-        .map(
-            key ->
-                ConfigDescription.describeDefault(
-                        key.name, groupSettings.getValues().get("group." + key.name), false, key)
-                    .withOverride(overrides, ConfigSource.GROUP_CONFIG))
-        .toList();
+    var startOffsets = ConfigDescription.describeDefault(StartOffsetMode.CONFIG.key(), groupSettings.getStartOffsetMode().name().toLowerCase(Locale.ROOT), false, null);
+return Stream.concat(GroupConfig.CONFIG_DEF.configKeys().values().stream().filter(key -> isSupported(key.name))
+.map(key -> ConfigDescription.describeDefault(key.name, groupSettings.getValues().get("group." + key.name), false, key)), Stream.of(startOffsets))
+.map(description -> description.withOverride(overrides, ConfigSource.GROUP_CONFIG)).toList();
   }
 
   @Override
@@ -62,10 +63,11 @@ final class GroupConfigStore implements ReplicatedConfigStore {
         throw new InvalidConfigurationException("Unknown or unsupported group config name: " + key);
       }
     }
-    try {
-      GroupConfig.validate(
-          overrides, groupSettings.getCoordinatorConfig(), groupSettings.getShareGroupConfig());
-    } catch (ConfigException e) {
+    Map<String, String> kafkaOverrides = new HashMap<>(overrides);
+kafkaOverrides.remove(StartOffsetMode.CONFIG.key());
+try { var _ = StartOffsetMode.resolveMode(overrides, StartOffsetMode.NONE);
+GroupConfig.validate(kafkaOverrides, groupSettings.getCoordinatorConfig(), groupSettings.getShareGroupConfig());
+    } catch (ConfigException | ConfigurationException e) {
       throw new InvalidConfigurationException(e.getMessage(), e);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.control.StartOffsetMode;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.common.settings.ConfigurationException;
@@ -26,11 +27,13 @@ public final class GroupSettings {
   private final ShareGroupConfig shareGroupConfig = ShareGroupConfig.fromProps(Map.of());
 
   private final long maxStateBytes;
+private final StartOffsetMode startOffsetMode;
 
   public GroupSettings(Settings settings) {
     long configuredBytes = settings.getValue(ControlSettings.OFFSETS_STATE_MAX_BYTES);
     maxStateBytes = configuredBytes == 0 ? getDefaultStateBytes() : configuredBytes;
-    Map<String, Object> properties = new HashMap<>();
+    startOffsetMode = settings.getValue(ControlSettings.START_OFFSETS_ENABLED) ? StartOffsetMode.EMPTY : StartOffsetMode.NONE;
+Map<String, Object> properties = new HashMap<>();
     for (Setting<Integer> setting :
         List.of(
             ControlSettings.GROUP_THREAD_COUNT,
@@ -78,7 +81,8 @@ public final class GroupSettings {
   private GroupSettings(GroupSettings original, LongSupplier retentionMarginMs) {
     values.putAll(original.values);
     maxStateBytes = original.maxStateBytes;
-    parsed = original.parsed;
+    startOffsetMode = original.startOffsetMode;
+parsed = original.parsed;
     coordinatorConfig = new RetentionMarginConfig(parsed, retentionMarginMs);
   }
 
@@ -101,7 +105,10 @@ public final class GroupSettings {
     return 4 * Math.max(maxStateBytes, getDefaultStateBytes());
   }
 
-  public long getMaxStateBytes() {
+  /** Returns the mode of a group that does not override it. */
+public StartOffsetMode getStartOffsetMode() { return startOffsetMode; }
+
+public long getMaxStateBytes() {
     return maxStateBytes;
   }
 
