@@ -91,7 +91,7 @@ public final class KafkaListener implements AutoCloseable {
             log::getView,
             brokerId,
             apis.getHandshakeListener());
-    router = new RequestRouter(brokerId, forwarder, fenceCheck);
+    
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     ConnectionAdmission admission = security.createAdmission(apiVersions);
     server = new SocketServer(settings, loops, endpoints, admission, metrics);
@@ -138,7 +138,8 @@ public final class KafkaListener implements AutoCloseable {
     endpoints.put(
         ApiKeys.FETCH, homes.wrapEndpoint(ApiKeys.FETCH, fetchService.getEndpoint(security)));
 
-    log.addListener(directory);
+    router = new RequestRouter(brokerId, forwarder, homes, fenceCheck);
+log.addListener(directory);
     log.addListener(detector);
     log.addListener(
         new Log.Listener() {

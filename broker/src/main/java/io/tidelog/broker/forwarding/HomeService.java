@@ -90,7 +90,9 @@ public final class HomeService {
     return traffic.getLoad();
   }
 
-  WireTopicTable getTopics() {
+  PartitionOutages getOutages() { return outages; }
+
+WireTopicTable getTopics() {
     return directory.getTopics();
   }
 

@@ -266,7 +266,6 @@ final class PartitionLayouts {
         .toList();
   }
 
-  private static boolean isRefusal(short errorCode) {
-    return errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code();
+  private static boolean isRefusal(short errorCode) { return ForwardingContext.isRoutingError(Errors.forCode(errorCode));
   }
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * request's executor.
  */
 final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
-  static final long MAX_HOLD_NS = TimeUnit.SECONDS.toNanos(5);
+  
 
   /** The broker's means to reach the owners. Thread-safe. */
   interface Environment {
@@ -45,7 +45,13 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     /** Returns whether this broker cannot have been fenced before {@code startNs}. */
     boolean isViewConfirmed(long startNs);
 
-    /** See {@link RequestForwarder#forwardRequest}. */
+    /** See {@link PartitionOutages#recordFailure}. */
+boolean recordOutage(long partitionId, int leaderEpoch);
+
+/** Returns whether even this broker's own part of {@code request} must be forwarded. */
+boolean needsTunnel(KafkaRequest request);
+
+/** See {@link RequestForwarder#forwardRequest}. */
     CompletableFuture<ApiMessage> forwardRequest(
         KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs);
 
@@ -129,7 +135,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
       LeaderEpochs.updateLeaderEpochs(view, data);
     }
     return Futures.mapConcurrently(
-            partsByBrokerId.entrySet(), part -> sendPart(part.getKey(), part.getValue()))
+            partsByBrokerId.entrySet(), part -> sendPart(part.getKey(), part.getValue(), lastRound))
         .thenCompose(
             _ ->
                 lastRound || entries.values().stream().allMatch(entry -> entry.answered)
@@ -153,16 +159,14 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
 
   private boolean mayHold() {
     long nowNs = environment.getTimeNs();
-    return nowNs - holdStartNs.orElse(nowNs) < MAX_HOLD_NS
+    return nowNs - holdStartNs.orElse(nowNs) < PartitionOutages.MAX_HOLD_NS
         && nowNs - request.arrivalTimeNs() < TimeUnit.MILLISECONDS.toNanos(policy.maxAgeMs())
         && !request.isCancelled().getAsBoolean();
   }
 
-  /** Returns NO_BROKER if {@code entry} must wait. This broker answers for unknown partitions. */
+  /** Returns NO_BROKER if {@code entry} must wait.  */
   private int findOwnerId(ClusterView view, Entry entry) {
-    long partitionId = entry.key.findPartitionId(view);
-    Partition partition =
-        partitionId == TopicLookup.NO_PARTITION ? null : view.findPartition(partitionId);
+    Partition partition = findRoutablePartition(view, entry);
     if (partition == null) {
       return environment.getBrokerId();
     }
@@ -176,7 +180,14 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     return blocked ? Broker.NO_BROKER : view.getLeaderId(partition);
   }
 
-  private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part) {
+  /** Returns null if the partition is unknown, or has had no owner for too long to wait for one. */
+private @Nullable Partition findRoutablePartition(ClusterView view, Entry entry) {
+long partitionId = entry.key.findPartitionId(view);
+Partition partition = partitionId == TopicLookup.NO_PARTITION ? null : view.findPartition(partitionId);
+return partition != null && (view.getLeaderId(partition) != Broker.NO_BROKER || environment.recordOutage(partitionId, partition.leaderEpoch())) ? partition : null;
+}
+
+private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part, boolean lastRound) {
     Q body =
         part.size() == entries.size()
             ? data
@@ -184,8 +195,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
                 .buildRequest()
                 .apply(data, part.stream().flatMap(entry -> entry.items.stream()).toList());
     CompletableFuture<ApiMessage> response =
-        isLocal(brokerId)
-            ? callLocalHandler(body, part.size() == entries.size())
+        isLocal(brokerId) && (lastRound || !environment.needsTunnel(request)) ? callLocalHandler(body, part.size() == entries.size())
             : environment.forwardRequest(request, brokerId, body, policy.timeoutMs());
     return response
         .thenAcceptAsync(message -> recordResponse(part, message), request.executor())
@@ -234,7 +244,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
         entry.results.add(result);
         entry.answered &=
             policy.repetition() == RoutingPolicy.Repetition.NEVER
-                || !layout.isRefusal().test(result.value());
+                || !layout.isRefusal().test(result.value()) || findRoutablePartition(environment.getView(), entry) == null;
       }
     }
   }

@@ -69,6 +69,7 @@ class RoutedRequestTest implements RoutedRequest.Environment {
   private ClusterView view = createView(1, _ -> 0);
   private boolean viewConfirmed = true;
   private boolean connectionClosed;
+private final PartitionOutages outages = new PartitionOutages();
 
   @Test
   void repeatsUnmodifiedCommitAtTheNewOwner() {
@@ -110,11 +111,11 @@ class RoutedRequestTest implements RoutedRequest.Environment {
   }
 
   @Test
-  void answersLocallyAfterFiveSecondsWithUnconfirmedView() {
+  void answersLocallyAfterEightSecondsWithUnconfirmedView() {
     assignOwners(1, _ -> 1);
     viewConfirmed = false;
     var response = startRequest(createCommit(), 8);
-    scheduler.runFor(4_900);
+    scheduler.runFor(7_900);
     assertEquals(List.of(), listCalledIds());
 
     scheduler.runFor(200);
@@ -124,8 +125,18 @@ class RoutedRequestTest implements RoutedRequest.Environment {
     assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
   }
 
-  @Test
-  void leavesTheRepetitionOfIncrementalHeartbeatToItsClient() {
+  @Test void holdsNoRequestLateInAnOutage() {
+assignOwners(1, _ -> Broker.NO_BROKER);
+var _ = startRequest(createCommit(), 8);
+scheduler.runFor(9_000);
+
+var response = startRequest(createCommit(), 8);
+answerCall(1, Errors.NOT_COORDINATOR, 1, _ -> Broker.NO_BROKER);
+
+assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
+}
+
+@Test void leavesTheRepetitionOfIncrementalHeartbeatToItsClient() {
     assignOwners(1, _ -> 1);
     var heartbeat = new ConsumerGroupHeartbeatRequestData().setGroupId("group");
     var refused = startRequest(heartbeat, 1);
@@ -200,8 +211,11 @@ class RoutedRequestTest implements RoutedRequest.Environment {
     return viewConfirmed;
   }
 
-  @Override
-  public CompletableFuture<ApiMessage> forwardRequest(
+  @Override public boolean recordOutage(long partitionId, int leaderEpoch) { return outages.recordFailure(partitionId, leaderEpoch, getTimeNs()); }
+
+@Override public boolean needsTunnel(KafkaRequest request) { return false; }
+
+@Override public CompletableFuture<ApiMessage> forwardRequest(
       KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs) {
     calls.add(new Call(brokerId, parseBody(body, request.getVersion()), new CompletableFuture<>()));
     return calls.getLast().response();

@@ -163,12 +163,6 @@ public final class KafkaFixture implements AutoCloseable {
 
   int findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) {
     try (WireClient client = connectTo(0)) {
-      // A client of unknown software would get its home instead.
-      client.callBroker(
-          new ApiVersionsRequestData()
-              .setClientSoftwareName("tidelog-bench")
-              .setClientSoftwareVersion("1"),
-          3);
       FindCoordinatorResponseData response =
           client.callBroker(new FindCoordinatorRequestData().setKeyType(type.id()).setKey(key), 3);
       assertEquals(Errors.NONE, Errors.forCode(response.errorCode()));

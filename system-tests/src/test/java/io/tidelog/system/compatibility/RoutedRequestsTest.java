@@ -220,7 +220,8 @@ class RoutedRequestsTest {
       List<ApiMessage> responses = new ArrayList<>();
       for (int brokerId = 0; brokerId < 3; brokerId++) {
         try (WireClient client = FIXTURE.connectTo(brokerId)) {
-          responses.add(client.callBroker(request, version));
+          client.setClientId("homed");
+responses.add(client.callBroker(request, version));
         }
       }
       assertEquals(Collections.nCopies(3, responses.getFirst()), responses, "version=" + version);

@@ -72,8 +72,7 @@ class FetchProtocolTest {
       new ProtocolFixture(
           2,
           Map.of(
-              "kafka.listener.routing.map",
-              "DEFAULT:owner",
+              
               "flush.interval.ms",
               "100",
               "fetch.max.bytes",

@@ -85,8 +85,7 @@ class DifferentialTest {
             TestCluster.startCluster(
                 1,
                 Map.of(
-                    "kafka.listener.routing.map",
-                    "DEFAULT:owner",
+                    
                     "kafka.acl.mode",
                     "on",
                     "kafka.acl.allow.if.none",
