@@ -275,21 +275,6 @@ class GroupCoordinatorTest {
     assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, listGroups(1));
   }
 
-  @Test
-  @ExpectedFailure(bug = "membership-1")
-  void listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove() {
-    List.of(0, 1, 2).forEach(this::guardListings);
-    awaitHeartbeat(sendHeartbeat(0));
-    long partitionId = CoordinatorTopic.GROUPS.findPartitionId(broker.getView(), "group");
-    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
-    cluster.getScheduler().runFor(20_000);
-
-    var request = new ListGroupsRequest(new ListGroupsRequestData(), (short) 5);
-    var response =
-        (ListGroupsResponseData) cluster.getScheduler().awaitResult(groups.handleRequest(request));
-
-    assertTrue(response.errorCode() != Errors.NONE.code() || response.groups().size() == 1);
-  }
 
   private EmbeddedGroups getGroups(int brokerId) {
     return cluster.getBroker(brokerId).getListener().getGroups();

@@ -29,7 +29,8 @@ final class CoordinatorPlacement {
   private record TopicOnWal(int topicNumber, long walEpoch) {}
 
   private final LeaderContext context;
-  private final List<WalLoad> targets;
+  private final HomePlanner homes;
+private final List<WalLoad> targets;
   private final List<WalLoad> coordinatorTargets;
   private final Map<TopicOnWal, Integer> ownedCounts = new HashMap<>();
   private final Map<Integer, Integer> countsByTopicNumber = new HashMap<>();
@@ -37,7 +38,8 @@ final class CoordinatorPlacement {
   /** If no coordinators' broker is among {@code targets}, their lowest ids are used instead. */
   CoordinatorPlacement(LeaderContext context, HomePlanner homes, List<WalLoad> targets) {
     this.context = context;
-    this.targets = targets;
+    this.homes = homes;
+this.targets = targets;
     Set<Integer> brokerIds = Set.copyOf(homes.listCoordinatorBrokerIds());
     List<WalLoad> preferred =
         targets.stream().filter(target -> brokerIds.contains(getHolderId(target))).toList();
@@ -104,7 +106,9 @@ final class CoordinatorPlacement {
           misplaced
               || (surplus
                   && getOwnedCount(partitionId, target) < computeMaxCount(partitionId, target));
-      if ((improvesCounts && capacity.leavesHeadroom(move)) || capacity.relievesSource(move)) {
+      // Several clients list the groups of only the brokers in their cached metadata.
+boolean known = homes.isKnownToClients(getHolderId(target));
+if ((improvesCounts && known && capacity.leavesHeadroom(move)) || capacity.relievesSource(move)) {
         candidates.add(target);
       }
     }

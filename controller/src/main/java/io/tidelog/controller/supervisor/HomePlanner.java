@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import java.util.concurrent.TimeUnit;
+import java.util.HashMap;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.Homes;
@@ -28,7 +30,10 @@ final class HomePlanner {
   /** The coordinators get enough brokers for their state to grow by this factor. */
   private static final double STATE_HEADROOM = 1.5;
 
-  private static final int SMOOTHING_REPORT_COUNT = 10;
+  /** Exceeds the longest default interval between a client's metadata refreshes, Sarama's. */
+private static final long DISCOVERY_MS = TimeUnit.MINUTES.toMillis(11);
+
+private static final int SMOOTHING_REPORT_COUNT = 10;
 
   private final LeaderContext context;
   private final LoadTracker loads;
@@ -37,7 +42,8 @@ final class HomePlanner {
   private final long requestCapacity;
   private final long downDelayMs;
   private Map<Integer, Double> utilizationByBrokerId = Map.of();
-  private int homeCount;
+  private final Map<Integer, Long> discoveryTimeMsByBrokerId = new HashMap<>();
+private int homeCount;
   private long nextShrinkTimeMs;
 
   HomePlanner(LeaderContext context, LoadTracker loads) {
@@ -49,10 +55,12 @@ final class HomePlanner {
     downDelayMs = context.settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     homeCount = context.getHomes().brokerIds().size();
     nextShrinkTimeMs = context.getTimeMs() + downDelayMs;
+trackNewBrokers(0);
   }
 
   /** Must be called once a second. */
   void reconcileHomes() {
+trackNewBrokers(context.listInternalTopics().isEmpty() ? 0 : DISCOVERY_MS);
     updateUtilizations();
     double totalUtilization =
         utilizationByBrokerId.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -78,7 +86,12 @@ final class HomePlanner {
     }
   }
 
-  int getCoordinatorBrokerCount() {
+  /** Returns whether clients have had the time to learn of the broker's id. */
+boolean isKnownToClients(int brokerId) {
+return context.getTimeMs() >= discoveryTimeMsByBrokerId.getOrDefault(brokerId, Long.MAX_VALUE);
+}
+
+int getCoordinatorBrokerCount() {
     double demand =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions()).computeBrokerDemand();
     return Math.max(minBrokerCount, (int) Math.ceil(STATE_HEADROOM * demand));
@@ -113,7 +126,14 @@ final class HomePlanner {
     return brokerIds;
   }
 
-  private void updateHomeCount(double demand) {
+  private void trackNewBrokers(long discoveryMs) {
+discoveryTimeMsByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
+for (Broker broker : context.getFleet().getBrokers()) {
+discoveryTimeMsByBrokerId.putIfAbsent(broker.brokerId(), context.getTimeMs() + discoveryMs);
+}
+}
+
+private void updateHomeCount(double demand) {
     long nowMs = context.getTimeMs();
     int countWithHeadroom = (int) Math.ceil(demand * Autoscaler.SCALE_DOWN_HEADROOM);
     if (countWithHeadroom >= homeCount || nowMs >= nextShrinkTimeMs) {

@@ -40,7 +40,9 @@ class BrokerDepartureTest {
   private static final KafkaFixture FIXTURE =
       new KafkaFixture(
           Map.of(
-              "balancer.enabled", "false",
+              // The departing broker is then no client's home.
+"autoscale.min.brokers", "2",
+"balancer.enabled", "false",
               "broker.suspicion.timeout.ms", "60000",
               "broker.session.timeout.ms", "60000"));
 
@@ -90,7 +92,7 @@ class BrokerDepartureTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "clients-8", deterministic = false)
+  
   void commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled()
       throws IOException, InterruptedException {
     try (CommandRun client = startProducer("kafka_python_offsets.py", "killed")) {

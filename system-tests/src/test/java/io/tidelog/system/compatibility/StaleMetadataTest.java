@@ -29,7 +29,8 @@ class StaleMetadataTest {
 
   @BeforeAll
   static void startCluster() {
-    fixture = new KafkaFixture();
+    // Broker 2 is then no client's home.
+fixture = new KafkaFixture(Map.of("autoscale.min.brokers", "2"));
   }
 
   @AfterAll
@@ -99,7 +100,7 @@ class StaleMetadataTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J28", deterministic = false)
+  
   void kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart() {
     Programs.requirePrecondition(
         ClientProgram.KAFKAJS.isInstalled(), "KafkaJS is not installed; see .ci/install-clients");
