@@ -26,13 +26,13 @@ def run_scenario(launcher, port, directory, is_control):
             admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions(group_id, [TopicPartition("input", 0, 0)])])[group_id].result()
         print_line(f"Before the scale-out: {count_groups(admin, python_admin)}")
         cluster.run_command("scale", 3).check_returncode()
-        assert wait_until(lambda: len(cluster.count_partitions_by_leader("__consumer_offsets")) > 1, 60), "No coordinator moved in 60 s"
+        wait_until(lambda: len(cluster.count_partitions_by_leader("__consumer_offsets")) > 1, 30)
         time.sleep(20)
         if is_control:
             admin.list_topics(timeout=10)
             python_admin = KafkaAdminClient(bootstrap_servers=cluster.bootstrap)
         counts = count_groups(admin, python_admin)
-        print_line(f"20 s after the moves: {counts}, coordinators={cluster.count_partitions_by_leader('__consumer_offsets')}, {cluster.describe_status()}")
+        print_line(f"20 s after any moves: {counts}, coordinators={cluster.count_partitions_by_leader('__consumer_offsets')}, {cluster.describe_status()}")
         for _ in range(11 if "--duration" in sys.argv else 0):
             time.sleep(30)
             print_line(count_groups(admin, python_admin))

@@ -1,7 +1,7 @@
 # J28: a KafkaJS consumer restarted itself after a kill
 
-**State:** open. The fix was undone: see [rejoin-1](rejoin-1-healthy-kafkajs-consumers-skipped-records-after.md).
-**Expected-to-fail test:** `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart`
+**State:** fixed.
+**Test:** `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart`
 
 **Found by** the runs of other clients. Records were delayed by up to 77 s. In [the matrix](../../findings/matrix), three of four consumers restarted.
 
@@ -17,3 +17,8 @@ any move of its partitions, it then receives its uncommitted records again.
 **Test.** `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart`.
 
 **Undone,** because it probably caused [rejoin-1](rejoin-1-healthy-kafkajs-consumers-skipped-records-after.md). The test is an expected failure.
+
+## After 0.3.0
+
+The text above describes 0.3.0. KafkaJS now takes its home for its coordinator, and the home [forwards](../decisions/request-routing.md) its requests through the takeover.
+A kill of the home itself still meets the client's defect, which the compatibility page lists.

@@ -1,9 +1,7 @@
 # acceptance-5: librdkafka's admin client crashes when it lists offsets after a coordinator move
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `findings/acceptance/admin_crashes_after_move.py --partitions`
-
-**Fixed for a listing of all topics. Open for named partitions.**
+**State:** fixed.
+**Test:** `OffsetFetchErrorTest`, `findings/acceptance/admin_crashes_after_move.py --partitions`
 
 **Found by** reading librdkafka for [acceptance-1](acceptance-1-librdkafka-consumer-ignores-committed-offset.md). An `AdminClient` of 2.14.1 called `list_consumer_group_offsets()` before and after a move,
 and its process ended with SIGSEGV. It was not run on Kafka, which sends the same error.
@@ -27,3 +25,9 @@ Forwarding the request needs a new call between brokers.
 
 **Tests.** `ConsumerGroupTest.sendsLibrdkafkaNoErrorThatCrashesItsListingOfAllOffsets`, and `findings/acceptance/admin_crashes_after_move.py`,
 which is expected to fail with `--partitions`.
+
+## After 0.3.0
+
+The text above describes 0.3.0. The cached broker now [forwards](../decisions/request-routing.md) the request. While the group has no coordinator, librdkafka gets
+`COORDINATOR_LOAD_IN_PROGRESS` for named partitions too, since a consumer's retry at the same broker succeeds later. The check of its version is gone.
+`NOT_COORDINATOR` remains possible before `finish-upgrade`, and from a broker that cannot reach a running coordinator for 8 s.

@@ -1,7 +1,7 @@
 # adapters-4: Sarama and @platformatic/kafka omitted groups after a scale-out
 
-**State:** open. Tried without success: see [membership-1](membership-1-clients-old-metadata-list-only-some.md) and [adapters-4](adapters-4-sarama-platformatic-kafka-omitted-groups-after.md).
-**Expected-to-fail test:** `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove`
+**State:** fixed.
+**Test:** `CoordinatorPlacementTest.movesNoCoordinatorInResize` and `movesCoordinatorsToNewBrokerOnlyOnceClientsKnowIt`, `findings/membership/listing-omits-new-brokers.py`
 
 **Found by** the independent test of stock clients. They listed 76 to 96 of 100 groups without an error. The two clients have different causes.
 
@@ -21,3 +21,7 @@ at intervals of 1 s. The last retry came after the guard's 3 s, and was merged w
 In 1.62.0, `clusterAdmin.ListConsumerGroups` takes its brokers from the cache (`client.Brokers()`) before any I/O, and an error in a response causes no refresh.
 So a refusal would fail every listing until the periodic refresh, as in the attempt of membership-1. Adding another broker's groups would break
 `Broker.ListGroups`, which sends the same request to ask for one broker's groups. The test of membership-1 covers it.
+
+## After 0.3.0
+
+The text above describes 0.3.0. Coordinators now [stay on the lowest ids](../decisions/stable-brokers.md), and a new broker gets none for 11 minutes. Sarama itself was not run again.

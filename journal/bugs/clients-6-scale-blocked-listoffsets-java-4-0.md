@@ -1,6 +1,6 @@
 # clients-6: a scale-in blocked `listOffsets()` of Java 4.0 to 4.3 for 60 s
 
-**State:** open. The fix was undone: see [departures-1](departures-1-java-admin-client-took-one-broker.md).
+**State:** client defect.
 **Expected-to-fail test:** `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader`
 
 **Found by** the independent test of the clients. A kill had the same effect.
@@ -21,3 +21,9 @@ whose address changes, is not restricted, and could take this broker's answer fo
 **Tests.** `BrokerDepartureTest.releasesJavaAdminClientFromItsCachedLeader` fails without the fix. `DepartedBrokerAliasesTest` covers the evidence and the restriction.
 
 **Undone,** because it caused the wrong answers of [departures-1](departures-1-java-admin-client-took-one-broker.md). The test with the real client is an expected failure.
+
+## After 0.3.0
+
+The text above describes 0.3.0. Forwarding cannot help, because the client sends its request to no broker, and a kill without any move has the same effect.
+It could make things worse, since a polling client would never learn of a move. A draining broker therefore forwards nothing for Java clients.
+By reading, a listener with the routing `home` avoids the failure in a scale-in.

@@ -1,7 +1,7 @@
 # clients-8: kafka-python hung in `send_offsets_to_transaction()` after its coordinator moved
 
-**State:** open. Moves are fixed.
-**Expected-to-fail test:** `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled`
+**State:** fixed.
+**Test:** `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` and `commitsOffsetsOfKafkaPythonAfterItsCoordinatorMovesAndReturns`
 
 **Found by** the independent test of the clients, with version 2.3.0.
 
@@ -19,3 +19,8 @@ which it is not. No request precedes that, and nothing but the waiting caller re
 A producer with another `client_id`, or with a permanent error in TxnOffsetCommit, also still hangs. The current source of version 3 has neither defect; it was not run.
 
 **Tests.** `BrokerDepartureTest.commitsOffsetsOfKafkaPythonAfterItsCoordinatorMovesAndReturns` fails without the fix. `commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled` is expected to fail.
+
+## After 0.3.0
+
+The text above describes 0.3.0. The client's home now [forwards](../decisions/request-routing.md) its requests, whatever its `client_id`, and `KafkaPythonCoordinators` is gone.
+The exit of the home itself still meets the client's second defect, which the compatibility page lists.

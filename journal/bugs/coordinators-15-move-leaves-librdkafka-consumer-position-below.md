@@ -1,9 +1,7 @@
 # coordinators-15: a move leaves a librdkafka consumer's position below its last commit
 
-**State:** open.
-**Expected-to-fail test:** `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator`
-
-**Open, after two failed attempts.**
+**State:** fixed.
+**Test:** `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator`, `RoutedRequestsTest.holdsPipelinedCommitsThroughATakeover`
 
 **Found by** the independent test of the coordinators. A consumer committed every 5 ms, and in 7 of 15 moves an earlier commit won.
 
@@ -27,3 +25,8 @@ membership. A member learns of the move from its heartbeat, and closes the conne
 **To avoid it,** keep one commit in flight, as synchronous commits do. No record is lost; some are delivered again.
 
 **Test.** `GroupStateTest.keepsTheOrderOfLibrdkafkaCommitsThatReachTheirFormerCoordinator`, which is expected to fail.
+
+## After 0.3.0
+
+The text above describes 0.3.0. The former coordinator now [forwards](../decisions/request-routing.md) commits and heartbeats, so the client never retries.
+The finder's script rewound 0 of 15 moves. The client can still reorder its retries when the broker that it is connected to exits, which needs no move.

@@ -34,3 +34,6 @@ would therefore lose them, although clients are promised the zone as the rack. T
 
 **Tests.** `ReportedReplicasTest.reportsEveryRackForEveryLeader`, and `findings/drivers/rack-change-skips-records.py --scale --three-replicas`.
 Expected to fail: `ReportedReplicasTest.keepsTheRackOfASingleReplicaThroughAMove`, and the script without options.
+
+**A further remedy** is the group config `consumer.start.offsets=latest`, which keeps the position through the rebalance (`StartOffsetsTest`).
+It [cannot be the default](../decisions/start-offsets.md), so the bug stays open.

@@ -1,9 +1,9 @@
 # drivers-3: librdkafka's lookups and admin calls keep failing after a move
 
-**State:** open. Tried without success.
-**Expected-to-fail test:** `findings/drivers/lookups-after-move.py`
+**State:** fixed.
+**Test:** `RoutedRequestsTest.answersRequestsWithSeveralTargetsEquallyOnEveryBroker`, `findings/drivers/lookups-after-move.py`
 
-It stays open. Kafka has the same behavior after a change of leaders.
+Kafka has the same behavior after a change of leaders.
 
 **Found by** the independent test of client releases. After one move, `delete_records`, `offsets_for_times` (up to 2.8) and `query_watermark_offsets` (up to 2.1)
 failed for 891 s in a client without an assignment. `describe_consumer_groups` and `alter_consumer_group_offsets` still failed after 960 s.
@@ -23,3 +23,7 @@ its lookup only while the cached coordinator remains unreachable.
 **To avoid it,** replace the client after the error.
 
 **Test,** expected to fail: `findings/drivers/lookups-after-move.py`.
+
+## After 0.3.0
+
+The text above describes 0.3.0. The cached broker now [forwards](../decisions/request-routing.md) these requests to the owners.

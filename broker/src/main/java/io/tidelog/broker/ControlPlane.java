@@ -1,13 +1,12 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.control.EndOffsetLookup;
-import io.tidelog.broker.group.StartOffsets;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorStateSampler;
+import io.tidelog.broker.control.EndOffsetLookup;
 import io.tidelog.broker.control.KafkaGoListings;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
@@ -16,6 +15,7 @@ import io.tidelog.broker.control.PlatformaticListings;
 import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.group.StartOffsets;
 import io.tidelog.broker.group.StreamsGroupApis;
 import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.broker.network.ApiRegistry;
@@ -115,9 +115,14 @@ public final class ControlPlane implements AutoCloseable {
             rpcClient,
             logAccess));
     GroupApis.registerHandlers(registry, groups, logAccess);
-    var startOffsets = new StartOffsets(groups, logAccess::getView, new EndOffsetLookup(logAccess, rpcServer, rpcClient), groupSettings.getStartOffsetMode());
-registry.wrapHandler(ApiKeys.OFFSET_FETCH, startOffsets::wrapHandler);
-new StreamsGroupApis(
+    var startOffsets =
+        new StartOffsets(
+            groups,
+            logAccess::getView,
+            new EndOffsetLookup(logAccess, rpcServer, rpcClient),
+            groupSettings.getStartOffsetMode());
+    registry.wrapHandler(ApiKeys.OFFSET_FETCH, startOffsets::wrapHandler);
+    new StreamsGroupApis(
             groups,
             new CreateTopicsHandler(controller, topicCreator)::createTopics,
             security.getAccessControl()::authorizeTopicCreation)

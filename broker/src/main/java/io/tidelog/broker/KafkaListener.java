@@ -91,7 +91,7 @@ public final class KafkaListener implements AutoCloseable {
             log::getView,
             brokerId,
             apis.getHandshakeListener());
-    
+
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
     ConnectionAdmission admission = security.createAdmission(apiVersions);
     server = new SocketServer(settings, loops, endpoints, admission, metrics);
@@ -139,7 +139,7 @@ public final class KafkaListener implements AutoCloseable {
         ApiKeys.FETCH, homes.wrapEndpoint(ApiKeys.FETCH, fetchService.getEndpoint(security)));
 
     router = new RequestRouter(brokerId, forwarder, homes, fenceCheck);
-log.addListener(directory);
+    log.addListener(directory);
     log.addListener(detector);
     log.addListener(
         new Log.Listener() {

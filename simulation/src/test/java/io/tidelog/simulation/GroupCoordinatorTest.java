@@ -2,7 +2,6 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
@@ -274,7 +273,6 @@ class GroupCoordinatorTest {
 
     assertEquals(Errors.COORDINATOR_LOAD_IN_PROGRESS, listGroups(1));
   }
-
 
   private EmbeddedGroups getGroups(int brokerId) {
     return cluster.getBroker(brokerId).getListener().getGroups();

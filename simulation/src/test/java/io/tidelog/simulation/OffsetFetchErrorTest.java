@@ -24,7 +24,9 @@ class OffsetFetchErrorTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           new SplittableRandom(1),
-          new ClusterConfiguration(3, 4 << 20, Map.of("balancer.enabled", "false")).toAged(new SplittableRandom(1)).withGroups());
+          new ClusterConfiguration(3, 4 << 20, Map.of("balancer.enabled", "false"))
+              .toAged(new SplittableRandom(1))
+              .withGroups());
 
   @BeforeEach
   void createOffsetsTopic() {

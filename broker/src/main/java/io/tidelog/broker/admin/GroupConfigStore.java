@@ -1,18 +1,18 @@
 package io.tidelog.broker.admin;
 
-import java.util.stream.Stream;
-import java.util.Locale;
-import java.util.HashMap;
-import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.broker.control.StartOffsetMode;
 import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
+import io.tidelog.broker.control.StartOffsetMode;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.StoredStrings;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.ConditionalCommand;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -42,10 +42,25 @@ final class GroupConfigStore implements ReplicatedConfigStore {
   @Override
   public List<ConfigDescription> describeConfigs(ClusterView view, String resourceName) {
     Map<String, String> overrides = getOverrides(view, resourceName);
-    var startOffsets = ConfigDescription.describeDefault(StartOffsetMode.CONFIG.key(), groupSettings.getStartOffsetMode().name().toLowerCase(Locale.ROOT), false, null);
-return Stream.concat(GroupConfig.CONFIG_DEF.configKeys().values().stream().filter(key -> isSupported(key.name))
-.map(key -> ConfigDescription.describeDefault(key.name, groupSettings.getValues().get("group." + key.name), false, key)), Stream.of(startOffsets))
-.map(description -> description.withOverride(overrides, ConfigSource.GROUP_CONFIG)).toList();
+    var startOffsets =
+        ConfigDescription.describeDefault(
+            StartOffsetMode.CONFIG.key(),
+            groupSettings.getStartOffsetMode().name().toLowerCase(Locale.ROOT),
+            false,
+            null);
+    return Stream.concat(
+            GroupConfig.CONFIG_DEF.configKeys().values().stream()
+                .filter(key -> isSupported(key.name))
+                .map(
+                    key ->
+                        ConfigDescription.describeDefault(
+                            key.name,
+                            groupSettings.getValues().get("group." + key.name),
+                            false,
+                            key)),
+            Stream.of(startOffsets))
+        .map(description -> description.withOverride(overrides, ConfigSource.GROUP_CONFIG))
+        .toList();
   }
 
   @Override
@@ -64,9 +79,13 @@ return Stream.concat(GroupConfig.CONFIG_DEF.configKeys().values().stream().filte
       }
     }
     Map<String, String> kafkaOverrides = new HashMap<>(overrides);
-kafkaOverrides.remove(StartOffsetMode.CONFIG.key());
-try { var _ = StartOffsetMode.resolveMode(overrides, StartOffsetMode.NONE);
-GroupConfig.validate(kafkaOverrides, groupSettings.getCoordinatorConfig(), groupSettings.getShareGroupConfig());
+    kafkaOverrides.remove(StartOffsetMode.CONFIG.key());
+    try {
+      var _ = StartOffsetMode.resolveMode(overrides, StartOffsetMode.NONE);
+      GroupConfig.validate(
+          kafkaOverrides,
+          groupSettings.getCoordinatorConfig(),
+          groupSettings.getShareGroupConfig());
     } catch (ConfigException | ConfigurationException e) {
       throw new InvalidConfigurationException(e.getMessage(), e);
     }

@@ -61,9 +61,15 @@ public final class ControlSettings {
           1000,
           1_800_000,
           "The session timeout of members with group.protocol=consumer, unless their group overrides it.");
-  // Keeps consumers at the latest offset from skipping a partition's first records. Off because a group that never commits would then replay the partition after each rebalance. Enable it if all groups commit. See journal/decisions/start-offsets.md.
-public static final Setting<Boolean> START_OFFSETS_ENABLED = Setting.ofBoolean("group.start.offsets.enabled", false, "Whether the default of the group config consumer.start.offsets is empty instead of none. The coordinator then commits the offset of a member's empty partition, so that a rebalance does not skip its first records.");
-public static final Setting<Integer> OFFSETS_RETENTION_MINUTES =
+  // Keeps consumers at the latest offset from skipping a partition's first records. Off because a
+  // group that never commits would then replay the partition after each rebalance. Enable it if all
+  // groups commit. See journal/decisions/start-offsets.md.
+  public static final Setting<Boolean> START_OFFSETS_ENABLED =
+      Setting.ofBoolean(
+          "group.start.offsets.enabled",
+          false,
+          "Whether the default of the group config consumer.start.offsets is empty instead of none. The coordinator then commits the offset of a member's empty partition, so that a rebalance does not skip its first records.");
+  public static final Setting<Integer> OFFSETS_RETENTION_MINUTES =
       Setting.ofInt(
           "offsets.retention.minutes",
           7 * 24 * 60,

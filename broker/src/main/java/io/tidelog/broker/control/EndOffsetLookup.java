@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class EndOffsetLookup {
   private static final long RPC_TIMEOUT_MS = 1500;
-  private static final RpcMethod<Query, Answer> METHOD = new RpcMethod<>("group.findEndOffsets.v1", Query.class, Answer.class);
+  private static final RpcMethod<Query, Answer> METHOD =
+      new RpcMethod<>("group.findEndOffsets.v1", Query.class, Answer.class);
 
   /** With {@code onlyIfEmpty}, a partition that has stable records gets no result. */
   public record Query(List<Long> partitionIds, boolean onlyIfEmpty) {}
@@ -32,7 +33,10 @@ public final class EndOffsetLookup {
   public EndOffsetLookup(LogAccess logAccess, RpcServer server, RpcClient client) {
     this.logAccess = logAccess;
     this.client = client;
-    server.addHandler(METHOD, query -> logAccess.callOnLogThread(() -> CompletableFuture.completedFuture(answerQuery(query))));
+    server.addHandler(
+        METHOD,
+        query ->
+            logAccess.callOnLogThread(() -> CompletableFuture.completedFuture(answerQuery(query))));
   }
 
   /** Returns the offsets by partition id, without those whose owner does not answer. */
@@ -45,9 +49,18 @@ public final class EndOffsetLookup {
         idsByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(partitionId);
       }
     }
-    return Futures.mapConcurrently(idsByOwner.entrySet(),
-            part -> client.callMethod(part.getKey().rpcAddress(), METHOD, new Query(part.getValue(), query.onlyIfEmpty()), RPC_TIMEOUT_MS).exceptionally(_ -> new Answer(Map.of())))
-        .thenApply(answers -> {
+    return Futures.mapConcurrently(
+            idsByOwner.entrySet(),
+            part ->
+                client
+                    .callMethod(
+                        part.getKey().rpcAddress(),
+                        METHOD,
+                        new Query(part.getValue(), query.onlyIfEmpty()),
+                        RPC_TIMEOUT_MS)
+                    .exceptionally(_ -> new Answer(Map.of())))
+        .thenApply(
+            answers -> {
               Map<Long, Long> offsets = new HashMap<>();
               answers.forEach(answer -> offsets.putAll(answer.offsetByPartitionId()));
               return offsets;

@@ -1,7 +1,7 @@
 package io.tidelog.broker.control;
 
-import io.tidelog.common.settings.Settings;
 import io.tidelog.common.settings.Setting;
+import io.tidelog.common.settings.Settings;
 import java.util.Map;
 
 /** For which partitions without a committed offset a group's coordinator commits the end offset. */
@@ -13,12 +13,18 @@ public enum StartOffsetMode {
   LATEST;
 
   /** The group config. */
-  public static final Setting<StartOffsetMode> CONFIG = Setting.ofEnum("consumer.start.offsets", NONE,
-      "For which partitions without a committed offset the coordinator commits the end offset.");
+  public static final Setting<StartOffsetMode> CONFIG =
+      Setting.ofEnum(
+          "consumer.start.offsets",
+          NONE,
+          "For which partitions without a committed offset the coordinator commits the end offset.");
 
   /** Throws ConfigurationException if {@code groupOverrides} has an invalid mode. */
-  public static StartOffsetMode resolveMode(Map<String, String> groupOverrides, StartOffsetMode defaultMode) {
+  public static StartOffsetMode resolveMode(
+      Map<String, String> groupOverrides, StartOffsetMode defaultMode) {
     String text = groupOverrides.get(CONFIG.key());
-    return text == null ? defaultMode : new Settings(Map.of(CONFIG.key(), text.trim())).getValue(CONFIG);
+    return text == null
+        ? defaultMode
+        : new Settings(Map.of(CONFIG.key(), text.trim())).getValue(CONFIG);
   }
 }

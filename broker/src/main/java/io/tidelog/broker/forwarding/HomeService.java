@@ -90,9 +90,11 @@ public final class HomeService {
     return traffic.getLoad();
   }
 
-  PartitionOutages getOutages() { return outages; }
+  PartitionOutages getOutages() {
+    return outages;
+  }
 
-WireTopicTable getTopics() {
+  WireTopicTable getTopics() {
     return directory.getTopics();
   }
 

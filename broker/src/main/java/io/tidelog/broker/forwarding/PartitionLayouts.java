@@ -266,6 +266,7 @@ final class PartitionLayouts {
         .toList();
   }
 
-  private static boolean isRefusal(short errorCode) { return ForwardingContext.isRoutingError(Errors.forCode(errorCode));
+  private static boolean isRefusal(short errorCode) {
+    return ForwardingContext.isRoutingError(Errors.forCode(errorCode));
   }
 }

@@ -20,12 +20,13 @@ public final class RequestRouter implements RoutedRequest.Environment {
   private final int brokerId;
   private final RequestForwarder forwarder;
   private final FenceCheck fenceCheck;
-private final PartitionOutages outages;
+  private final PartitionOutages outages;
   private final Map<ApiKeys, RequestLayout<?, ?, ?, ?>> layouts =
       CoordinatorLayouts.createLayouts();
 
-  public RequestRouter(int brokerId, RequestForwarder forwarder, HomeService homes, FenceCheck fenceCheck) {
-outages = homes.getOutages();
+  public RequestRouter(
+      int brokerId, RequestForwarder forwarder, HomeService homes, FenceCheck fenceCheck) {
+    outages = homes.getOutages();
     this.brokerId = brokerId;
     this.forwarder = forwarder;
     this.fenceCheck = fenceCheck;
@@ -58,12 +59,21 @@ outages = homes.getOutages();
     return fenceCheck.checkOwnership(startNs, getTimeNs());
   }
 
-  @Override public boolean recordOutage(long partitionId, int leaderEpoch) { return outages.recordFailure(partitionId, leaderEpoch, getTimeNs()); }
+  @Override
+  public boolean recordOutage(long partitionId, int leaderEpoch) {
+    return outages.recordFailure(partitionId, leaderEpoch, getTimeNs());
+  }
 
-/** The state of a consumer's lost ranges belongs to the tunnel that carries its Fetch requests. */
-@Override public boolean needsTunnel(KafkaRequest request) { return request.body().apiKey() == ApiKeys.LIST_OFFSETS && request.client().isHomed(); }
+  /**
+   * The state of a consumer's lost ranges belongs to the tunnel that carries its Fetch requests.
+   */
+  @Override
+  public boolean needsTunnel(KafkaRequest request) {
+    return request.body().apiKey() == ApiKeys.LIST_OFFSETS && request.client().isHomed();
+  }
 
-@Override public CompletableFuture<ApiMessage> forwardRequest(
+  @Override
+  public CompletableFuture<ApiMessage> forwardRequest(
       KafkaRequest request, int ownerId, ApiMessage body, long timeoutMs) {
     return forwarder.forwardRequest(request, ownerId, body, timeoutMs);
   }

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * request's executor.
  */
 final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
-  
 
   /** The broker's means to reach the owners. Thread-safe. */
   interface Environment {
@@ -46,12 +45,12 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     boolean isViewConfirmed(long startNs);
 
     /** See {@link PartitionOutages#recordFailure}. */
-boolean recordOutage(long partitionId, int leaderEpoch);
+    boolean recordOutage(long partitionId, int leaderEpoch);
 
-/** Returns whether even this broker's own part of {@code request} must be forwarded. */
-boolean needsTunnel(KafkaRequest request);
+    /** Returns whether even this broker's own part of {@code request} must be forwarded. */
+    boolean needsTunnel(KafkaRequest request);
 
-/** See {@link RequestForwarder#forwardRequest}. */
+    /** See {@link RequestForwarder#forwardRequest}. */
     CompletableFuture<ApiMessage> forwardRequest(
         KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs);
 
@@ -164,7 +163,7 @@ boolean needsTunnel(KafkaRequest request);
         && !request.isCancelled().getAsBoolean();
   }
 
-  /** Returns NO_BROKER if {@code entry} must wait.  */
+  /** Returns NO_BROKER if {@code entry} must wait. */
   private int findOwnerId(ClusterView view, Entry entry) {
     Partition partition = findRoutablePartition(view, entry);
     if (partition == null) {
@@ -181,13 +180,18 @@ boolean needsTunnel(KafkaRequest request);
   }
 
   /** Returns null if the partition is unknown, or has had no owner for too long to wait for one. */
-private @Nullable Partition findRoutablePartition(ClusterView view, Entry entry) {
-long partitionId = entry.key.findPartitionId(view);
-Partition partition = partitionId == TopicLookup.NO_PARTITION ? null : view.findPartition(partitionId);
-return partition != null && (view.getLeaderId(partition) != Broker.NO_BROKER || environment.recordOutage(partitionId, partition.leaderEpoch())) ? partition : null;
-}
+  private @Nullable Partition findRoutablePartition(ClusterView view, Entry entry) {
+    long partitionId = entry.key.findPartitionId(view);
+    Partition partition =
+        partitionId == TopicLookup.NO_PARTITION ? null : view.findPartition(partitionId);
+    return partition != null
+            && (view.getLeaderId(partition) != Broker.NO_BROKER
+                || environment.recordOutage(partitionId, partition.leaderEpoch()))
+        ? partition
+        : null;
+  }
 
-private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part, boolean lastRound) {
+  private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part, boolean lastRound) {
     Q body =
         part.size() == entries.size()
             ? data
@@ -195,7 +199,8 @@ private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part, boolean
                 .buildRequest()
                 .apply(data, part.stream().flatMap(entry -> entry.items.stream()).toList());
     CompletableFuture<ApiMessage> response =
-        isLocal(brokerId) && (lastRound || !environment.needsTunnel(request)) ? callLocalHandler(body, part.size() == entries.size())
+        isLocal(brokerId) && (lastRound || !environment.needsTunnel(request))
+            ? callLocalHandler(body, part.size() == entries.size())
             : environment.forwardRequest(request, brokerId, body, policy.timeoutMs());
     return response
         .thenAcceptAsync(message -> recordResponse(part, message), request.executor())
@@ -244,7 +249,8 @@ private CompletableFuture<Void> sendPart(int brokerId, List<Entry> part, boolean
         entry.results.add(result);
         entry.answered &=
             policy.repetition() == RoutingPolicy.Repetition.NEVER
-                || !layout.isRefusal().test(result.value()) || findRoutablePartition(environment.getView(), entry) == null;
+                || !layout.isRefusal().test(result.value())
+                || findRoutablePartition(environment.getView(), entry) == null;
       }
     }
   }

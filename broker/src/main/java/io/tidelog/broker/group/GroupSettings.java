@@ -1,7 +1,7 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.broker.control.StartOffsetMode;
 import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.control.StartOffsetMode;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
@@ -27,13 +27,16 @@ public final class GroupSettings {
   private final ShareGroupConfig shareGroupConfig = ShareGroupConfig.fromProps(Map.of());
 
   private final long maxStateBytes;
-private final StartOffsetMode startOffsetMode;
+  private final StartOffsetMode startOffsetMode;
 
   public GroupSettings(Settings settings) {
     long configuredBytes = settings.getValue(ControlSettings.OFFSETS_STATE_MAX_BYTES);
     maxStateBytes = configuredBytes == 0 ? getDefaultStateBytes() : configuredBytes;
-    startOffsetMode = settings.getValue(ControlSettings.START_OFFSETS_ENABLED) ? StartOffsetMode.EMPTY : StartOffsetMode.NONE;
-Map<String, Object> properties = new HashMap<>();
+    startOffsetMode =
+        settings.getValue(ControlSettings.START_OFFSETS_ENABLED)
+            ? StartOffsetMode.EMPTY
+            : StartOffsetMode.NONE;
+    Map<String, Object> properties = new HashMap<>();
     for (Setting<Integer> setting :
         List.of(
             ControlSettings.GROUP_THREAD_COUNT,
@@ -82,7 +85,7 @@ Map<String, Object> properties = new HashMap<>();
     values.putAll(original.values);
     maxStateBytes = original.maxStateBytes;
     startOffsetMode = original.startOffsetMode;
-parsed = original.parsed;
+    parsed = original.parsed;
     coordinatorConfig = new RetentionMarginConfig(parsed, retentionMarginMs);
   }
 
@@ -106,9 +109,11 @@ parsed = original.parsed;
   }
 
   /** Returns the mode of a group that does not override it. */
-public StartOffsetMode getStartOffsetMode() { return startOffsetMode; }
+  public StartOffsetMode getStartOffsetMode() {
+    return startOffsetMode;
+  }
 
-public long getMaxStateBytes() {
+  public long getMaxStateBytes() {
     return maxStateBytes;
   }
 

@@ -1,6 +1,7 @@
 package io.tidelog.broker.group;
 
-import org.apache.kafka.common.utils.internals.BufferSupplier;
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.EndOffsetLookup;
 import io.tidelog.broker.control.Futures;
@@ -23,8 +24,8 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.StartOffsetCommit;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Commits a start offset before an OffsetFetch would report that a member's partition has none. A
@@ -38,7 +39,11 @@ public final class StartOffsets {
   private final StartOffsetMode defaultMode;
   private final ConfigEntries configs = ConfigEntries.createForGroups();
 
-  public StartOffsets(GroupService service, Supplier<ClusterView> viewSupplier, EndOffsetLookup endOffsets, StartOffsetMode defaultMode) {
+  public StartOffsets(
+      GroupService service,
+      Supplier<ClusterView> viewSupplier,
+      EndOffsetLookup endOffsets,
+      StartOffsetMode defaultMode) {
     this.service = service;
     this.viewSupplier = viewSupplier;
     this.endOffsets = endOffsets;
@@ -49,12 +54,19 @@ public final class StartOffsets {
   public ApiHandler wrapHandler(ApiHandler handler) {
     return request -> {
       ClusterView view = viewSupplier.get();
-      List<OffsetFetchRequestGroup> groups = request.getBody(OffsetFetchRequest.class).groups().stream()
-          .filter(group -> group.topics() != null && getMode(view, group) != StartOffsetMode.NONE).toList();
+      List<OffsetFetchRequestGroup> groups =
+          request.getBody(OffsetFetchRequest.class).groups().stream()
+              .filter(
+                  group -> group.topics() != null && getMode(view, group) != StartOffsetMode.NONE)
+              .toList();
       if (groups.isEmpty()) {
         return handler.handleRequest(request);
       }
-      return Futures.mapInBatches(1, request.executor(), groups, group -> Futures.captureApiError(() -> storeStartOffsets(request, view, group)))
+      return Futures.mapInBatches(
+              1,
+              request.executor(),
+              groups,
+              group -> Futures.captureApiError(() -> storeStartOffsets(request, view, group)))
           .thenCompose(_ -> handler.handleRequest(request));
     };
   }
@@ -63,15 +75,26 @@ public final class StartOffsets {
     return StartOffsetMode.resolveMode(configs.getOverrides(view, group.groupId()), defaultMode);
   }
 
-  private CompletableFuture<OffsetCommitResponseData> storeStartOffsets(KafkaRequest request, ClusterView view, OffsetFetchRequestGroup group) {
+  private CompletableFuture<OffsetCommitResponseData> storeStartOffsets(
+      KafkaRequest request, ClusterView view, OffsetFetchRequestGroup group) {
     OffsetFetchRequestGroup resolved = resolveTopics(request, view, group);
     boolean onlyIfEmpty = getMode(view, group) == StartOffsetMode.EMPTY;
-    return service.callCoordinator(request, group.groupId(), coordinator -> coordinator.fetchOffsets(request.context(), resolved, false))
-        .thenComposeAsync(stored -> endOffsets.findEndOffsets(new EndOffsetLookup.Query(listAbsentIds(view, stored), onlyIfEmpty)), request.executor())
-        .thenComposeAsync(offsets -> commitIfAbsent(request, view, group.groupId(), offsets), request.executor());
+    return service
+        .callCoordinator(
+            request,
+            group.groupId(),
+            coordinator -> coordinator.fetchOffsets(request.context(), resolved, false))
+        .thenComposeAsync(
+            stored ->
+                endOffsets.findEndOffsets(
+                    new EndOffsetLookup.Query(listAbsentIds(view, stored), onlyIfEmpty)),
+            request.executor())
+        .thenComposeAsync(
+            offsets -> commitIfAbsent(request, view, group.groupId(), offsets), request.executor());
   }
 
-  private static OffsetFetchRequestGroup resolveTopics(KafkaRequest request, ClusterView view, OffsetFetchRequestGroup group) {
+  private static OffsetFetchRequestGroup resolveTopics(
+      KafkaRequest request, ClusterView view, OffsetFetchRequestGroup group) {
     boolean byId = OffsetFetchRequest.useTopicIds(request.getVersion());
     List<OffsetFetchRequestTopics> topics = new ArrayList<>();
     for (OffsetFetchRequestTopics entry : group.topics()) {
@@ -85,27 +108,56 @@ public final class StartOffsets {
 
   private static List<Long> listAbsentIds(ClusterView view, OffsetFetchResponseGroup stored) {
     return stored.topics().stream()
-        .flatMap(topic -> topic.partitions().stream()
-            .filter(partition -> partition.committedOffset() == OffsetFetchResponse.INVALID_OFFSET)
-            .map(partition -> TopicLookup.findPartitionId(view, topic.name(), partition.partitionIndex())))
-        .filter(partitionId -> partitionId != TopicLookup.NO_PARTITION).distinct().toList();
+        .flatMap(
+            topic ->
+                topic.partitions().stream()
+                    .filter(
+                        partition ->
+                            partition.committedOffset() == OffsetFetchResponse.INVALID_OFFSET)
+                    .map(
+                        partition ->
+                            TopicLookup.findPartitionId(
+                                view, topic.name(), partition.partitionIndex())))
+        .filter(partitionId -> partitionId != TopicLookup.NO_PARTITION)
+        .distinct()
+        .toList();
   }
 
-  private CompletableFuture<OffsetCommitResponseData> commitIfAbsent(KafkaRequest request, ClusterView view, String groupId, Map<Long, Long> offsets) {
+  private CompletableFuture<OffsetCommitResponseData> commitIfAbsent(
+      KafkaRequest request, ClusterView view, String groupId, Map<Long, Long> offsets) {
     if (offsets.isEmpty()) {
       return CompletableFuture.completedFuture(new OffsetCommitResponseData());
     }
     var data = new StartOffsetCommit().setGroupId(groupId);
     var commit = new PendingCommit(request, groupId);
-    TopicLookup.groupByTopicName(view, offsets.keySet()).forEach((name, partitionIds) -> {
-      var topic = new OffsetCommitRequestTopic().setName(name).setTopicId(TopicLookup.findTopicId(view, name));
-      for (long partitionId : partitionIds) {
-        topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(PartitionIds.getPartitionIndex(partitionId)).setCommittedOffset(requireNonNull(offsets.get(partitionId))));
-      }
-      data.topics().add(topic);
-      commit.addTopic(name, topic.topicId(), topic.partitions(), OffsetCommitRequestPartition::partitionIndex, _ -> "");
-    });
-    return commit.commitWithinLimit(service, (_, _, _, _) -> {}, new OffsetCommitResponseData(),
-        coordinator -> coordinator.commitOffsets(request.context(), data, BufferSupplier.NO_CACHING));
+    TopicLookup.groupByTopicName(view, offsets.keySet())
+        .forEach(
+            (name, partitionIds) -> {
+              var topic =
+                  new OffsetCommitRequestTopic()
+                      .setName(name)
+                      .setTopicId(TopicLookup.findTopicId(view, name));
+              for (long partitionId : partitionIds) {
+                topic
+                    .partitions()
+                    .add(
+                        new OffsetCommitRequestPartition()
+                            .setPartitionIndex(PartitionIds.getPartitionIndex(partitionId))
+                            .setCommittedOffset(requireNonNull(offsets.get(partitionId))));
+              }
+              data.topics().add(topic);
+              commit.addTopic(
+                  name,
+                  topic.topicId(),
+                  topic.partitions(),
+                  OffsetCommitRequestPartition::partitionIndex,
+                  _ -> "");
+            });
+    return commit.commitWithinLimit(
+        service,
+        (_, _, _, _) -> {},
+        new OffsetCommitResponseData(),
+        coordinator ->
+            coordinator.commitOffsets(request.context(), data, BufferSupplier.NO_CACHING));
   }
 }

@@ -69,7 +69,7 @@ class RoutedRequestTest implements RoutedRequest.Environment {
   private ClusterView view = createView(1, _ -> 0);
   private boolean viewConfirmed = true;
   private boolean connectionClosed;
-private final PartitionOutages outages = new PartitionOutages();
+  private final PartitionOutages outages = new PartitionOutages();
 
   @Test
   void repeatsUnmodifiedCommitAtTheNewOwner() {
@@ -125,18 +125,20 @@ private final PartitionOutages outages = new PartitionOutages();
     assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
   }
 
-  @Test void holdsNoRequestLateInAnOutage() {
-assignOwners(1, _ -> Broker.NO_BROKER);
-var _ = startRequest(createCommit(), 8);
-scheduler.runFor(9_000);
+  @Test
+  void holdsNoRequestLateInAnOutage() {
+    assignOwners(1, _ -> Broker.NO_BROKER);
+    var _ = startRequest(createCommit(), 8);
+    scheduler.runFor(9_000);
 
-var response = startRequest(createCommit(), 8);
-answerCall(1, Errors.NOT_COORDINATOR, 1, _ -> Broker.NO_BROKER);
+    var response = startRequest(createCommit(), 8);
+    answerCall(1, Errors.NOT_COORDINATOR, 1, _ -> Broker.NO_BROKER);
 
-assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
-}
+    assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
+  }
 
-@Test void leavesTheRepetitionOfIncrementalHeartbeatToItsClient() {
+  @Test
+  void leavesTheRepetitionOfIncrementalHeartbeatToItsClient() {
     assignOwners(1, _ -> 1);
     var heartbeat = new ConsumerGroupHeartbeatRequestData().setGroupId("group");
     var refused = startRequest(heartbeat, 1);
@@ -211,11 +213,18 @@ assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
     return viewConfirmed;
   }
 
-  @Override public boolean recordOutage(long partitionId, int leaderEpoch) { return outages.recordFailure(partitionId, leaderEpoch, getTimeNs()); }
+  @Override
+  public boolean recordOutage(long partitionId, int leaderEpoch) {
+    return outages.recordFailure(partitionId, leaderEpoch, getTimeNs());
+  }
 
-@Override public boolean needsTunnel(KafkaRequest request) { return false; }
+  @Override
+  public boolean needsTunnel(KafkaRequest request) {
+    return false;
+  }
 
-@Override public CompletableFuture<ApiMessage> forwardRequest(
+  @Override
+  public CompletableFuture<ApiMessage> forwardRequest(
       KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs) {
     calls.add(new Call(brokerId, parseBody(body, request.getVersion()), new CompletableFuture<>()));
     return calls.getLast().response();

@@ -30,7 +30,7 @@ final class CoordinatorPlacement {
 
   private final LeaderContext context;
   private final HomePlanner homes;
-private final List<WalLoad> targets;
+  private final List<WalLoad> targets;
   private final List<WalLoad> coordinatorTargets;
   private final Map<TopicOnWal, Integer> ownedCounts = new HashMap<>();
   private final Map<Integer, Integer> countsByTopicNumber = new HashMap<>();
@@ -39,7 +39,7 @@ private final List<WalLoad> targets;
   CoordinatorPlacement(LeaderContext context, HomePlanner homes, List<WalLoad> targets) {
     this.context = context;
     this.homes = homes;
-this.targets = targets;
+    this.targets = targets;
     Set<Integer> brokerIds = Set.copyOf(homes.listCoordinatorBrokerIds());
     List<WalLoad> preferred =
         targets.stream().filter(target -> brokerIds.contains(getHolderId(target))).toList();
@@ -107,8 +107,9 @@ this.targets = targets;
               || (surplus
                   && getOwnedCount(partitionId, target) < computeMaxCount(partitionId, target));
       // Several clients list the groups of only the brokers in their cached metadata.
-boolean known = homes.isKnownToClients(getHolderId(target));
-if ((improvesCounts && known && capacity.leavesHeadroom(move)) || capacity.relievesSource(move)) {
+      boolean known = homes.isKnownToClients(getHolderId(target));
+      if ((improvesCounts && known && capacity.leavesHeadroom(move))
+          || capacity.relievesSource(move)) {
         candidates.add(target);
       }
     }

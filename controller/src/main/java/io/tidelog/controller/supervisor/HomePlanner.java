@@ -1,16 +1,16 @@
 package io.tidelog.controller.supervisor;
 
-import java.util.concurrent.TimeUnit;
-import java.util.HashMap;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.CoordinatorCapacity;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +31,9 @@ final class HomePlanner {
   private static final double STATE_HEADROOM = 1.5;
 
   /** Exceeds the longest default interval between a client's metadata refreshes, Sarama's. */
-private static final long DISCOVERY_MS = TimeUnit.MINUTES.toMillis(11);
+  private static final long DISCOVERY_MS = TimeUnit.MINUTES.toMillis(11);
 
-private static final int SMOOTHING_REPORT_COUNT = 10;
+  private static final int SMOOTHING_REPORT_COUNT = 10;
 
   private final LeaderContext context;
   private final LoadTracker loads;
@@ -43,7 +43,7 @@ private static final int SMOOTHING_REPORT_COUNT = 10;
   private final long downDelayMs;
   private Map<Integer, Double> utilizationByBrokerId = Map.of();
   private final Map<Integer, Long> discoveryTimeMsByBrokerId = new HashMap<>();
-private int homeCount;
+  private int homeCount;
   private long nextShrinkTimeMs;
 
   HomePlanner(LeaderContext context, LoadTracker loads) {
@@ -55,12 +55,12 @@ private int homeCount;
     downDelayMs = context.settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     homeCount = context.getHomes().brokerIds().size();
     nextShrinkTimeMs = context.getTimeMs() + downDelayMs;
-trackNewBrokers(0);
+    trackNewBrokers(0);
   }
 
   /** Must be called once a second. */
   void reconcileHomes() {
-trackNewBrokers(context.listInternalTopics().isEmpty() ? 0 : DISCOVERY_MS);
+    trackNewBrokers(context.listInternalTopics().isEmpty() ? 0 : DISCOVERY_MS);
     updateUtilizations();
     double totalUtilization =
         utilizationByBrokerId.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -87,11 +87,11 @@ trackNewBrokers(context.listInternalTopics().isEmpty() ? 0 : DISCOVERY_MS);
   }
 
   /** Returns whether clients have had the time to learn of the broker's id. */
-boolean isKnownToClients(int brokerId) {
-return context.getTimeMs() >= discoveryTimeMsByBrokerId.getOrDefault(brokerId, Long.MAX_VALUE);
-}
+  boolean isKnownToClients(int brokerId) {
+    return context.getTimeMs() >= discoveryTimeMsByBrokerId.getOrDefault(brokerId, Long.MAX_VALUE);
+  }
 
-int getCoordinatorBrokerCount() {
+  int getCoordinatorBrokerCount() {
     double demand =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions()).computeBrokerDemand();
     return Math.max(minBrokerCount, (int) Math.ceil(STATE_HEADROOM * demand));
@@ -127,13 +127,15 @@ int getCoordinatorBrokerCount() {
   }
 
   private void trackNewBrokers(long discoveryMs) {
-discoveryTimeMsByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
-for (Broker broker : context.getFleet().getBrokers()) {
-discoveryTimeMsByBrokerId.putIfAbsent(broker.brokerId(), context.getTimeMs() + discoveryMs);
-}
-}
+    discoveryTimeMsByBrokerId
+        .keySet()
+        .removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
+    for (Broker broker : context.getFleet().getBrokers()) {
+      discoveryTimeMsByBrokerId.putIfAbsent(broker.brokerId(), context.getTimeMs() + discoveryMs);
+    }
+  }
 
-private void updateHomeCount(double demand) {
+  private void updateHomeCount(double demand) {
     long nowMs = context.getTimeMs();
     int countWithHeadroom = (int) Math.ceil(demand * Autoscaler.SCALE_DOWN_HEADROOM);
     if (countWithHeadroom >= homeCount || nowMs >= nextShrinkTimeMs) {

@@ -32,20 +32,22 @@ class CoordinatorPlacementTest {
     assertEquals(leaderEpochs, listLeaderEpochs(fleet, coordinatorIds));
   }
 
-  @Test void movesCoordinatorsToNewBrokerOnlyOnceClientsKnowIt() {
-var fleet = new SimulatedFleet(1, 1, Map.of());
-List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50);
-fleet.startBroker(1);
-fleet.startBroker(2);
+  @Test
+  void movesCoordinatorsToNewBrokerOnlyOnceClientsKnowIt() {
+    var fleet = new SimulatedFleet(1, 1, Map.of());
+    List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50);
+    fleet.startBroker(1);
+    fleet.startBroker(2);
 
-fleet.scheduler.runFor(600_000);
-assertEquals(Map.of(0, 50), countByOwner(fleet, coordinatorIds));
+    fleet.scheduler.runFor(600_000);
+    assertEquals(Map.of(0, 50), countByOwner(fleet, coordinatorIds));
 
-fleet.scheduler.runFor(90_000);
-assertEquals(Set.of(0, 1, 2), countByOwner(fleet, coordinatorIds).keySet());
-}
+    fleet.scheduler.runFor(90_000);
+    assertEquals(Set.of(0, 1, 2), countByOwner(fleet, coordinatorIds).keySet());
+  }
 
-@Test void gathersUnpinnedCoordinatorsOnLowestIds() {
+  @Test
+  void gathersUnpinnedCoordinatorsOnLowestIds() {
     var fleet = new SimulatedFleet(1, 10, Map.of());
     List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 49);
     fleet.submitCommand(new TopicCommand.ReassignPartitions(Map.of(coordinatorIds.getFirst(), 9)));

@@ -41,10 +41,14 @@ class BrokerDepartureTest {
       new KafkaFixture(
           Map.of(
               // The departing broker is then no client's home.
-"autoscale.min.brokers", "2",
-"balancer.enabled", "false",
-              "broker.suspicion.timeout.ms", "60000",
-              "broker.session.timeout.ms", "60000"));
+              "autoscale.min.brokers",
+              "2",
+              "balancer.enabled",
+              "false",
+              "broker.suspicion.timeout.ms",
+              "60000",
+              "broker.session.timeout.ms",
+              "60000"));
 
   @BeforeEach
   void assignCoordinators() {
@@ -92,7 +96,6 @@ class BrokerDepartureTest {
   }
 
   @Test
-  
   void commitsOffsetsOfKafkaPythonAfterItsCoordinatorIsKilled()
       throws IOException, InterruptedException {
     try (CommandRun client = startProducer("kafka_python_offsets.py", "killed")) {

@@ -221,7 +221,7 @@ class RoutedRequestsTest {
       for (int brokerId = 0; brokerId < 3; brokerId++) {
         try (WireClient client = FIXTURE.connectTo(brokerId)) {
           client.setClientId("homed");
-responses.add(client.callBroker(request, version));
+          responses.add(client.callBroker(request, version));
         }
       }
       assertEquals(Collections.nCopies(3, responses.getFirst()), responses, "version=" + version);

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
@@ -30,7 +29,7 @@ class StaleMetadataTest {
   @BeforeAll
   static void startCluster() {
     // Broker 2 is then no client's home.
-fixture = new KafkaFixture(Map.of("autoscale.min.brokers", "2"));
+    fixture = new KafkaFixture(Map.of("autoscale.min.brokers", "2"));
   }
 
   @AfterAll
@@ -100,7 +99,6 @@ fixture = new KafkaFixture(Map.of("autoscale.min.brokers", "2"));
   }
 
   @Test
-  
   void kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart() {
     Programs.requirePrecondition(
         ClientProgram.KAFKAJS.isInstalled(), "KafkaJS is not installed; see .ci/install-clients");

@@ -1,18 +1,17 @@
 package io.tidelog.system.compatibility;
 
-import java.time.Duration;
-import io.tidelog.system.TestCluster;
 import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tidelog.system.TestCluster;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -28,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StartOffsetsTest {
   @AutoClose
-  private static final KafkaFixture FIXTURE = new KafkaFixture(Map.of("group.start.offsets.enabled", "true", "balancer.enabled", "false"));
+  private static final KafkaFixture FIXTURE =
+      new KafkaFixture(Map.of("group.start.offsets.enabled", "true", "balancer.enabled", "false"));
 
   @ParameterizedTest
   @ValueSource(strings = {"classic", "consumer"})
@@ -39,23 +39,27 @@ class StartOffsetsTest {
     // The next creation waits until every broker has a later view.
     FIXTURE.createTopic(protocol + "-other", 1);
     try (var consumer = createConsumer(protocol, protocol)) {
-consumer.subscribe(List.of(protocol));
-ConsumerGroupTest.awaitAssignment(consumer, 3);
-consumer.assignment().forEach(consumer::position);
-}
+      consumer.subscribe(List.of(protocol));
+      ConsumerGroupTest.awaitAssignment(consumer, 3);
+      consumer.assignment().forEach(consumer::position);
+    }
 
-sendRecords(protocol, 0, 1, 2);
+    sendRecords(protocol, 0, 1, 2);
 
-Map<Integer, Long> firstOffsets = new HashMap<>();
-try (var consumer = createConsumer(protocol, protocol)) {
-consumer.subscribe(List.of(protocol));
-TestCluster.waitUntil("each partition has delivered a record", () -> {
-consumer.poll(Duration.ofMillis(50)).forEach(record -> firstOffsets.putIfAbsent(record.partition(), record.offset()));
-return firstOffsets.size() == 3;
-});
-}
-assertEquals(Map.of(0, 0L, 1, 1L, 2, 2L), firstOffsets);
-}
+    Map<Integer, Long> firstOffsets = new HashMap<>();
+    try (var consumer = createConsumer(protocol, protocol)) {
+      consumer.subscribe(List.of(protocol));
+      TestCluster.waitUntil(
+          "each partition has delivered a record",
+          () -> {
+            consumer
+                .poll(Duration.ofMillis(50))
+                .forEach(record -> firstOffsets.putIfAbsent(record.partition(), record.offset()));
+            return firstOffsets.size() == 3;
+          });
+    }
+    assertEquals(Map.of(0, 0L, 1, 1L, 2, 2L), firstOffsets);
+  }
 
   @Test
   void commitsByDefaultOnlyForEmptyPartitionsOfSubscribedTopics() {
@@ -71,7 +75,9 @@ assertEquals(Map.of(0, 0L, 1, 1L, 2, 2L), firstOffsets);
       var _ = consumer.committed(consumer.assignment());
       var _ = consumer.committed(Set.of(new TopicPartition("unsubscribed", 0)));
     }
-    assertEquals(Set.of(new TopicPartition("default", 0)), FIXTURE.fetchCommittedOffsets("default").keySet());
+    assertEquals(
+        Set.of(new TopicPartition("default", 0)),
+        FIXTURE.fetchCommittedOffsets("default").keySet());
   }
 
   @Test
@@ -81,9 +87,9 @@ assertEquals(Map.of(0, 0L, 1, 1L, 2, 2L), firstOffsets);
     assertInstanceOf(InvalidConfigurationException.class, failure.getCause());
   }
 
-
   private static KafkaConsumer<String, String> createConsumer(String groupId, String protocol) {
-    return FIXTURE.createConsumer(Map.of("group.id", groupId, "group.protocol", protocol, "auto.offset.reset", "latest"));
+    return FIXTURE.createConsumer(
+        Map.of("group.id", groupId, "group.protocol", protocol, "auto.offset.reset", "latest"));
   }
 
   private static void sendRecords(String topic, int... partitionIndexes) {
@@ -95,7 +101,13 @@ assertEquals(Map.of(0, 0L, 1, 1L, 2, 2L), firstOffsets);
   }
 
   private static KafkaFuture<Void> setMode(String groupId, String mode) {
-    var change = new AlterConfigOp(new ConfigEntry("consumer.start.offsets", mode), AlterConfigOp.OpType.SET);
-    return FIXTURE.getAdmin().incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.GROUP, groupId), List.of(change))).all();
+    var change =
+        new AlterConfigOp(
+            new ConfigEntry("consumer.start.offsets", mode), AlterConfigOp.OpType.SET);
+    return FIXTURE
+        .getAdmin()
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.GROUP, groupId), List.of(change)))
+        .all();
   }
 }

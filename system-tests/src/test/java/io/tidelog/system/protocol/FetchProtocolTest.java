@@ -70,13 +70,7 @@ class FetchProtocolTest {
   @AutoClose
   private static final ProtocolFixture FIXTURE =
       new ProtocolFixture(
-          2,
-          Map.of(
-              
-              "flush.interval.ms",
-              "100",
-              "fetch.max.bytes",
-              "" + BROKER_MAX_BYTES));
+          2, Map.of("flush.interval.ms", "100", "fetch.max.bytes", "" + BROKER_MAX_BYTES));
 
   @Test
   void returnsNoDataAndNoErrorWhileColdReadIsSlow() {

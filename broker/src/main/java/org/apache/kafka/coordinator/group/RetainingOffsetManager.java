@@ -97,9 +97,10 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
       AuthorizableRequestContext context, OffsetCommitRequestData request) {
     if (request instanceof StartOffsetCommit commit) {
-return new CoordinatorResult<>(commit.createRecords(groups, this, time.milliseconds()), new OffsetCommitResponseData());
-}
-if (request.retentionTimeMs() == OffsetCommitRequest.DEFAULT_RETENTION_TIME) {
+      return new CoordinatorResult<>(
+          commit.createRecords(groups, this, time.milliseconds()), new OffsetCommitResponseData());
+    }
+    if (request.retentionTimeMs() == OffsetCommitRequest.DEFAULT_RETENTION_TIME) {
       return super.commitOffset(context, request);
     }
     long retentionMs = Math.clamp(request.retentionTimeMs(), 0, MAX_REQUESTED_RETENTION_MS);

@@ -14,7 +14,8 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
  */
 public final class StartOffsetCommit extends OffsetCommitRequestData {
   /** Must run in the event that writes the result. */
-  List<CoordinatorRecord> createRecords(GroupMetadataManager groups, OffsetMetadataManager offsets, long nowMs) {
+  List<CoordinatorRecord> createRecords(
+      GroupMetadataManager groups, OffsetMetadataManager offsets, long nowMs) {
     List<CoordinatorRecord> records = new ArrayList<>();
     if (!groups.groupIds().contains(groupId()) || groups.group(groupId()).isEmpty()) {
       return records;
@@ -26,8 +27,17 @@ public final class StartOffsetCommit extends OffsetCommitRequestData {
       for (OffsetCommitRequestPartition partition : topic.partitions()) {
         int index = partition.partitionIndex();
         if (!hasOffset(offsets, topic, index)) {
-          var offset = new OffsetAndMetadata(partition.committedOffset(), OptionalInt.empty(), "", nowMs, OptionalLong.empty(), topic.topicId());
-          records.add(GroupCoordinatorRecordHelpers.newOffsetCommitRecord(groupId(), topic.name(), index, offset));
+          var offset =
+              new OffsetAndMetadata(
+                  partition.committedOffset(),
+                  OptionalInt.empty(),
+                  "",
+                  nowMs,
+                  OptionalLong.empty(),
+                  topic.topicId());
+          records.add(
+              GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
+                  groupId(), topic.name(), index, offset));
         }
       }
     }
@@ -35,9 +45,12 @@ public final class StartOffsetCommit extends OffsetCommitRequestData {
   }
 
   /** The offset of a deleted topic with the same name does not count. */
-  private boolean hasOffset(OffsetMetadataManager offsets, OffsetCommitRequestTopic topic, int index) {
+  private boolean hasOffset(
+      OffsetMetadataManager offsets, OffsetCommitRequestTopic topic, int index) {
     OffsetAndMetadata committed = offsets.offset(groupId(), topic.name(), index);
     return offsets.hasPendingTransactionalOffsets(groupId(), topic.name(), index)
-        || (committed != null && (committed.topicId.equals(Uuid.ZERO_UUID) || committed.topicId.equals(topic.topicId())));
+        || (committed != null
+            && (committed.topicId.equals(Uuid.ZERO_UUID)
+                || committed.topicId.equals(topic.topicId())));
   }
 }

@@ -85,7 +85,6 @@ class DifferentialTest {
             TestCluster.startCluster(
                 1,
                 Map.of(
-                    
                     "kafka.acl.mode",
                     "on",
                     "kafka.acl.allow.if.none",
