@@ -1,6 +1,6 @@
 # listener-2: a listing omitted groups after a broker's pause
 
-**State:** open.
+**State:** client defect. The omitted groups are fixed; `Unexpected key set` remains.
 **Expected-to-fail test:** `BrokerDepartureTest.listsTransactionsForTheFirstTimeAfterABrokerHasJoined`
 
 **Found by** the independent test of the listener. After 3 of 6 pauses, `listGroups().all()` returned 50 to 70 of 100 groups.
@@ -32,3 +32,5 @@ takes its targets from a Metadata response that does not update the cache. So th
 refresh first. Omitting the new broker from both would make the listing incomplete without an error.
 
 **Tests.** `BrokerDepartureTest.listsTransactionsAfterABrokerHasJoined` fails without the fix. `listsTransactionsForTheFirstTimeAfterABrokerHasJoined` is expected to fail.
+
+Forwarding cannot help: the client throws before it sends a request, after any join and without any move. It was not run on Kafka.

@@ -11,6 +11,7 @@ rejected: the tunnels already carry the principal and the connection's state.
 |---|---|---|
 | coordinators-15: moves that rewound a commit | 7 of 15 | 0 of 15 |
 | reports-3: records of each consumer | 0 of 90 | 90 of 90 |
+| drivers-3: clients that failed for over 15 s | Not run again | 0 of 7 |
 | acceptance-5, with named partitions | SIGSEGV | Success |
 
 These hazards were found by reading, and each has a rule:
@@ -20,7 +21,7 @@ These hazards were found by reading, and each has a rule:
 | A commit without a response may still be queued at a live owner, and run after a later one | Repeat a write only in a later leader epoch |
 | A paused broker resumes with commits that their clients have superseded. The fence used to stop them | Forward only with the evidence that Fetch needs, and only for an open connection |
 | ConsumerGroupHeartbeat is a difference. A repeated one would lose a revocation, or fence its member | Hold it during a handoff, but never repeat it |
-| A description holds its listing memory while it waits for a peer, whose own wait for this broker | Forwarded requests have their own executors |
+| A description holds its listing memory while it waits for a peer, whose descriptions wait for this broker | Forwarded requests have their own executors |
 | Forwarding resets the age of a deletion up to the high watermark | Forward it only in its first second |
 | An offline partition would delay every lookup by the whole hold | Share `PartitionOutages` with Produce and Fetch |
 | `StalledOffsetCommits` closes librdkafka's connection, and would close only a tunnel | Its AddOffsetsToTxn is not forwarded |
