@@ -15,6 +15,9 @@ final class SteppedVolume implements BlockVolume {
   private final List<Runnable> pendingWrites = new ArrayList<>();
   private final List<CompletableFuture<Void>> pendingReads = new ArrayList<>();
 
+  private boolean restarted;
+  private boolean missing;
+
   /** Hosts that pass the same {@code content} share the volume. */
   SteppedVolume(byte[] content) {
     this.content = content;
@@ -40,6 +43,15 @@ final class SteppedVolume implements BlockVolume {
                     new VolumeException(Kind.UNAVAILABLE, "Injected read error")));
   }
 
+  void markAsRestarted() {
+    restarted = true;
+  }
+
+  /** Makes later reads fail with NOT_FOUND. */
+  void markAsMissing() {
+    missing = true;
+  }
+
   int getPendingWriteCount() {
     return pendingWrites.size();
   }
@@ -57,6 +69,9 @@ final class SteppedVolume implements BlockVolume {
 
   @Override
   public CompletableFuture<ByteBuf> readBlocks(long position, int sizeBytes) {
+    if (missing) {
+      return CompletableFuture.failedFuture(new VolumeException(Kind.NOT_FOUND, "Injected loss"));
+    }
     pendingReads.add(new CompletableFuture<>());
     return pendingReads
         .getLast()
@@ -66,6 +81,11 @@ final class SteppedVolume implements BlockVolume {
   @Override
   public CompletableFuture<ReservationOutcome> reserveVolume(long epoch) {
     return CompletableFuture.completedFuture(ReservationOutcome.RESERVED);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayHaveReverted() {
+    return CompletableFuture.completedFuture(restarted);
   }
 
   @Override
