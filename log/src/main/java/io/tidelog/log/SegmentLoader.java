@@ -241,6 +241,11 @@ final class SegmentLoader implements SegmentSource {
   }
 
   private CompletableFuture<SegmentBatches> readSegment(long number) {
+    // A batch has failed its checks within a valid frame, whose copy the readers may have cached.
+    boolean comparesCopies = context.corruptWalEpochs.contains(walEpoch);
+    if (comparesCopies) {
+      context.readerSegments.removeSegments(holderEpoch, number + 1);
+    }
     SegmentBatches cached = context.readerSegments.findSegment(holderEpoch, number);
     if (cached != null) {
       return CompletableFuture.completedFuture(cached.shareArray(() -> {}));
@@ -252,8 +257,7 @@ final class SegmentLoader implements SegmentSource {
         .readFrames(
             ring.getSegmentPosition(number),
             endPosition,
-            // One copy has failed the checks of its batches although its frame was valid.
-            context.corruptWalEpochs.contains(walEpoch)
+            comparesCopies
                 ? RingReader.CopySelection.COMPARE_ALL
                 : RingReader.CopySelection.FIRST_VALID,
             (_, frame, payloadIndex, payloadSizeBytes) ->

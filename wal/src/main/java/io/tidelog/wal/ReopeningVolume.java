@@ -9,6 +9,7 @@ import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.common.Completions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,15 +85,18 @@ public final class ReopeningVolume implements BlockVolume {
   private <T> CompletableFuture<T> callHandle(
       CompletableFuture<BlockVolume> usedHandle,
       Function<BlockVolume, CompletableFuture<T>> operation) {
-    return usedHandle
-        .thenCompose(operation)
-        .whenComplete(
-            (_, error) -> {
-              if (error != null
-                  && VolumeException.hasKind(Completions.unwrapFailure(error), Kind.NOT_ATTACHED)) {
-                closeHandle(usedHandle);
-              }
-            });
+    // A future would capture an exception of the write path, which must halt the broker.
+    CompletableFuture<T> result =
+        usedHandle.state() == Future.State.SUCCESS
+            ? operation.apply(usedHandle.resultNow())
+            : usedHandle.thenCompose(operation);
+    return result.whenComplete(
+        (_, error) -> {
+          if (error != null
+              && VolumeException.hasKind(Completions.unwrapFailure(error), Kind.NOT_ATTACHED)) {
+            closeHandle(usedHandle);
+          }
+        });
   }
 
   @SuppressWarnings("ReferenceEquality") // Each open returns a new future.
