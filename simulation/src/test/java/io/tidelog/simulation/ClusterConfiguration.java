@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.cloud.service.FakeVolumeService;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -8,8 +9,22 @@ import java.util.random.RandomGenerator;
 record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, String> settings) {
   private static final int KIB = 1024;
 
+  /** The settings for three volume services in three zones, each with a replica of every WAL. */
+  static final Map<String, String> REPLICATED_WAL_SETTINGS =
+      Map.of(
+          FakeVolumeService.NODE_COUNT_KEY,
+          "3",
+          "volume.service.zones",
+          "a,b,c",
+          "wal.replicas",
+          "3");
+
   static ClusterConfiguration drawConfiguration(RandomGenerator random) {
     Map<String, String> settings = new TreeMap<>();
+    if (random.nextInt(3) == 0) {
+      settings.putAll(REPLICATED_WAL_SETTINGS);
+    }
+    drawSetting(random, settings, "volume.commit.streams", false, true);
     drawSetting(random, settings, "cache.hot.bytes", 64 * KIB, 256 * KIB, 4096 * KIB);
     drawSetting(random, settings, "flush.bytes", 16 * KIB, 128 * KIB, 1024 * KIB);
     drawSetting(random, settings, "flush.interval.ms", 300, 2_000, 10_000);
@@ -66,6 +81,10 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     Map<String, String> extended = new TreeMap<>(settings);
     extended.put("offsets.retention.minutes", "60");
     return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 2048 * KIB), extended);
+  }
+
+  boolean hasReplicatedWals() {
+    return settings.entrySet().containsAll(REPLICATED_WAL_SETTINGS.entrySet());
   }
 
   boolean hasGroups() {

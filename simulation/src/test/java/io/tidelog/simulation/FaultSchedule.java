@@ -38,7 +38,12 @@ final class FaultSchedule {
     FOREIGN_DETACH,
     CLOCK_JUMP,
     VOLUME_FAULT,
+    SERVICE_PAUSE,
+    SERVICE_KILL,
+    DISK_FAULT,
+    ZONE_LOSS,
     KILL_ALL,
+    POWER_LOSS_OF_ALL,
     MESSAGE_LOSS,
     OBJECT_FAULT,
     LEADER_CHANGE,
@@ -56,11 +61,14 @@ final class FaultSchedule {
   private final long meanIntervalNs;
   private final double triggerProbability;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+  private final VolumeServiceFaults serviceFaults;
   private boolean stopped;
 
   FaultSchedule(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.getRandom();
+    serviceFaults =
+        new VolumeServiceFaults(cluster, repair -> scheduleRepair(drawDurationMs(), repair));
     double enabledShare = drawValue(random, 0.2, 0.5, 1.0);
     actions =
         new ArrayList<>(
@@ -98,6 +106,7 @@ final class FaultSchedule {
         meanIntervalNs,
         () -> {
           scheduleNextAction();
+          scheduleAction(3 * meanIntervalNs, serviceFaults::captureDisk);
           runAction(cluster.drawElement(actions), cluster.drawElement(cluster.getBrokers()));
         });
   }
@@ -159,6 +168,18 @@ final class FaultSchedule {
       case EXCEPTION -> broker.getFailures().armFailure(random, () -> killBroker(broker, false));
       case POWER_LOSS -> killBroker(broker, true);
       case KILL_ALL -> cluster.getBrokers().forEach(each -> killBroker(each, random.nextBoolean()));
+      case SERVICE_PAUSE -> serviceFaults.pauseService();
+      case SERVICE_KILL -> serviceFaults.killService();
+      case DISK_FAULT -> serviceFaults.failDisk();
+      case ZONE_LOSS -> {
+        killBroker(broker, true);
+        serviceFaults.failDisk();
+      }
+      case POWER_LOSS_OF_ALL -> {
+        cluster.getBrokers().forEach(each -> killBroker(each, true));
+        serviceFaults.killAllServices();
+        serviceFaults.failDisk();
+      }
       case PAUSE -> pauseProcess(broker.getProcess());
       case CONTROLLER_PAUSE -> pauseProcess(cluster.getController().getProcess());
       case ONE_WAY_PARTITION -> {
@@ -247,10 +268,13 @@ final class FaultSchedule {
     scheduleRepair(durationMs, () -> faults.setProbability(fault, scope, 0));
   }
 
-  /** The host loses its WAL volumes and their reservations, without the controller's knowledge. */
+  /**
+   * The host loses one volume of each WAL and its reservation, without the controller's knowledge.
+   */
   private void detachVolumes(String hostId) {
     for (Wal wal : cluster.getState().getFleet().getWals()) {
-      var _ = cluster.getVolumes().forceDetachVolume(wal.volumeId(), hostId);
+      var _ =
+          cluster.getVolumes().forceDetachVolume(cluster.drawElement(wal.getVolumeIds()), hostId);
     }
   }
 

@@ -295,13 +295,26 @@ final class SimulatedBroker {
     public CompletableFuture<BlockVolume> openVolume(String volumeId) {
       return process
           .bindFuture(volumeHost.openVolume(volumeId))
-          .thenApply(volume -> process.bindService(BlockVolume.class, volume, this::onVolumeCall));
+          .thenApply(
+              volume ->
+                  process.bindService(
+                      BlockVolume.class,
+                      volume,
+                      (methodName, arguments) -> onVolumeCall(volumeId, methodName, arguments)));
     }
 
-    private void onVolumeCall(String methodName, Object[] arguments) {
+    /** The failure of a recoverer's write must not halt it. */
+    private boolean isRevoked(String volumeId) {
+      return getView().wals().values().stream()
+          .anyMatch(
+              wal -> wal.phase() == Wal.Phase.REVOKED && wal.getVolumeIds().contains(volumeId));
+    }
+
+    private void onVolumeCall(String volumeId, String methodName, Object[] arguments) {
       if (methodName.equals("writeBlocks")
           && log.hasOpenWal()
-          && (long) arguments[0] >= dataRingOffset) {
+          && (long) arguments[0] >= dataRingOffset
+          && !isRevoked(volumeId)) {
         failures.throwIfArmed(FailureInjector.Site.VOLUME_WRITE);
       }
       if (methodName.equals("readBlocks") && (long) arguments[0] >= dataRingOffset) {

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,8 +16,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Damages the volume of a dead broker before its takeover. The recoverer must keep running, and
- * either serve exactly the acknowledged records or report the corruption.
+ * Damages the first volume of a dead broker before its takeover. The recoverer must keep running,
+ * and either serve exactly the acknowledged records or report the corruption.
  */
 class WalRecoveryFuzzTest {
   enum Damage {
@@ -131,13 +134,47 @@ class WalRecoveryFuzzTest {
     assertTrue(counts.containsKey(Outcome.REPORTED_CORRUPT), counts::toString);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void recoversEverythingDespiteOneDamagedReplica(Target target) {
+    Map<Outcome, Integer> counts =
+        runCases(
+            Damage.RANDOM_BLOCK,
+            target,
+            CASE_COUNT / 12,
+            ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+
+    assertEquals(Set.of(Outcome.RECOVERED), counts.keySet());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ANY_BLOCK", "DATA_FRAME", "STATE_FRAME", "LAST_FRAMES"})
+  @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void servesNoWrongContentOfOneReplicaUnderAValidChecksum(Target target) {
+    Map<Outcome, Integer> counts =
+        runCases(
+            Damage.VALID_CHECKSUM,
+            target,
+            CASE_COUNT / 5,
+            ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+
+    assertFalse(counts.containsKey(Outcome.WRONG_CONTENT), counts::toString);
+  }
+
   private static Map<Outcome, Integer> runCases(Damage damage, Target target, int caseCount) {
+    return runCases(damage, target, caseCount, Map.of());
+  }
+
+  private static Map<Outcome, Integer> runCases(
+      Damage damage, Target target, int caseCount, Map<String, String> volumeSettings) {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
     // In the further cases, a follower has read most of the state ring before the damage.
     for (int seed = 0; seed < caseCount + caseCount / 4; seed++) {
       Outcome outcome;
       try {
-        outcome = runCase(damage, target, seed >= caseCount, new SplittableRandom(seed));
+        outcome =
+            runCase(damage, target, seed >= caseCount, volumeSettings, new SplittableRandom(seed));
       } catch (RuntimeException | Violation e) {
         if (damage != Damage.VALID_CHECKSUM
             || !(e instanceof Violation)
@@ -154,17 +191,15 @@ class WalRecoveryFuzzTest {
   }
 
   private static Outcome runCase(
-      Damage damage, Target target, boolean followed, RandomGenerator random) {
-    var scenario =
-        new Scenario(
-            2,
-            2,
-            512 << 10,
-            Map.of(
-                "flush.interval.ms",
-                random.nextBoolean() ? "200" : "60000",
-                "wal.follower.memory.bytes",
-                followed ? "1000000" : "0"));
+      Damage damage,
+      Target target,
+      boolean followed,
+      Map<String, String> volumeSettings,
+      RandomGenerator random) {
+    Map<String, String> settings = new HashMap<>(volumeSettings);
+    settings.put("flush.interval.ms", random.nextBoolean() ? "200" : "60000");
+    settings.put("wal.follower.memory.bytes", followed ? "1000000" : "0");
+    var scenario = new Scenario(2, 2, 512 << 10, settings);
     SimulatedCluster cluster = scenario.cluster;
     Wal wal = cluster.getBroker(0).getView().wals().get(scenario.getPartition().walEpoch());
     fillWal(scenario, random);

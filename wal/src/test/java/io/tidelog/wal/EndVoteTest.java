@@ -69,7 +69,14 @@ class EndVoteTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MISSING, MISSING", "ZEROED, MISSING", "ZEROED, ZEROED", "DAMAGED_FRAME, MISSING", "DAMAGED_FRAME, DAMAGED_FRAME", "DAMAGED_FRAME, OLD_DISK"})
+  @CsvSource({
+    "MISSING, MISSING",
+    "ZEROED, MISSING",
+    "ZEROED, ZEROED",
+    "DAMAGED_FRAME, MISSING",
+    "DAMAGED_FRAME, DAMAGED_FRAME",
+    "DAMAGED_FRAME, OLD_DISK"
+  })
   void reportsTheLossOfBothCopies(Fault firstFault, Fault secondFault) {
     injectFault(0, firstFault);
     injectFault(1, secondFault);
@@ -108,7 +115,8 @@ class EndVoteTest {
 
     var read =
         new RingReader(fixture.createReaderStore(), dataRing, Runnable::run, 1)
-            .readFrames(0, end.resultNow(), RingReader.CopySelection.FIRST_VALID, (_, _, _, _) -> {});
+            .readFrames(
+                0, end.resultNow(), RingReader.CopySelection.FIRST_VALID, (_, _, _, _) -> {});
     fixture.runReplicas(2);
     assertEquals(CompletableFuture.State.SUCCESS, read.state());
   }
@@ -183,8 +191,12 @@ class EndVoteTest {
 
   private void changePayload(int replicaIndex, long position) {
     ByteBuf frame =
-        Unpooled.wrappedBuffer(fixture.contents.get(replicaIndex), (int) dataRing.toVolumePosition(position), BLOCK_SIZE_BYTES)
+        Unpooled.wrappedBuffer(
+                fixture.contents.get(replicaIndex),
+                (int) dataRing.toVolumePosition(position),
+                BLOCK_SIZE_BYTES)
             .setByte(Frames.HEADER_SIZE_BYTES, 1);
-    Frames.sealFrame(frame, dataRing, position, position, ReplicatedWalFixture.ENTRY_SIZE_BYTES, false);
+    Frames.sealFrame(
+        frame, dataRing, position, position, ReplicatedWalFixture.ENTRY_SIZE_BYTES, false);
   }
 }

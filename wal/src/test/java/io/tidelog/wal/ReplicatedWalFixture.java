@@ -18,7 +18,17 @@ final class ReplicatedWalFixture implements WalWriter.Listener, GroupCommitter.L
   private static final List<String> VOLUME_IDS = List.of("0", "1", "2");
 
   final ManualScheduler scheduler = new ManualScheduler();
-  final Wal wal = new Wal(1, "0", CAPACITY_BYTES, Wal.Phase.OPEN, 0, 1, Wal.UNKNOWN_END, Wal.NO_FOLLOWER, new Wal.Replicas(VOLUME_IDS));
+  final Wal wal =
+      new Wal(
+          1,
+          "0",
+          CAPACITY_BYTES,
+          Wal.Phase.OPEN,
+          0,
+          1,
+          Wal.UNKNOWN_END,
+          Wal.NO_FOLLOWER,
+          new Wal.Replicas(VOLUME_IDS));
   final WalLayout layout = WalLayout.of(wal);
   final List<byte[]> contents = Stream.generate(() -> new byte[CAPACITY_BYTES]).limit(3).toList();
   final List<SteppedVolume> writerVolumes = contents.stream().map(SteppedVolume::new).toList();
@@ -89,6 +99,7 @@ final class ReplicatedWalFixture implements WalWriter.Listener, GroupCommitter.L
   public void onCommitConfirmed(String attachment) {}
 
   private WalStore createStore(List<SteppedVolume> volumes) {
-    return new WalStore(wal, (String volumeId) -> volumes.get(VOLUME_IDS.indexOf(volumeId)), scheduler);
+    return new WalStore(
+        wal, (String volumeId) -> volumes.get(VOLUME_IDS.indexOf(volumeId)), scheduler);
   }
 }

@@ -82,6 +82,8 @@ class WalWriterTest {
 
     fixture.appendFrame(0, 1);
     assertEquals(0, committer.getConfirmedCommitSequence());
-    assertTrue(VolumeException.hasKind(fixture.failures.getFirst(), VolumeException.Kind.RESERVATION_CONFLICT));
+    assertTrue(
+        VolumeException.hasKind(
+            fixture.failures.getFirst(), VolumeException.Kind.RESERVATION_CONFLICT));
   }
 }

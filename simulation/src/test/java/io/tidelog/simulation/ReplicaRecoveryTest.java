@@ -1,0 +1,122 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cloud.service.FakeVolumeNode;
+import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
+import io.tidelog.metadata.model.Wal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A broker dies under load, with a backlog, together with one of its WAL's three replicas. */
+class ReplicaRecoveryTest {
+  enum Fault {
+    PAUSED,
+    KILLED,
+    EMPTY,
+    OLD,
+    DAMAGED
+  }
+
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private Workload workload;
+  private Wal wal;
+  private FakeVolumeNode faultyNode;
+  private DiskImage oldDisk;
+
+  static Stream<Arguments> listCases() {
+    return Stream.of(Fault.values())
+        .flatMap(
+            fault ->
+                Stream.of(
+                    Arguments.of(fault, true, true),
+                    Arguments.of(fault, true, false),
+                    Arguments.of(fault, false, true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void servesEveryPartitionWithinThreeSeconds(Fault fault, boolean hasStreams, boolean followed) {
+    startLoad(hasStreams, followed);
+
+    cluster.getBroker(0).killProcess(true);
+    injectFault(fault);
+    cluster.getScheduler().runFor(3_000);
+
+    assertTrue(scenario.isEveryPartitionServed());
+    checkClusterAfterUpload();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void losesNothingWhenAllNodesLosePower(Fault fault, boolean hasStreams, boolean followed) {
+    startLoad(hasStreams, followed);
+    // The last acknowledged frames are only on the faulty replica and one other.
+    cluster.getVolumes().getNode(wal.getVolumeIds().getLast()).setPaused(true);
+    cluster.getScheduler().runFor(200);
+
+    cluster.getBrokers().forEach(broker -> broker.killProcess(true));
+    wal.getVolumeIds().forEach(volumeId -> cluster.getVolumes().getNode(volumeId).restartProcess());
+    injectFault(fault);
+    FakeVolumeNode completeNode = cluster.getVolumes().getNode(wal.getVolumeIds().get(1));
+    completeNode.setPaused(true);
+    restartBrokers();
+    cluster.getScheduler().runFor(5_000);
+    completeNode.setPaused(false);
+    faultyNode.restartProcess();
+
+    checkClusterAfterUpload();
+  }
+
+  private void startLoad(boolean hasStreams, boolean followed) {
+    Map<String, String> settings = new HashMap<>(ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+    settings.put("volume.commit.streams", Boolean.toString(hasStreams));
+    settings.put("wal.follower.memory.bytes", followed ? "1000000" : "0");
+    scenario = new Scenario(3, 4, 8 << 20, settings);
+    cluster = scenario.cluster;
+    wal = scenario.getOwningWal();
+    assertEquals(3, wal.getVolumeIds().size());
+    faultyNode = cluster.getVolumes().getNode(wal.volumeId());
+    cluster.getObjects().setUnavailable(true);
+    workload = new Workload(cluster, 25, 3_000);
+    cluster.getScheduler().runFor(500);
+    oldDisk = faultyNode.captureDisk();
+    cluster.getScheduler().runFor(500);
+  }
+
+  private void injectFault(Fault fault) {
+    switch (fault) {
+      case PAUSED -> faultyNode.setPaused(true);
+      case KILLED -> faultyNode.killProcess();
+      case EMPTY -> faultyNode.restartProcess(DiskImage.EMPTY);
+      case OLD -> faultyNode.restartProcess(oldDisk);
+      case DAMAGED ->
+          cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
+              .filter(_ -> cluster.getRandom().nextInt(4) == 0)
+              .forEach(cluster.getRandom()::nextBytes);
+    }
+  }
+
+  /** The faulty service returns only once the WAL has been uploaded without it. */
+  private void checkClusterAfterUpload() {
+    workload.stopLoad();
+    cluster.getObjects().setUnavailable(false);
+    cluster.runUntil(
+        "the WAL is uploaded", () -> cluster.getState().getFleet().findWal(wal.walEpoch()) == null);
+    faultyNode.restartProcess();
+    restartBrokers();
+    FinalChecks.checkCluster(cluster, workload);
+  }
+
+  private void restartBrokers() {
+    for (int brokerId = 0; brokerId < cluster.getBrokers().size(); brokerId++) {
+      cluster.restartBroker(brokerId);
+    }
+  }
+}
