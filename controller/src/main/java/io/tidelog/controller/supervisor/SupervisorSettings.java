@@ -18,7 +18,7 @@ public final class SupervisorSettings {
   public static final Setting<Integer> WAL_REPLICAS =
       Setting.ofInt(
           "wal.replicas",
-          1,
+          0,
           0,
           3,
           "The number of volumes of each new WAL. They are on distinct volume services, and in distinct zones if there are three. A majority confirms each write. 0 selects 3 with three or more volume services, and otherwise 1. Each replica adds the WAL's disk use and traffic once.");
