@@ -82,9 +82,16 @@ inline clear_pending_entry() {
   pending = NO_ENTRY; step[0] = 0; step[1] = 0; step[2] = 0
 }
 
+/* A former leader may apply a confirmed entry after a restore has found it. */
+inline reveal_entry(e) {
+  if
+  :: depth_of[e] >= depth_of[last_effective] -> assert_ancestor(last_effective, e); last_effective = e
+  :: else -> assert_ancestor(e, last_effective)
+  fi
+}
+
 inline apply_pending_entry() {
-  assert(parent[pending] == last_effective);
-  last_effective = pending;
+  reveal_entry(pending);
   advance_state(pending);
   clear_pending_entry()
 }
@@ -191,7 +198,6 @@ fence_set:
        if
        :: pending == NO_ENTRY -> MAY_SKIP; break
        :: else ->
-          next_set[pending] == 0 || MAY_SKIP;
           advance_state(pending); pending = NO_ENTRY;
 #ifndef WITHOUT_FENCE_AFTER_SWITCH
           if :: next_set[state.entry] != 0 -> goto fence_set :: else fi
@@ -224,11 +230,7 @@ check_mirror:
 #endif
   d_step { /* Entries that a restore found, but that no leader had confirmed, take effect now. */
     assert_ancestor(required, state.entry); required = NO_ENTRY;
-    if
-    :: depth_of[state.entry] >= depth_of[last_effective] ->
-       assert_ancestor(last_effective, state.entry); last_effective = state.entry
-    :: else -> assert_ancestor(state.entry, last_effective)
-    fi }
+    reveal_entry(state.entry) }
 
   do
   :: d_step { pending == NO_ENTRY && entry_count < MAX_ENTRIES -> commit_entry(0) }

@@ -48,7 +48,9 @@ public final class ControllerStorage implements AutoCloseable {
               new BackupStore(
                   objects,
                   task -> Thread.ofPlatform().name("backup-compression").daemon().start(task)),
-              settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES));
+              settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES),
+// A fixed pool that was sized for an earlier release has no devices for a third volume.
+settings.getValue(VolumeSettings.BACKEND).equals("device") ? 2 : 3);
     } catch (RuntimeException e) {
       close();
       throw e;

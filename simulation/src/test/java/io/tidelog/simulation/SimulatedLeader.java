@@ -30,7 +30,8 @@ import java.util.function.Function;
 final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
   static final String MIRROR_CAPACITY_KEY = "simulation.mirror.capacity.bytes";
 
-  private static final long PROBE_TIMEOUT_MS = 800;
+  static final String MIRROR_VOLUME_COUNT_KEY = "simulation.mirror.volume.count";
+private static final long PROBE_TIMEOUT_MS = 800;
 
   final SimulatedProcess process;
   final FakeVolumeService.FakeHost volumeHost;
@@ -61,7 +62,8 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
         volumeHost,
         new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
         Long.parseLong(
-            cluster.getConfiguration().settings().getOrDefault(MIRROR_CAPACITY_KEY, "1073741824")));
+            cluster.getConfiguration().settings().getOrDefault(MIRROR_CAPACITY_KEY, "1073741824")),
+Integer.parseInt(cluster.getConfiguration().settings().getOrDefault(MIRROR_VOLUME_COUNT_KEY, "3")));
   }
 
   /** Returns null while this process does not serve. */

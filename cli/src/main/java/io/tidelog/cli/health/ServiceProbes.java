@@ -94,11 +94,11 @@ final class ServiceProbes implements AutoCloseable {
 
   private static @Nullable Problem findMirrorProblem(MemberStatus status) {
     String serviceId = status.mirror().sharedServiceId();
-    return serviceId.isEmpty()
-        ? null
-        : Problem.of(
-            Kind.FLEET_DEGRADED,
-            "Both volumes of the controllers' mirror are on volume service %s, whose failure would stop all decisions. Check the other services, and the controller leader's network to them."
+    if (serviceId.isEmpty()) {
+      String problem = status.mirror().redundancyProblem();
+      return problem.isEmpty() ? null : Problem.of(Kind.FLEET_DEGRADED, problem);
+    }
+    return Problem.of(Kind.FLEET_DEGRADED, "Both volumes of the controllers' mirror are on volume service %s, whose failure would stop all decisions. Check the other services, and the controller leader's network to them."
                 .formatted(serviceId));
   }
 

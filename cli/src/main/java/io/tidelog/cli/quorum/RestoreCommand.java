@@ -43,13 +43,13 @@ final class RestoreCommand implements Runnable {
   @Option(
       names = "--accept-data-loss",
       description =
-          "If a mirror volume is lost, discards every WAL and restores only the records that are in objects.")
+          "If the mirror is incomplete, discards every WAL and restores only the records that are in objects.")
   private boolean acceptsDataLoss;
 
   @Option(
       names = "--force",
       description =
-          "Counts a mirror volume as lost even if its storage has no other volume of the cluster, and accepts volumes that are older than the backup.")
+          "Counts a mirror volume as lost even if its storage has no other volume of the cluster, accepts volumes that are older than the backup, and does not wait for a third volume beside two whose services have restarted.")
   private boolean forced;
 
   @Mixin private TargetOptions target = new TargetOptions();

@@ -34,6 +34,9 @@ public final class FeatureLevel {
   /** A topic's configs have room for both lists of throttled replicas at their longest. */
   public static final int LONG_TOPIC_CONFIGS = 2;
 
+  /** The controllers' mirror may have three volumes. */
+  public static final int THREE_VOLUME_MIRROR = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

@@ -1,5 +1,7 @@
 package io.tidelog.controller.mirror;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +29,19 @@ final class CurrentPair implements AutoCloseable {
       close();
       openPair = state.getAppliedCursor().pair();
       volumes = MirrorVolume.openPair(context, openPair);
-      volumes.forEach(MirrorVolume::sendHeartbeats);
+      volumes.forEach(MirrorVolume::monitorOperations);
+volumes.forEach(MirrorVolume::sendHeartbeats);
     }
     return volumes;
   }
 
   boolean isReachable() {
-    return getVolumes().stream()
-        .anyMatch(volume -> volume.hasAnswered() && !isUnresponsive(volume));
+    return canConfirm(volume -> volume.hasAnswered() && !isUnresponsive(volume));
   }
 
   /** Unlike the negation of {@link #isReachable}, this is false for a pair that was just opened. */
   boolean isUnreachable() {
-    return !getVolumes().isEmpty() && getVolumes().stream().allMatch(CurrentPair::isUnresponsive);
+    return !getVolumes().isEmpty() && !canConfirm(volume -> !isUnresponsive(volume));
   }
 
   boolean isFenced() {
@@ -49,6 +51,20 @@ final class CurrentPair implements AutoCloseable {
   List<String> getMissingVolumeIds() {
     return getVolumes().stream()
         .filter(MirrorVolume::isMissing)
+        .map(MirrorVolume::getVolumeId)
+        .toList();
+  }
+
+  /** Returns whether the volumes that still exist may lack a confirmed entry. */
+  boolean isIncomplete() {
+    int missingCount = getMissingVolumeIds().size();
+    return missingCount > 0 && getVolumes().size() - missingCount < MirrorPair.READ_QUORUM;
+  }
+
+  /** Returns the volumes that do not answer, or that count only together with all others. */
+  List<String> getDegradedVolumeIds() {
+    return getVolumes().stream()
+        .filter(volume -> isUnresponsive(volume) || volume.hasRestarted())
         .map(MirrorVolume::getVolumeId)
         .toList();
   }
@@ -64,6 +80,16 @@ final class CurrentPair implements AutoCloseable {
   @Override
   public void close() {
     volumes.forEach(MirrorVolume::close);
+  }
+
+  /** Returns whether the volumes that match {@code confirms} suffice for an entry. */
+  private boolean canConfirm(Predicate<MirrorVolume> confirms) {
+    List<WriteQuorum.Progress> progress = new ArrayList<>();
+    for (MirrorVolume volume : getVolumes()) {
+      long index = confirms.test(volume) ? 1 : 0;
+      progress.add(new WriteQuorum.Progress(index, volume.hasRestarted() ? 0 : index, volume.isMissing()));
+    }
+    return !progress.isEmpty() && WriteQuorum.computeConfirmedIndex(progress) > 0;
   }
 
   private static boolean isUnresponsive(MirrorVolume volume) {

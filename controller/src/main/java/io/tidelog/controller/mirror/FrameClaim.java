@@ -11,7 +11,9 @@ import java.util.zip.CRC32C;
 ///
 /// A leader writes its [Slot#WRITE] claim, reads the other slot, and then writes frames. A leader
 /// with an unverified log first writes its [Slot#TAKEOVER] claim and then reads the other slot. At
-/// least one of the two therefore finds a frame that its log lacks, and stops.
+/// least one of the two therefore finds a frame that its log lacks, and stops. A delayed write of
+/// an older claim can replace the newest one. Three volumes therefore also get a copy of each frame
+/// with its claim, at a position that no other frame of that log uses.
 ///
 /// Each 512-byte sector starts with the same big-endian record, so a damaged one hides no claim.
 ///

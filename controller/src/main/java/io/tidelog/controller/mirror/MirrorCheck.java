@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import java.util.function.Function;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
@@ -45,7 +46,7 @@ final class MirrorCheck implements AutoCloseable {
 
   /** Completes once all volumes have passed, and fails as soon as one shows a conflict. */
   CompletableFuture<Void> checkVolumes(List<MirrorVolume> volumes) {
-    return awaitChecks(volumes.stream().map(this::checkVolume).toList())
+    return runOnVolumes(volumes, this::checkVolume)
         .thenCompose(_ -> claimVolumes(volumes));
   }
 
@@ -68,18 +69,32 @@ final class MirrorCheck implements AutoCloseable {
         .thenApplyAsync(frame -> FrameClaim.of(frame, state), scope)
         .thenCompose(
             claim ->
-                Completions.awaitAll(
-                    volumes.stream()
-                        .map(volume -> volume.writeClaim(FrameClaim.Slot.TAKEOVER, claim))
-                        .toList()))
-        .thenCompose(_ -> awaitChecks(volumes.stream().map(this::compareFrames).toList()));
+                runOnVolumes(volumes, volume -> volume.writeClaim(FrameClaim.Slot.TAKEOVER, claim)))
+        .thenCompose(_ -> runOnVolumes(volumes, this::compareFrames));
   }
 
-  private CompletableFuture<Void> awaitChecks(List<CompletableFuture<Void>> checks) {
+  /**
+   * Runs {@code step} on every volume that exists. One that merely does not answer may have an
+   * unconfirmed frame, which a restore would later take for this log's.
+   */
+  private CompletableFuture<Void> runOnVolumes(
+      List<MirrorVolume> volumes, Function<MirrorVolume, CompletableFuture<Void>> step) {
+    List<CompletableFuture<Void>> checks = volumes.stream().map(step).map(CompletableFuture::copy).toList();
+    skipMissingVolume(volumes, checks);
     var result = new CompletableFuture<Void>();
     checks.forEach(check -> scope.onCompletion(check, _ -> {}, result::completeExceptionally));
     scope.onCompletion(Completions.awaitAll(checks), result::complete, _ -> {});
     return result;
+  }
+
+  private void skipMissingVolume(List<MirrorVolume> volumes, List<CompletableFuture<Void>> checks) {
+    List<MirrorVolume> missing = volumes.stream().filter(MirrorVolume::isMissing).toList();
+    if (volumes.size() - missing.size() >= MirrorPair.READ_QUORUM) {
+      missing.forEach(volume -> checks.get(volumes.indexOf(volume)).complete(null));
+    }
+    if (!checks.stream().allMatch(CompletableFuture::isDone)) {
+      scope.scheduleMs(MirroredLog.CHECK_INTERVAL_MS, () -> skipMissingVolume(volumes, checks));
+    }
   }
 
   boolean isOtherLeaderActive() {

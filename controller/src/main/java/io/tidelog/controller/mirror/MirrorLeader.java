@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.codec.FeatureLevel;
@@ -56,7 +57,7 @@ public final class MirrorLeader implements AutoCloseable {
   private @Nullable MirrorRotation rotation;
 
   private @Nullable MirrorCheck check;
-  private int heartbeatVolumeIndex;
+  private int heartbeatParity;
   private boolean verified;
   private boolean creatingPair;
   private long rollbackCount;
@@ -130,18 +131,27 @@ public final class MirrorLeader implements AutoCloseable {
     }
     if (!pair.getMissingVolumeIds().isEmpty()) {
       storageCheck.listVolumesIfDue(state.getClusterId());
+// A restarted volume counts once the third is known to be missing.
+confirmEntries();
     }
     if (pair.isFenced()) {
       reportConflict(MirrorConflictException.reportFence());
     } else if (pair.isUnreachable()) {
       consensus.requestStepDown();
     } else if (rotation != null) {
-      heartbeatVolumeIndex = (heartbeatVolumeIndex + 1) % MirrorPair.VOLUME_COUNT;
-      pair.getVolumes().get(heartbeatVolumeIndex).sendLeaderHeartbeat();
+      sendHeartbeats();
+rotation.reconcilePairs();
+    }
+  }
+
+  /** Each volume gets a heartbeat in every second interval. */
+  private void sendHeartbeats() {
+    heartbeatParity ^= 1;
+    for (int index = heartbeatParity; index < pair.getVolumes().size(); index += 2) {
+      pair.getVolumes().get(index).sendLeaderHeartbeat();
       if (!writers.isEmpty()) {
-        writers.get(heartbeatVolumeIndex).checkForTakeover();
+        writers.get(index).checkForTakeover();
       }
-      rotation.reconcilePairs();
     }
   }
 
@@ -154,14 +164,15 @@ public final class MirrorLeader implements AutoCloseable {
           bucketMonitor.getProblem(),
           false,
           false,
-          rotation == null ? "" : rotation.getSharedServiceId());
+          rotation == null ? "" : rotation.getSharedServiceId(),
+rotation == null ? "" : rotation.describeMissingRedundancy());
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
         !creatingPair
             && !otherLeaderActive
             && storageCheck.hasResult()
-            && !pair.getMissingVolumeIds().isEmpty();
+            && pair.isIncomplete();
     String problem;
     if (otherLeaderActive) {
       problem = MirrorCheck.OTHER_LEADER_PROBLEM;
@@ -178,8 +189,7 @@ public final class MirrorLeader implements AutoCloseable {
         problem,
         bucketMonitor.getProblem(),
         rotation == null,
-        volumeMissing && !storageCheck.isVerified(),
-        "");
+        volumeMissing && !storageCheck.isVerified(), "", "");
   }
 
   @Override
@@ -201,7 +211,7 @@ public final class MirrorLeader implements AutoCloseable {
             .verifyNoNewerState(state)
             .thenCompose(_ -> activateLevelOfVersion1State())
             .thenCompose(_ -> assignClusterId())
-            .thenCompose(_ -> context.createPair(scope, state.getClusterId(), number, 0))
+            .thenCompose(_ -> new PairCreation(context, scope, state, number).createPair(0, Set.of()))
             .thenCompose(
                 newPair -> proposer.submitAction(new LogEntry.StartGeneration(number, newPair))),
         () -> {
@@ -277,7 +287,7 @@ public final class MirrorLeader implements AutoCloseable {
   }
 
   private void startWriters() {
-    MirrorPair writtenPair = state.getAppliedCursor().pair();
+    
     writers =
         pair.getVolumes().stream()
             .map(
@@ -286,14 +296,19 @@ public final class MirrorLeader implements AutoCloseable {
                         scope,
                         volume,
                         state,
-                        index -> confirmEntries(writtenPair, index),
+                        this::confirmEntries,
                         () -> reportConflict(MirrorConflictException.reportTakeover())))
             .toList();
     state.getUnconfirmedFrames().forEach(this::onFrameCommitted);
     serveIfConfirmed();
   }
 
-  private void confirmEntries(MirrorPair writtenPair, long index) {
+  private void confirmEntries() {
+    if (writers.isEmpty()) {
+      return;
+    }
+    MirrorPair writtenPair = state.getAppliedCursor().pair();
+    long index = WriteQuorum.computeConfirmedIndex(writers.stream().map(MirrorWriter::getProgress).toList());
     if (index <= state.getAppliedIndex()) {
       return;
     }

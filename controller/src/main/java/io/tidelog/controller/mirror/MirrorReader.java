@@ -1,5 +1,9 @@
 package io.tidelog.controller.mirror;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
 import java.util.ArrayList;
@@ -15,15 +19,15 @@ final class MirrorReader {
     INSPECT,
     /** Also rewrites a block in each poll, because a stall of writes hides the heartbeats. */
     PROBE,
-    /** Fences both volumes of a pair before it reads either. */
+    /** Fences each volume that it uses before it reads any. */
     FENCE
   }
 
   /** Why a replay ended. */
   enum Outcome {
-    /** Neither volume has another frame. */
+    /** No volume has another frame. */
     COMPLETE,
-    /** A volume does not exist, so the state may lack confirmed entries. */
+    /** Fewer than two volumes exist, so the state may lack confirmed entries. */
     VOLUME_MISSING,
     /** Like {@link #VOLUME_MISSING}, but its storage has no volume of the cluster at all. */
     STORAGE_UNVERIFIED,
@@ -41,7 +45,8 @@ final class MirrorReader {
     }
   }
 
-  private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
+  private static final Logger LOG = LoggerFactory.getLogger(MirrorReader.class);
+private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
 
   private static final long MISSING_CHECK_INTERVAL_MS = 250;
 
@@ -51,14 +56,25 @@ final class MirrorReader {
   private final MirrorContext context;
   private final MirroredState state;
   private final Mode mode;
+private final boolean trustsRestartedVolumes;
   private final TaskScope scope;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-  private final List<String> missingVolumeIds = new ArrayList<>();
+  
+/** The missing volumes of each pair that has fewer than two left. */
+private final Set<String> missingVolumeIds = new HashSet<>();
+
+private final List<String> skippedMissingVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
   private long lockedDurationMs;
 
-  private MirrorReader(MirrorContext context, MirroredState state, Mode mode) {
-    this.context = context;
+/** Whether the current pair is read without a volume that does not answer. */
+private boolean volumeSkipped;
+
+private boolean waitReported;
+
+  private MirrorReader(MirrorContext context, MirroredState state, Mode mode, boolean trustsRestartedVolumes) {
+this.trustsRestartedVolumes = trustsRestartedVolumes;
+ this.context = context;
     this.state = state;
     this.mode = mode;
     scope = new TaskScope(context.scheduler());
@@ -66,11 +82,10 @@ final class MirrorReader {
 
   /** Applies every later frame to {@code state}. */
   static CompletableFuture<Outcome> replayMirror(
-      MirrorContext context, MirroredState state, Mode mode) {
-    if (state.getGeneration() == null) {
+      MirrorContext context, MirroredState state, Mode mode, boolean trustsRestartedVolumes) { if (state.getGeneration() == null) {
       return CompletableFuture.completedFuture(Outcome.VOLUME_MISSING);
     }
-    var reader = new MirrorReader(context, state, mode);
+    var reader = new MirrorReader(context, state, mode, trustsRestartedVolumes);
     reader.openPair();
     reader.checkMissingVolumes();
     return reader.outcome;
@@ -79,6 +94,12 @@ final class MirrorReader {
   private void openPair() {
     volumes.forEach(MirrorVolume::close);
     volumes = MirrorVolume.openPair(context, state.getAppliedCursor().pair());
+    volumeSkipped = false;
+    skippedMissingVolumeIds.clear();
+    for (MirrorVolume volume : volumes) {
+      volume.monitorOperations();
+      var _ = volume.checkForRestart();
+    }
     startReplay();
   }
 
@@ -108,8 +129,8 @@ final class MirrorReader {
     if (state.getAppliedCursor().pair().equals(frame.start().pair())) {
       replayNextFrame();
     } else {
-      openPair();
-    }
+// A former leader has nothing to confirm on this pair after its switch.
+openPair(); }
   }
 
   /** Continues without a missing volume, whose operations never complete. */
@@ -122,18 +143,61 @@ final class MirrorReader {
       reportOutcome(Outcome.LOCKED);
       return;
     }
-    if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
+    if (volumeSkipped && volumes.stream().anyMatch(MirrorVolume::isMissing)) {
+openPair();
+} else if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
       for (MirrorVolume volume : volumes.stream().filter(MirrorVolume::isMissing).toList()) {
-        missingVolumeIds.add(volume.getVolumeId());
+        skippedMissingVolumeIds.add(volume.getVolumeId());
         volume.close();
       }
       volumes = volumes.stream().filter(volume -> !volume.isMissing()).toList();
+      if (volumes.size() < MirrorPair.READ_QUORUM) {
+        missingVolumeIds.addAll(skippedMissingVolumeIds);
+      }
       startReplay();
+    } else if (volumes.size() > MirrorPair.READ_QUORUM) {
+      skipStalledVolume();
     }
     scope.scheduleMs(MISSING_CHECK_INTERVAL_MS, this::checkMissingVolumes);
   }
 
+  /** Two volumes suffice, unless one of them may have an old disk. */
+  private void skipStalledVolume() {
+    List<MirrorVolume> answering = volumes.stream().filter(volume -> !volume.isStalled()).toList();
+    if (answering.size() != MirrorPair.READ_QUORUM) {
+      return;
+    }
+    if (trustsRestartedVolumes || answering.stream().noneMatch(MirrorVolume::hasRestarted)) {
+      volumes.stream().filter(MirrorVolume::isStalled).forEach(MirrorVolume::close);
+      volumes = answering;
+      volumeSkipped = true;
+      startReplay();
+    } else if (!waitReported) {
+      waitReported = true;
+      LOG.warn(
+          "Only the mirror's volumeIds={} answer, and a service of theirs has restarted, possibly with an old disk. Start the third volume's service, with an empty disk if its own is lost. If the two kept their disks, you can add --force instead.",
+          answering.stream().map(MirrorVolume::getVolumeId).toList());
+    }
+  }
+
+  /** Repeats the check for restarts, which covers only earlier reads. */
   private void finishReplay() {
+    if (volumeSkipped && !trustsRestartedVolumes) {
+      scope.onSuccess(
+          readEachVolume(MirrorVolume::checkForRestart),
+          restarts -> {
+            if (restarts.contains(true)) {
+              openPair();
+            } else {
+              classifyEnd();
+            }
+          });
+    } else {
+      classifyEnd();
+    }
+  }
+
+  private void classifyEnd() {
     if (!missingVolumeIds.isEmpty()) {
       scope.onSuccess(
           verifyStorage(),

@@ -143,7 +143,7 @@ public final class MirrorRestore {
     return attempt.outcome() == MirrorReader.Outcome.DAMAGED
         ? "The mirror's volumes %s lack a confirmed entry at position=%d."
             .formatted(end.pair().volumeIds(), end.position())
-        : "One of the mirror's volumes %s does not exist. First check that the volume.* settings name this cluster's storage."
+        : "Fewer than two of the mirror's volumes %s exist. First check that the volume.* settings name this cluster's storage."
             .formatted(end.pair().volumeIds());
   }
 
@@ -153,11 +153,7 @@ public final class MirrorRestore {
             .filter(candidate -> !skippedGenerationNumbers.contains(candidate))
             .findFirst()
             .orElseThrow();
-    // The listing tells the manager which services are unavailable for the new pair.
-    return scope
-        .retryCall("list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes)
-        .thenCompose(_ -> context.createPair(scope, state.getClusterId(), number, 0))
-        .thenCompose(
+    return new PairCreation(context, scope, state, number).createPair(0, Set.of()).thenCompose(
             pair -> {
               var entry =
                   new LogEntry(
@@ -204,7 +200,7 @@ public final class MirrorRestore {
   }
 
   private CompletableFuture<Attempt> replaySnapshot(Source source, MirrorReader.Mode mode) {
-    return MirrorReader.replayMirror(context, source.state(), mode)
+    return MirrorReader.replayMirror(context, source.state(), mode, skipsStorageCheck)
         .thenCompose(
             outcome -> {
               if (!outcome.isIncomplete()) {

@@ -17,12 +17,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a pair that is half full or has a failed volume, and deletes the retired volumes once a
+ * Replaces a pair that is half full, has a failed volume or lacks an available failure domain, and deletes the retired volumes once a
  * stored backup names the current pair. Runs while the leader serves. Confined to the scheduler.
  */
 final class MirrorRotation implements BackupSource {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorRotation.class);
   private static final int FAILED_HEARTBEAT_COUNT = 30;
+private static final long LISTING_INTERVAL_MS = 2_000;
 
   private final MirrorContext context;
   private final TaskScope scope;
@@ -31,6 +32,7 @@ final class MirrorRotation implements BackupSource {
   private final Proposer proposer;
   private long backupIndex;
   private boolean switching;
+private boolean listingDue = true;
 
   /** The retired volumes whose deletion has started. */
   private final Set<String> deletingVolumeIds = new HashSet<>();
@@ -53,7 +55,8 @@ final class MirrorRotation implements BackupSource {
   }
 
   void reconcilePairs() {
-    if (!switching && pair.isReachable() && isSwitchDue()) {
+    refreshAvailability();
+if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains())) {
       switching = true;
       scope.onSuccess(switchPair(), _ -> switching = false);
     }
@@ -91,13 +94,12 @@ final class MirrorRotation implements BackupSource {
 
   private boolean isSwitchDue() {
     MirrorCursor cursor = state.getAppliedCursor();
-    return cursor.position() >= cursor.pair().capacityBytes() / 2
+    return cursor.position() >= cursor.pair().getUsableBytes() / 2
         || needsSecondService()
         || pair.getVolumes().stream()
             .anyMatch(
                 volume ->
-                    volume.isMissing()
-                        || volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT);
+                    volume.isMissing() || volume.hasRestarted() || volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT);
   }
 
   private CompletableFuture<Void> switchPair() {
@@ -106,17 +108,52 @@ final class MirrorRotation implements BackupSource {
         "Replacing the mirror's volumeIds={} at position={}",
         cursor.pair().volumeIds(),
         cursor.position());
-    String tokenPrefix =
-        MirrorContext.getClientTokenPrefix(
-            state.getClusterId(), requireNonNull(state.getGeneration()).number());
     Set<String> avoidedServiceIds =
         pair.getVolumes().stream()
             .filter(volume -> volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT)
             .map(volume -> context.volumeManager().getServiceId(volume.getVolumeId()))
             .collect(Collectors.toSet());
-    return new PairCreation(context, scope, tokenPrefix, true)
+    return new PairCreation(context, scope, state, requireNonNull(state.getGeneration()).number())
         .createPair(cursor.pair().number() + 1, avoidedServiceIds)
-        .thenCompose(next -> proposer.submitAction(new LogEntry.SwitchMirror(next)));
+        .thenCompose(next ->
+    // Otherwise the next attempt uses the same tokens, and so the same volumes.
+    isSwitchDue() || getPlacement().countDomains(next) > countCurrentDomains()
+     ? proposer.submitAction(new LogEntry.SwitchMirror(next)) : CompletableFuture.completedFuture(null));
+  }
+
+  /** See {@link MirrorStatus#redundancyProblem}. */
+  String describeMissingRedundancy() {
+    int targetCount = getPlacement().getTargetDomainCount();
+    if (countCurrentDomains() < targetCount) {
+      return "The controllers' mirror spans %d of %d failure domains. It is replaced once the other volume services answer the controller leader."
+          .formatted(countCurrentDomains(), targetCount);
+    }
+    return targetCount == 1 || pair.getDegradedVolumeIds().isEmpty()
+        ? ""
+        : "The controllers' mirror lacks redundancy until it is replaced: the services of its volumes %s have restarted or do not answer."
+            .formatted(pair.getDegradedVolumeIds());
+  }
+
+  /** Only a listing reveals that the service of another domain has returned. */
+  private void refreshAvailability() {
+    if (listingDue && countCurrentDomains() < getPlacement().getTargetDomainCount()) {
+      listingDue = false;
+      scope.onSuccess(
+          context.volumeManager().listVolumes().exceptionally(_ -> List.of()),
+          _ -> scope.scheduleMs(LISTING_INTERVAL_MS, () -> listingDue = true));
+    }
+  }
+
+  private boolean canSpanMoreDomains() {
+    return getPlacement().selectServiceIds(0, Set.of()).size() > countCurrentDomains();
+  }
+
+  private int countCurrentDomains() {
+    return getPlacement().countDomains(state.getAppliedCursor().pair());
+  }
+
+  private MirrorPlacement getPlacement() {
+    return MirrorPlacement.of(context, state);
   }
 
   /** Two volumes on one service are one copy, which is acceptable only while no other answers. */
@@ -146,7 +183,7 @@ final class MirrorRotation implements BackupSource {
     // pair.
     MirrorCursor cursor = state.getAppliedCursor();
     return publishedIndex == state.getPairStartIndex()
-        || cursor.position() > cursor.pair().capacityBytes() / 4 * 3;
+        || cursor.position() > cursor.pair().getUsableBytes() / 4 * 3;
   }
 
   private void publishSwitch() {

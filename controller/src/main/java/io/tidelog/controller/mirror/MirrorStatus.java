@@ -3,13 +3,14 @@ package io.tidelog.controller.mirror;
 /**
  * One controller's view of the mirror.
  *
- * @param reachable whether a volume of the current pair answers
+ * @param reachable whether enough volumes answer to confirm an entry
  * @param volumeMissing whether this controller is the leader and a missing volume stops it
  * @param problem why this controller cannot serve although it is the leader, or empty
  * @param bucketProblem why this leader's bucket is not the cluster's, or empty
  * @param starting whether this controller is the leader and does not serve yet
  * @param storageUnverified whether the storage that lacks a volume lists no other of this cluster
  * @param sharedServiceId the one of several volume services that has both volumes, or empty
+ * @param redundancyProblem why the failure of one more volume service would stop decisions or a lossless restore, or empty
  */
 public record MirrorStatus(
     boolean reachable,
@@ -18,10 +19,10 @@ public record MirrorStatus(
     String bucketProblem,
     boolean starting,
     boolean storageUnverified,
-    String sharedServiceId) {
+    String sharedServiceId, String redundancyProblem) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {
-    return new MirrorStatus(reachable, false, "", "", false, false, "");
+    return new MirrorStatus(reachable, false, "", "", false, false, "", "");
   }
 }

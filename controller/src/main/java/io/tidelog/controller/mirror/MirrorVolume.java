@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 ///         1  leader heartbeat: random bytes that only a serving leader rewrites
 ///         2  fence: written by a restore
 ///         3  the first frame
+///    middle  with three volumes: a copy of each frame, which is written before the frame
 ///    last 2  one [FrameClaim] each
 final class MirrorVolume implements AutoCloseable {
   /** A read or a write that has not succeeded yet. */
@@ -62,6 +64,7 @@ final class MirrorVolume implements AutoCloseable {
   private boolean locked;
   private int pendingOpenCount;
   private boolean fenced;
+ private boolean restarted;
   private boolean heartbeatInFlight;
   private CompletableFuture<Void> leaderHeartbeat = CompletableFuture.completedFuture(null);
   private boolean everAnswered;
@@ -88,8 +91,7 @@ final class MirrorVolume implements AutoCloseable {
     CompletableFuture<Void> probe =
         opened.thenCompose(
             volume ->
-                volume
-                    .readBlocks(HEARTBEAT_POSITION, block.length)
+                volume.readBlocks(HEARTBEAT_POSITION, block.length)
                     .thenAccept(ByteBuf::release)
                     .thenCompose(
                         _ ->
@@ -134,6 +136,32 @@ final class MirrorVolume implements AutoCloseable {
     return fenced;
   }
 
+  /** Returns whether any {@link #checkForRestart} has returned true. */
+  boolean hasRestarted() {
+    return restarted;
+  }
+
+  /**
+   * Returns whether the volume may have an old disk. A false result covers the earlier reads. Two
+   * volumes cannot outvote an old one, so they are not checked.
+   */
+  CompletableFuture<Boolean> checkForRestart() {
+    return restarted || !pair.isRedundant()
+        ? CompletableFuture.completedFuture(restarted)
+        : runOperation(BlockVolume::mayHaveReverted).thenApply(found -> restarted |= found);
+  }
+
+  /** Returns whether an operation has outlasted one attempt, so that it is not just slow. */
+  boolean isStalled() {
+    return findStalledOperation().isPresent();
+  }
+
+  /** Starts to count the intervals for which each operation has been pending. */
+  void monitorOperations() {
+    scope.scheduleMs(HEARTBEAT_INTERVAL_MS, this::monitorOperations);
+    pendingOperations.forEach(operation -> operation.elapsedIntervalCount++);
+  }
+
   boolean hasAnswered() {
     return everAnswered;
   }
@@ -151,7 +179,6 @@ final class MirrorVolume implements AutoCloseable {
   /** Reads the fence and, if there is none, rewrites the heartbeat block in every interval. */
   void sendHeartbeats() {
     scope.scheduleMs(HEARTBEAT_INTERVAL_MS, this::sendHeartbeats);
-    pendingOperations.forEach(operation -> operation.elapsedIntervalCount++);
     if (heartbeatInFlight) {
       missedHeartbeatCount++;
       return;
@@ -160,7 +187,7 @@ final class MirrorVolume implements AutoCloseable {
     scope.onSuccess(
         readFence()
             .thenCompose(
-                found -> found ? CompletableFuture.completedFuture(null) : writeHeartbeat()),
+                found -> found ? CompletableFuture.completedFuture(null) : writeHeartbeat()).thenCompose(_ -> checkForRestart()),
         _ -> {
           heartbeatInFlight = false;
           missedHeartbeatCount = 0;
@@ -221,14 +248,15 @@ final class MirrorVolume implements AutoCloseable {
     return runOperation(volume -> volume.writeBlocks(position, Unpooled.wrappedBuffer(bytes)));
   }
 
-  /** Reports no frame only after two reads, since one may have been damaged in transit. */
+  CompletableFuture<Void> writeFrameCopies(long position, byte[] frames) {
+    return pair.isRedundant()
+        ? writeBytes(pair.getFrameLimit() + position, frames)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the frame at {@code start}, or else its copy: the frame may be damaged or in flight. */
   CompletableFuture<Optional<MirrorFrame>> readFrame(MirrorCursor start) {
-    return readFrameOnce(start)
-        .thenCompose(
-            frame ->
-                frame.isPresent()
-                    ? CompletableFuture.completedFuture(frame)
-                    : readFrameOnce(start));
+    return readUnlessPresent(readFrameAt(start, start.position()), () -> readFrameCopy(start));
   }
 
   @Override
@@ -252,13 +280,28 @@ final class MirrorVolume implements AutoCloseable {
         .thenApply(block -> ByteBuffer.wrap(block).getLong());
   }
 
-  private CompletableFuture<Optional<MirrorFrame>> readFrameOnce(MirrorCursor start) {
-    return readBytes(start.position(), BlockVolume.BLOCK_SIZE_BYTES)
-        .thenCompose(
+  private CompletableFuture<Optional<MirrorFrame>> readFrameCopy(MirrorCursor start) {
+    return pair.isRedundant()
+        ? readFrameAt(start, pair.getFrameLimit() + start.position())
+        : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Reports no frame only after two reads, since one may have been damaged in transit. */
+  private CompletableFuture<Optional<MirrorFrame>> readFrameAt(MirrorCursor start, long position) {
+    return readUnlessPresent(readFrameOnce(start, position), () -> readFrameOnce(start, position));
+  }
+
+  private static CompletableFuture<Optional<MirrorFrame>> readUnlessPresent(
+      CompletableFuture<Optional<MirrorFrame>> firstRead,
+      Supplier<CompletableFuture<Optional<MirrorFrame>>> nextRead) {
+    return firstRead.thenCompose(frame -> frame.isPresent() ? firstRead : nextRead.get());
+  }
+
+  private CompletableFuture<Optional<MirrorFrame>> readFrameOnce(MirrorCursor start, long position) {
+    return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES).thenCompose(
             block -> {
               int sizeBytes = MirrorFrame.decodeSizeBytes(start, block);
-              return sizeBytes > block.length
-                  ? readBytes(start.position(), sizeBytes)
+              return sizeBytes > block.length && position + sizeBytes <= pair.capacityBytes() ? readBytes(position, sizeBytes)
                   : CompletableFuture.completedFuture(block);
             })
         .thenApply(bytes -> MirrorFrame.decodeFrame(start, bytes));

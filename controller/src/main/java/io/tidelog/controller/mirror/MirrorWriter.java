@@ -1,5 +1,7 @@
 package io.tidelog.controller.mirror;
 
+import java.util.List;
+import io.tidelog.common.Completions;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
@@ -7,7 +9,7 @@ import java.util.function.LongConsumer;
 /**
  * Writes committed frames to one volume, with one write in flight, and confirms them once a later
  * read finds no fence. A {@link FrameClaim} precedes each write. The leader runs one writer for
- * each volume of the pair, and a confirmation by either suffices. Confined to the scheduler.
+ * each volume of the pair, and {@link WriteQuorum} combines their confirmations. Confined to the scheduler.
  */
 final class MirrorWriter {
   private static final int MAX_BATCH_SIZE_BYTES = 8 << 20;
@@ -16,10 +18,12 @@ final class MirrorWriter {
   private final MirrorVolume volume;
   private final MirroredState state;
   private final MirrorPair pair;
-  private final LongConsumer onIndexConfirmed;
+  private final Runnable onProgress;
   private final Runnable onTakeover;
   private final ArrayDeque<MirrorFrame> queuedFrames = new ArrayDeque<>();
   private long queuedBytes;
+private long confirmedIndex;
+private long trustedIndex;
   private boolean writeInFlight;
   private boolean takeoverCheckInFlight;
 
@@ -27,13 +31,13 @@ final class MirrorWriter {
       TaskScope scope,
       MirrorVolume volume,
       MirroredState state,
-      LongConsumer onIndexConfirmed,
+      Runnable onProgress,
       Runnable onTakeover) {
     this.scope = scope;
     this.volume = volume;
     this.state = state;
     pair = state.getAppliedCursor().pair();
-    this.onIndexConfirmed = onIndexConfirmed;
+    this.onProgress = onProgress;
     this.onTakeover = onTakeover;
   }
 
@@ -44,12 +48,16 @@ final class MirrorWriter {
     writeQueuedFrames();
   }
 
-  /** Bounds the queue of a stalled volume, which then lacks frames that the other volume has. */
-  void trimQueue(long confirmedIndex) {
+  /** Bounds the queue of a stalled volume, which then lacks frames that the others have. */
+  void trimQueue(long appliedIndex) {
     while (queuedBytes > MAX_BATCH_SIZE_BYTES
-        && queuedFrames.getFirst().index() <= confirmedIndex) {
+        && queuedFrames.getFirst().index() <= appliedIndex) {
       queuedBytes -= queuedFrames.removeFirst().getSizeBytes();
     }
+  }
+
+  WriteQuorum.Progress getProgress() {
+    return new WriteQuorum.Progress(confirmedIndex, trustedIndex, volume.isMissing());
   }
 
   /** Lets a leader that has nothing to write notice a takeover. */
@@ -84,10 +92,11 @@ final class MirrorWriter {
     long lastIndex = frame.index();
     queuedBytes -= batch.size();
     writeInFlight = true;
-    Runnable write = () -> writeBatch(position, batch.toByteArray(), lastIndex);
+    byte[] frames = batch.toByteArray();
+Runnable write = () -> writeBatch(position, frames, lastIndex);
     if (state.hasSpaceForClaims()) {
       scope.onSuccess(
-          volume.writeClaim(FrameClaim.Slot.WRITE, FrameClaim.of(frame, state)),
+          Completions.awaitAll(List.of(volume.writeClaim(FrameClaim.Slot.WRITE, FrameClaim.of(frame, state)), volume.writeFrameCopies(position, frames))),
           _ -> runUnlessTakenOver(write));
     } else {
       write.run();
@@ -99,10 +108,18 @@ final class MirrorWriter {
         volume.writeBytes(position, batch).thenCompose(_ -> volume.readFence()),
         fenced -> {
           if (!fenced) {
-            writeInFlight = false;
-            writeQueuedFrames();
-            onIndexConfirmed.accept(lastIndex);
+            scope.onSuccess(volume.checkForRestart(), restarted -> confirmBatch(lastIndex, restarted));
           }
         });
+  }
+
+private void confirmBatch(long lastIndex, boolean restarted) {
+    confirmedIndex = lastIndex;
+    if (!restarted) {
+      trustedIndex = lastIndex;
+    }
+    writeInFlight = false;
+    writeQueuedFrames();
+    onProgress.run();
   }
 }

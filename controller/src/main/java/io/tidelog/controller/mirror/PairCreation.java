@@ -1,5 +1,7 @@
 package io.tidelog.controller.mirror;
 
+import java.util.HashSet;
+import java.util.Collections;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumePlacement;
 import java.util.List;
@@ -10,38 +12,76 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Provides the volumes of one new pair. A creation, an attachment or I/O may fail permanently, so
- * after each timeout another volume races the earlier ones, and the first two form the pair. {@link
- * MirrorAuditor} deletes the others. Confined to the scheduler.
+ * after each timeout another volume races the earlier ones, and the first ones are used. {@link MirrorAuditor} deletes the others. If the third failure domain provides no volume, two suffice. Confined to the scheduler.
  */
 final class PairCreation {
   /** Allows one repetition of a call that hangs. Doubles with each further volume. */
   private static final long INITIAL_TIMEOUT_MS = TaskScope.CLOUD_TIMEOUT_MS * 3 / 2;
 
-  private final MirrorContext context;
+  private static final long THIRD_DOMAIN_TIMEOUT_MS = 10_000;
+
+private final MirrorContext context;
   private final TaskScope scope;
   private final String tokenPrefix;
-  private final boolean attachesVolumes;
+  private final MirrorPlacement placement;
   private final Map<Long, String> volumeIdByTokenNumber = new TreeMap<>();
   private final CompletableFuture<MirrorPair> result = new CompletableFuture<>();
   private long nextTokenNumber;
+  private int volumeCount;
+  private boolean attachesVolumes;
 
-  PairCreation(
-      MirrorContext context, TaskScope scope, String tokenPrefix, boolean attachesVolumes) {
+  PairCreation(MirrorContext context, TaskScope scope, MirroredState state, long generationNumber) {
     this.context = context;
     this.scope = scope;
-    this.tokenPrefix = tokenPrefix;
-    this.attachesVolumes = attachesVolumes;
+    tokenPrefix = MirrorContext.getClientTokenPrefix(state.getClusterId(), generationNumber);
+    placement = MirrorPlacement.of(context, state);
   }
 
   /** The racing volumes ignore {@code avoidedServiceIds}, since the other services may fail too. */
   CompletableFuture<MirrorPair> createPair(long minPairNumber, Set<String> avoidedServiceIds) {
-    // Tokens that end in consecutive numbers select different nodes of the volume service.
-    nextTokenNumber = minPairNumber * MirrorPair.VOLUME_COUNT;
-    for (int index = 0; index < MirrorPair.VOLUME_COUNT; index++) {
-      startVolume(avoidedServiceIds);
+    if (placement.getTargetDomainCount() == 1) {
+      startVolumes(minPairNumber, Collections.nCopies(placement.maxVolumeCount(), avoidServices(Set.of())));
+    } else {
+      // The listing tells the manager which services are unavailable.
+      scope.onSuccess(
+          scope.retryCall("list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes),
+          _ -> startVolumes(minPairNumber, selectPlacements(minPairNumber, avoidedServiceIds)));
     }
-    scheduleRace(INITIAL_TIMEOUT_MS);
     return result;
+  }
+
+  private List<VolumePlacement> selectPlacements(long pairNumber, Set<String> avoidedServiceIds) {
+    List<String> serviceIds = placement.selectServiceIds(pairNumber, avoidedServiceIds);
+    if (serviceIds.size() < MirrorPair.READ_QUORUM) {
+      // Tokens that end in consecutive numbers select different nodes of the volume service.
+      return Collections.nCopies(MirrorPair.READ_QUORUM, avoidServices(avoidedServiceIds));
+    }
+    // Two volumes may fall back to one service, but two of three must not.
+    return serviceIds.stream()
+        .map(
+            serviceId ->
+                serviceIds.size() == MirrorPair.READ_QUORUM
+                    ? preferService(serviceId)
+                    : new VolumePlacement(context.volumeHost().getHostId(), "", Set.of(), serviceId))
+        .toList();
+  }
+
+  private VolumePlacement preferService(String serviceId) {
+    Set<String> otherIds = new HashSet<>(placement.getServiceIds());
+    otherIds.remove(serviceId);
+    return avoidServices(otherIds);
+  }
+
+  private VolumePlacement avoidServices(Set<String> serviceIds) {
+    return new VolumePlacement(context.volumeHost().getHostId(), "", serviceIds);
+  }
+
+  private void startVolumes(long minPairNumber, List<VolumePlacement> placements) {
+    volumeCount = placements.size();
+    attachesVolumes = minPairNumber > 0;
+    nextTokenNumber = minPairNumber * MirrorPair.TOKENS_PER_NUMBER;
+    placements.forEach(this::startVolume);
+    scheduleRace(INITIAL_TIMEOUT_MS);
   }
 
   private void scheduleRace(long timeoutMs) {
@@ -49,15 +89,16 @@ final class PairCreation {
         timeoutMs,
         () -> {
           if (!result.isDone()) {
-            startVolume(Set.of());
+            startVolume(avoidServices(Set.of()));
+acceptTwoVolumes();
             scheduleRace(2 * timeoutMs);
           }
         });
   }
 
-  private void startVolume(Set<String> avoidedServiceIds) {
+  private void startVolume(VolumePlacement target) {
     long tokenNumber = nextTokenNumber++;
-    CompletableFuture<String> created = createVolume(tokenPrefix + tokenNumber, avoidedServiceIds);
+    CompletableFuture<String> created = createVolume(tokenPrefix + tokenNumber, target);
     var _ =
         (attachesVolumes
                 ? created.thenCompose(this::attachVolume).thenCompose(this::probeVolume)
@@ -67,9 +108,8 @@ final class PairCreation {
 
   /** Like {@link #attachVolume}, stops its retries once the pair is complete. */
   private CompletableFuture<String> createVolume(
-      String clientToken, Set<String> avoidedServiceIds) {
-    var placement = new VolumePlacement(context.volumeHost().getHostId(), "", avoidedServiceIds);
-    return scope.retryCall(
+      String clientToken, VolumePlacement target) {
+return scope.retryCall(
         "create a mirror volume",
         TaskScope.CLOUD_TIMEOUT_MS,
         () ->
@@ -77,7 +117,7 @@ final class PairCreation {
                 ? CompletableFuture.completedFuture("")
                 : context
                     .volumeManager()
-                    .createVolume(clientToken, context.capacityBytes(), placement));
+                    .createVolume(clientToken, context.capacityBytes(), target));
   }
 
   private CompletableFuture<String> attachVolume(String volumeId) {
@@ -104,13 +144,28 @@ final class PairCreation {
                 : MirrorVolume.probeVolume(context, volumeId).thenApply(_ -> volumeId));
   }
 
-  /** The pair's number covers every token that was used, so the next pair shares none of them. */
   private void addVolume(long tokenNumber, String volumeId) {
     volumeIdByTokenNumber.put(tokenNumber, volumeId);
-    if (volumeIdByTokenNumber.size() == MirrorPair.VOLUME_COUNT) {
-      result.complete(
+    if (volumeIdByTokenNumber.size() == MirrorPair.READ_QUORUM) {
+      scope.scheduleMs(THIRD_DOMAIN_TIMEOUT_MS, this::acceptTwoVolumes);
+    }
+    completeIfReady();
+  }
+
+  /** With several domains, a third volume is useful only in the domain that was selected for it. */
+  private void acceptTwoVolumes() {
+    if (placement.getTargetDomainCount() > 1) {
+      volumeCount = MirrorPair.READ_QUORUM;
+      completeIfReady();
+    }
+  }
+
+  /** The pair's number covers every token that was used, so the next pair shares none of them. */
+  private void completeIfReady() {
+    if (volumeIdByTokenNumber.size() == volumeCount) {
+result.complete(
           new MirrorPair(
-              (nextTokenNumber - 1) / MirrorPair.VOLUME_COUNT,
+              (nextTokenNumber - 1) / MirrorPair.TOKENS_PER_NUMBER,
               List.copyOf(volumeIdByTokenNumber.values()),
               context.capacityBytes()));
     }
