@@ -16,6 +16,14 @@
 
    Each WITHOUT_* macro removes one guard. */
 
+/* Only two concurrent restores need that guard. */
+#ifdef WITHOUT_CONDITIONAL_PUT
+#undef QUORUM_COUNT
+#define QUORUM_COUNT 3
+#undef VOLUME_COUNT
+#define VOLUME_COUNT 2
+#endif
+
 #define SET_COUNT (2 * QUORUM_COUNT)
 #define SLOT_COUNT (MAX_ENTRIES + 2)
 #define NO_ENTRY 0
@@ -83,10 +91,10 @@ inline clear_pending_entry() {
 }
 
 /* A former leader may apply a confirmed entry after a restore has found it. */
-inline reveal_entry(e) {
+inline reveal_entry(revealed) {
   if
-  :: depth_of[e] >= depth_of[last_effective] -> assert_ancestor(last_effective, e); last_effective = e
-  :: else -> assert_ancestor(e, last_effective)
+  :: depth_of[revealed] >= depth_of[last_effective] -> assert_ancestor(last_effective, revealed); last_effective = revealed
+  :: else -> assert_ancestor(revealed, last_effective)
   fi
 }
 

@@ -1,5 +1,7 @@
 package io.tidelog.controller;
 
+import io.tidelog.rpc.RpcSettings;
+import io.tidelog.controller.backup.CredentialCipher;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cloud.s3.S3ObjectStore;
@@ -50,7 +52,7 @@ public final class ControllerStorage implements AutoCloseable {
                   task -> Thread.ofPlatform().name("backup-compression").daemon().start(task)),
               settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES),
 // A fixed pool that was sized for an earlier release has no devices for a third volume.
-settings.getValue(VolumeSettings.BACKEND).equals("device") ? 2 : 3);
+settings.getValue(VolumeSettings.BACKEND).equals("device") ? 2 : 3, new CredentialCipher(settings.getValue(RpcSettings.CLUSTER_SECRET), settings.getValue(RpcSettings.PREVIOUS_CLUSTER_SECRET)));
     } catch (RuntimeException e) {
       close();
       throw e;

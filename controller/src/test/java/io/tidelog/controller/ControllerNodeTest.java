@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import io.tidelog.controller.backup.CredentialCipher;
 import static io.tidelog.controller.QuorumFixtures.awaitResult;
 import static io.tidelog.controller.QuorumFixtures.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -381,8 +382,7 @@ class ControllerNodeTest {
         random,
         volumes,
         hostsById.computeIfAbsent(hostId, volumes::createHost),
-        backups,
-        64 << 20);
+        backups, 64 << 20, 3, new CredentialCipher("", ""));
   }
 
   private void stopAllNodes() {

@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -38,6 +40,7 @@ class MirrorTakeoverTest {
   private final SimulatedCluster cluster = new Scenario(1, 1).cluster;
   private final SimulatedController controller = cluster.getController();
   private long failoverDurationMs;
+private String copyAddress = "copy";
 
   /** Without a broker, the controller makes no decision of its own. */
   @BeforeEach
@@ -140,13 +143,15 @@ class MirrorTakeoverTest {
   }
 
   /** The copy reads the same bytes as a controller that restarts after a crash. */
-  @Test
-  @ExpectedFailure(bug = "tools-4")
-  void aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused() throws IOException {
+  @ParameterizedTest
+@ValueSource(strings = {"copy", SimulatedController.NODE_NAME})
+void aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused(String address) throws IOException {
+copyAddress = address;
     controller.getProcess().setPaused(true);
     var copy = new CopiedController();
     cluster.getScheduler().runFor(60_000);
-    controller.getProcess().setPaused(false);
+assertTrue(copy.log.getStatus().problem().contains("open-gate"));
+controller.getProcess().setPaused(false);
     cluster.getScheduler().runFor(10_000);
 
     assertNull(copy.submit, "The copy serves");
@@ -157,7 +162,7 @@ class MirrorTakeoverTest {
     controller.getProcess().setPaused(true);
     CompletableFuture<CommandResult> result = controller.submitCommand(ALLOCATION);
     var copy = new CopiedController();
-    cluster.runUntil("the copy serves", () -> copy.submit != null);
+    copy.overrideAddressCheck();
     assertEquals(0, cluster.getScheduler().awaitResult(copy.submit.apply(ALLOCATION)).value());
     controller.getProcess().setPaused(false);
     cluster.getScheduler().runFor(1_000);
@@ -173,7 +178,7 @@ class MirrorTakeoverTest {
   void anIdleLeaderStopsServingAfterATakeover() throws IOException {
     controller.getProcess().setPaused(true);
     var copy = new CopiedController();
-    cluster.runUntil("the copy serves", () -> copy.submit != null);
+    copy.overrideAddressCheck();
     controller.getProcess().setPaused(false);
     cluster.getScheduler().runFor(1_000);
     assertFalse(controller.isServing());
@@ -189,7 +194,7 @@ class MirrorTakeoverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J13")
+  
   void olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim() {
     loseEntryWithDelayedFrame(true);
     assertFalse(controller.isServing());
@@ -201,8 +206,13 @@ class MirrorTakeoverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "evidence-1")
   void aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup() {
+    assertRestoreRefusesFormerVolumes(2_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "evidence-1")
+  void aRestoreRefusesFormerVolumesThatLackOnlyTheLastSecond() {
     assertRestoreRefusesFormerVolumes(100);
   }
 
@@ -229,7 +239,8 @@ class MirrorTakeoverTest {
     cluster.getScheduler().runFor(100);
     long position = listFramePositions(getBlocks().getFirst()).getLast();
     assertEquals(1, allocateProducerId());
-    getBlocks().forEach(blocks -> Arrays.fill(blocks.get(position), (byte) 1));
+    byte[] frame = getBlocks().getFirst().get(position).clone();
+    getBlocks().stream().flatMap(blocks -> blocks.values().stream()).filter(block -> Arrays.equals(block, frame)).forEach(block -> Arrays.fill(block, (byte) 1));
     var error =
         assertThrows(
             CompletionException.class,
@@ -261,16 +272,17 @@ class MirrorTakeoverTest {
       earlierVolumes.add(new TreeMap<>(blocks));
       earlierVolumes.getLast().replaceAll((_, block) -> block.clone());
     }
-    int blockCount = volumes.getFirst().size();
+    int blockCount = listFramePositions(volumes.getFirst()).size();
     var _ = controller.submitCommand(ALLOCATION);
     cluster
         .getScheduler()
-        .runUntil(() -> volumes.stream().anyMatch(blocks -> blocks.size() > blockCount), 1_000);
+        .runUntil(() -> volumes.stream().anyMatch(blocks -> listFramePositions(blocks).size() > blockCount), 1_000);
     controller.replaceDisks(olderDisks);
     cluster.getScheduler().runFor(100);
     for (int index = 0; index < volumes.size(); index++) {
       NavigableMap<Long, byte[]> earlier = earlierVolumes.get(index);
-      volumes.get(index).keySet().retainAll(earlier.keySet());
+      Map<Long, byte[]> blocks = volumes.get(index);
+listFramePositions(blocks).stream().filter(position -> !earlier.containsKey(position)).forEach(blocks::remove);
       if (restoresEarlierClaim) {
         volumes.get(index).put(earlier.lastKey(), earlier.lastEntry().getValue());
       }
@@ -285,7 +297,7 @@ class MirrorTakeoverTest {
         .toList();
   }
 
-  /** The frames are at the start of the volume, and the claims at its end. */
+  /** The frames are at the start of the volume, and their copies and the claims in its second half. */
   private static List<Long> listFramePositions(Map<Long, byte[]> blocks) {
     List<Long> positions = blocks.keySet().stream().sorted().toList();
     return positions.stream().filter(position -> position < positions.getLast() / 2).toList();
@@ -328,6 +340,12 @@ class MirrorTakeoverTest {
       log.startTerm(TERM, this, this);
     }
 
+    void overrideAddressCheck() {
+      cluster.runUntil("the copy waits", () -> log.getStatus().addressesUnconfirmed());
+      log.acceptAddresses();
+      cluster.runUntil("the copy serves", () -> submit != null);
+    }
+
     @Override
     public CompletableFuture<Void> appendEntry(byte[] entry) {
       return CompletableFuture.runAsync(
@@ -348,6 +366,16 @@ class MirrorTakeoverTest {
     }
 
     @Override
+  public List<String> getMemberAddresses() {
+    return List.of(copyAddress);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnAddress() {
+    return copyAddress.equals(SimulatedController.NODE_NAME) ? CompletableFuture.failedFuture(new IOException("no response")) : CompletableFuture.completedFuture(null);
+  }
+
+  @Override
     public long getFailoverDurationMs() {
       return failoverDurationMs;
     }

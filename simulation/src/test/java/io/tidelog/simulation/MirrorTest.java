@@ -193,8 +193,7 @@ class MirrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void restoresEntriesThatOnlyOneVolumeHas(int failedIndex) {
+  @ValueSource(ints = {0, 1, 2}) void restoresEntriesThatOneVolumeLacks(int failedIndex) {
     cluster
         .getVolumes()
         .getFaults()
@@ -215,7 +214,7 @@ class MirrorTest {
     cluster.getObjects().setUnavailable(true);
     Set<String> volumeIds = new TreeSet<>();
     long allocatedCount = 0;
-    while (volumeIds.size() < 6) {
+    while (volumeIds.size() < 9) {
       allocatedCount = allocateProducerId() + 1;
       cluster.getScheduler().runFor(20);
       volumeIds.addAll(getMirrorVolumeIds());
@@ -302,9 +301,9 @@ class MirrorTest {
   }
 
   @Test
-  void aRestoreFailsWithoutOneVolume() {
+  void aRestoreFailsWithOnlyOneVolume() {
     controller.loseDisks(0);
-    cluster.getVolumes().destroyVolume(getMirrorVolumeIds().getLast());
+    getMirrorVolumeIds().stream().skip(1).forEach(cluster.getVolumes()::destroyVolume);
 
     var error = assertThrows(CompletionException.class, () -> awaitResult(startRestore("restore")));
 

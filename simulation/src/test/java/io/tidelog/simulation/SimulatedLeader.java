@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeHost;
@@ -31,6 +32,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
   static final String MIRROR_CAPACITY_KEY = "simulation.mirror.capacity.bytes";
 
   static final String MIRROR_VOLUME_COUNT_KEY = "simulation.mirror.volume.count";
+static final String CLUSTER_SECRET = "secret of the simulated cluster";
 private static final long PROBE_TIMEOUT_MS = 800;
 
   final SimulatedProcess process;
@@ -55,6 +57,10 @@ private static final long PROBE_TIMEOUT_MS = 800;
 
   static MirrorContext createContext(
       SimulatedCluster cluster, SimulatedProcess process, VolumeHost volumeHost) {
+    return createContext(cluster, process, volumeHost, new CredentialCipher(CLUSTER_SECRET, ""));
+  }
+
+  static MirrorContext createContext(SimulatedCluster cluster, SimulatedProcess process, VolumeHost volumeHost, CredentialCipher cipher) {
     return new MirrorContext(
         process,
         cluster.getRandom(),
@@ -63,7 +69,7 @@ private static final long PROBE_TIMEOUT_MS = 800;
         new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
         Long.parseLong(
             cluster.getConfiguration().settings().getOrDefault(MIRROR_CAPACITY_KEY, "1073741824")),
-Integer.parseInt(cluster.getConfiguration().settings().getOrDefault(MIRROR_VOLUME_COUNT_KEY, "3")));
+Integer.parseInt(cluster.getConfiguration().settings().getOrDefault(MIRROR_VOLUME_COUNT_KEY, "3")), cipher);
   }
 
   /** Returns null while this process does not serve. */
@@ -159,6 +165,16 @@ Integer.parseInt(cluster.getConfiguration().settings().getOrDefault(MIRROR_VOLUM
     return controller.hasOtherProcess(this)
         ? CompletableFuture.failedFuture(new IOException("A former leader is still running"))
         : CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public List<String> getMemberAddresses() {
+    return List.of(SimulatedController.NODE_NAME);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnAddress() {
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -27,8 +27,7 @@ class StorageLossTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J35")
-  void aRestoreNeedsOnlyOneMirrorVolume() {
+  void aRestoreSurvivesTheLossOfOneMirrorVolume() {
     cluster.getController().loseDisks(0);
     cluster
         .getVolumes()

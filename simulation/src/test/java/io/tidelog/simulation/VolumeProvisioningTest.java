@@ -78,8 +78,7 @@ class VolumeProvisioningTest {
     assertEquals(volumeIds, getMirrorVolumeIds());
     volumes.startNode(nodeIndex);
     cluster.runUntil(
-        "the mirror has two services and no other volume",
-        () -> listMirrorServiceIds().size() == 2 && countMirrorVolumes() == 2);
+        "the mirror has every service and no other volume", () -> listMirrorServiceIds().size() == nodeCount && countMirrorVolumes() == nodeCount);
   }
 
   @ParameterizedTest

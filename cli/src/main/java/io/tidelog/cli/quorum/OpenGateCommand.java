@@ -18,8 +18,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "open-gate",
     description = {
-      "Lets restarted controllers continue without a controller that is down, or without a lost mirror volume.",
-      "Safe only if their disks are neither replaced nor rolled back."
+      "Lets restarted controllers continue without a controller that is down, without a lost mirror, or at new addresses.",
+      "Safe only if their disks are neither replaced nor rolled back, and are no copies from a running cluster."
     })
 final class OpenGateCommand implements Runnable {
   @Option(names = "--confirm", description = "Opens the gates. Without it, they are only listed.")
@@ -48,7 +48,7 @@ final class OpenGateCommand implements Runnable {
       List<Integer> waitingIds =
           running.stream()
               .filter(
-                  status -> !status.awaitedPeerIds().isEmpty() || status.mirror().volumeMissing())
+                  status -> !status.awaitedPeerIds().isEmpty() || status.mirror().volumeMissing() || status.mirror().addressesUnconfirmed())
               .map(MemberStatus::nodeId)
               .toList();
       if (waitingIds.isEmpty()) {

@@ -52,6 +52,11 @@ final class RestoreCommand implements Runnable {
           "Counts a mirror volume as lost even if its storage has no other volume of the cluster, accepts volumes that are older than the backup, and does not wait for a third volume beside two whose services have restarted.")
   private boolean forced;
 
+  @Option(
+      names = "--discard-credentials",
+      description = "Omits the backup's SCRAM users if the cluster.secret that encrypted them is lost.")
+  private boolean discardsCredentials;
+
   @Mixin private TargetOptions target = new TargetOptions();
 
   @Override
@@ -68,6 +73,7 @@ final class RestoreCommand implements Runnable {
     try (var storage = new ControllerStorage(settings, "restore")) {
       MirrorContext context = storage.getContext();
       var restore = new MirrorRestore(context, clusterId, forced);
+if (discardsCredentials) { restore.acceptCredentialLoss(); }
       if (dataDirectory == null) {
         MirrorRestore.Replay replay = awaitResult(context, restore::inspectMirror);
         printReplay(replay);

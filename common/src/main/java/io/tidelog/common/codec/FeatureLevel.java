@@ -37,6 +37,12 @@ public final class FeatureLevel {
   /** The controllers' mirror may have three volumes. */
   public static final int THREE_VOLUME_MIRROR = 2;
 
+  /** The controllers' state has their addresses. */
+  public static final int CONTROLLER_ADDRESSES = 2;
+
+  /** Backups have encrypted credentials, and the bucket has the index of the last decision. */
+  public static final int PROTECTED_BACKUPS = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

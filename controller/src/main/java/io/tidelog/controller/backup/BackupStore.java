@@ -33,8 +33,7 @@ import java.util.zip.GZIPOutputStream;
 /**
  * The controller's snapshots in the bucket, as {@code controller-backups/CLUSTER/VERSION}, and the
  * first snapshot of each generation as {@code controller-generations/NUMBER}, which is never
- * deleted. An object is a gzip stream, which has a checksum, of an 8-byte wall time and the
- * snapshot. Thread-safe.
+ * deleted. An object is a gzip stream, which has a checksum, of an 8-byte wall time and the snapshot. The key {@code controller-positions/CLUSTER/INDEX} names a recent decision, which a restore must reach. Thread-safe.
  */
 public final class BackupStore {
   /** A stored backup. */
@@ -54,7 +53,9 @@ public final class BackupStore {
   private static final String PREFIX = BucketMarkers.BACKUP_PREFIX;
   private static final Pattern KEY = Pattern.compile(PREFIX + "([\\w-]+)/([0-7][0-9a-f]{15})");
 
-  private static final String GENERATION_PREFIX = "controller-generations/";
+  private static final String POSITION_PREFIX = "controller-positions/";
+private static final Pattern INDEX = Pattern.compile("[0-7][0-9a-f]{15}");
+private static final String GENERATION_PREFIX = "controller-generations/";
   private static final Pattern GENERATION_KEY =
       Pattern.compile(GENERATION_PREFIX + "(0|[1-9][0-9]{0,8})");
   private static final Pattern LOG_OBJECT_KEY = Pattern.compile("[\\w-]{22}/log/[0-9a-f]{2,}/.+");
@@ -90,7 +91,7 @@ public final class BackupStore {
    * every endpoint has the cluster's marker.
    */
   CompletableFuture<Void> replaceBackup(String clusterId, long version, Backup backup) {
-    String key = new Entry(clusterId, version, 0).getKey();
+    
     var markers = new BucketMarkers(store, clusterId);
     return markers
         .findMissingMarkers()
@@ -105,19 +106,47 @@ public final class BackupStore {
                 Completions.awaitAll(
                     IntStream.range(0, store.getEndpointCount()).mapToObj(verifyEndpoint).toList()))
         .thenApplyAsync(_ -> compressBackup(backup), executor)
-        .thenCompose(content -> store.putObject(key, new ByteArrayBody(content)))
-        .thenCompose(_ -> store.listObjects(PREFIX + clusterId + "/", null))
+        .thenCompose(content -> replaceIndexedObject(PREFIX + clusterId + "/", version, content));
+  }
+
+  /** Each index has its own key, so that a former leader's late PUT does not lower it. */
+  CompletableFuture<Void> storeLastIndex(String clusterId, long index) {
+    return replaceIndexedObject(POSITION_PREFIX + clusterId + "/", index, new byte[1]);
+  }
+
+  /** Returns the index of an entry that has taken effect, or 0. */
+  public CompletableFuture<Long> readLastIndex(String clusterId) {
+    return listIndexes(POSITION_PREFIX + clusterId + "/")
+        .thenApply(indexes -> indexes.stream().reduce(0L, Math::max));
+  }
+
+  private CompletableFuture<Void> replaceIndexedObject(String prefix, long index, byte[] content) {
+    return store
+        .putObject(prefix + HexFormat.of().toHexDigits(index), new ByteArrayBody(content))
+        .thenCompose(_ -> listIndexes(prefix))
         .thenCompose(
-            page -> {
+            indexes -> {
               List<String> earlierKeys =
-                  page.objects().stream()
-                      .map(ObjectSummary::key)
-                      .filter(other -> KEY.matcher(other).matches() && other.compareTo(key) < 0)
+                  indexes.stream()
+                      .filter(other -> other < index)
+                      .map(other -> prefix + HexFormat.of().toHexDigits(other))
                       .toList();
               return earlierKeys.isEmpty()
                   ? CompletableFuture.completedFuture(null)
                   : store.deleteObjects(earlierKeys);
             });
+  }
+
+  private CompletableFuture<List<Long>> listIndexes(String prefix) {
+    return store
+        .listObjects(prefix, null)
+        .thenApply(
+            page ->
+                page.objects().stream()
+                    .map(object -> object.key().substring(prefix.length()))
+                    .filter(INDEX.asMatchPredicate())
+                    .map(HexFormat::fromHexDigitsToLong)
+                    .toList());
   }
 
   /** See {@link BucketProbes#isProbeMissing}. An invalid {@code key} only fails the future. */

@@ -1,5 +1,7 @@
 package io.tidelog.controller.backup;
 
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * the state's scheduler.
  */
 public final class BackupWriter implements AutoCloseable {
+  /** Rewriting an object this often keeps it from a lifecycle rule, whose lowest age is a day. */
+  public static final long REFRESH_INTERVAL_NS = TimeUnit.HOURS.toNanos(6);
+
   private static final Logger LOG = LoggerFactory.getLogger(BackupWriter.class);
   private static final long CHECK_INTERVAL_MS = 1_000;
   private static final long RETRY_DELAY_MS = 10_000;
@@ -38,6 +43,8 @@ public final class BackupWriter implements AutoCloseable {
   private Set<ObjectId> deletableObjectIds = Set.of();
   private List<Long> storedLostWalEpochs = List.of();
   private long storedVersion;
+private long storedTimeNs;
+private long storedIndex;
   private long requiredVersion;
   private int failureCount;
   private String lastFailure = "";
@@ -60,6 +67,8 @@ public final class BackupWriter implements AutoCloseable {
     this.intervalMs = intervalMs;
     this.onBackupCurrent = onBackupCurrent;
     dueTimeNs = scheduler.getTimeNs();
+storedTimeNs = dueTimeNs;
+scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
     scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
   }
 
@@ -72,10 +81,13 @@ public final class BackupWriter implements AutoCloseable {
 
   /**
    * Returns whether a backup of this term has the WAL as lost, or the last backup has failed.
-   * Partitions must reopen during an outage of the bucket too.
+   * Partitions must reopen during an outage of the bucket too, as long as a lossy restore of the last backup would still skip their offsets.
    */
   public boolean mayRecoverLostWal(long walEpoch) {
-    return storedLostWalEpochs.contains(walEpoch) || failureCount > 0;
+    return storedLostWalEpochs.contains(walEpoch) || (failureCount > 0
+            && state.getPartitions().getOwnedIds(walEpoch).stream()
+                .map(state.getPartitions()::getPartition)
+                .allMatch(partition -> partition.lostRanges().stream().filter(LostRange::wasOpen).count() < LostRange.RESTORE_RANGE_COUNT));
   }
 
   public List<String> listProblems() {
@@ -128,6 +140,31 @@ public final class BackupWriter implements AutoCloseable {
     closed = true;
   }
 
+  /** Lets a restore recognize old volumes. A stored backup shows that the bucket is the right one. */
+  private void storeIndexIfChanged() {
+    if (closed) {
+      return;
+    }
+    long index = source.getAppliedIndex();
+    if (storedVersion == 0
+        || failureCount > 0
+        || index <= Math.max(storedIndex, storedVersion)
+        || state.getFeatureLevel() < FeatureLevel.PROTECTED_BACKUPS) {
+      scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+      return;
+    }
+    scheduler.onCompletion(
+        store.storeLastIndex(state.getFleet().getClusterId(), index),
+        _ -> {
+          storedIndex = index;
+          scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+        },
+        error -> {
+          LOG.debug("Cannot store index={}: {}", index, error.toString());
+          scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+        });
+  }
+
   private void writeBackupIfDue() {
     if (closed) {
       return;
@@ -142,8 +179,8 @@ public final class BackupWriter implements AutoCloseable {
     List<Long> lostWalEpochs =
         state.getFleet().getWals().stream().filter(Wal::isLost).map(Wal::walEpoch).toList();
     boolean intervalElapsed = intervalMs > 0 && scheduler.getTimeNs() - dueTimeNs >= 0;
-    if (current
-        || !(intervalElapsed
+    boolean refreshDue = scheduler.getTimeNs() - storedTimeNs >= REFRESH_INTERVAL_NS;
+if ((current && !refreshDue) || !(intervalElapsed || refreshDue
             || deletionWithheld
             || !storedLostWalEpochs.containsAll(lostWalEpochs)
             || storedVersion < requiredVersion
@@ -160,6 +197,7 @@ public final class BackupWriter implements AutoCloseable {
           deletionWithheld = false;
           storedLostWalEpochs = lostWalEpochs;
           storedVersion = version;
+storedTimeNs = scheduler.getTimeNs();
           failureCount = 0;
           source.onBackupStored(version);
           dueTimeNs = scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Decides whether a bucket is the cluster's, and writes its {@link BucketMarkers}. A bucket without
- * them belongs to the cluster of its first generation. That object verifies only its own endpoint,
+ * them belongs to the cluster of its first generation or, once a lifecycle rule has expired those, of its backup. That object verifies only its own endpoint,
  * whose marker is therefore written last: once it exists, a missing marker means a wrong endpoint.
  * Futures fail with {@link BucketMismatchException}. Thread-safe.
  */
@@ -36,16 +36,22 @@ public final class BucketOwnership {
 
   /** Verifies the bucket, and writes the markers that it does not have yet. */
   public CompletableFuture<Void> writeMissingMarkers() {
+    return findUnmarkedEndpoints().thenCompose(this::writeMarkers);
+  }
+
+  /** Like {@link #writeMissingMarkers}, and then resets the age of every marker. */
+  public CompletableFuture<Void> refreshMarkers() {
+    return writeMissingMarkers()
+        .thenCompose(_ -> writeMarkers(IntStream.range(0, store.getEndpointCount()).boxed().toList()));
+  }
+
+  private CompletableFuture<Void> writeMarkers(List<Integer> endpointIndexes) {
     var body = new ByteArrayBody(markers.clusterId().getBytes(StandardCharsets.UTF_8));
-    return findUnmarkedEndpoints()
-        .thenCompose(
-            indexes -> {
-              CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
-              for (int index : indexes) {
-                written = written.thenCompose(_ -> store.putObject(markers.getKey(index), body));
-              }
-              return written;
-            });
+    CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    for (int index : endpointIndexes) {
+      written = written.thenCompose(_ -> store.putObject(markers.getKey(index), body));
+    }
+    return written;
   }
 
   /** Verifies the bucket, and returns the endpoints that need a marker, in the order of writing. */
@@ -56,37 +62,43 @@ public final class BucketOwnership {
             missing ->
                 missing.isEmpty()
                     ? CompletableFuture.completedFuture(missing)
-                    : backups
-                        .listGenerations()
-                        .thenCompose(
-                            generations -> {
-                              if (generations.isEmpty()) {
-                                throw markers.createMissingMarkerError(missing.getFirst());
-                              }
-                              ObjectSummary first = generations.firstEntry().getValue();
-                              return verifyGeneration(first)
-                                  .thenCompose(
-                                      _ ->
-                                          verifyPartialMarkers(
-                                              store.getEndpointIndex(first.key())));
-                            }));
+                    : findSnapshot(missing.getFirst())
+                        .thenCompose(snapshot -> verifySnapshot(snapshot)
+                                  .thenCompose(_ -> verifyPartialMarkers(store.getEndpointIndex(snapshot.key())))));
   }
 
-  private CompletableFuture<Void> verifyGeneration(ObjectSummary generation) {
+  /** Returns the object that names the bucket's cluster. */
+  private CompletableFuture<ObjectSummary> findSnapshot(int unmarkedIndex) {
     return backups
-        .readBackup(generation)
+        .listGenerations()
+        .thenCombine(
+            backups.listBackups(),
+            (generations, entries) -> {
+              if (!generations.isEmpty()) {
+                return generations.firstEntry().getValue();
+              }
+              if (entries.isEmpty() || !entries.stream().allMatch(entry -> entry.clusterId().equals(markers.clusterId()))) {
+                throw markers.createMissingMarkerError(unmarkedIndex);
+              }
+              return entries.getLast().getObject();
+            });
+  }
+
+  private CompletableFuture<Void> verifySnapshot(ObjectSummary snapshot) {
+    return backups
+        .readBackup(snapshot)
         .thenApply(backup -> decodeClusterId.apply(backup.snapshot()))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
                     ObjectStoreException.classifyFailure(failure)
                             == ObjectStoreException.Kind.NOT_FOUND
-                        ? createMismatch(generation.key() + " is on another endpoint than expected")
+                        ? createMismatch(snapshot.key() + " is on another endpoint than expected")
                         : failure))
         .thenAccept(
             ownerId -> {
               if (!ownerId.equals(markers.clusterId())) {
-                throw createMismatch(generation.key() + " belongs to cluster " + ownerId);
+                throw createMismatch(snapshot.key() + " belongs to cluster " + ownerId);
               }
             });
   }

@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupStore;
 import org.slf4j.Logger;
@@ -16,16 +17,24 @@ final class BucketMonitor {
   private final TaskScope scope;
   private final Generations generations;
   private String problem = "";
+private long refreshTimeNs;
 
   BucketMonitor(Scheduler scheduler, BackupStore backups) {
     scope = new TaskScope(scheduler);
     generations = new Generations(scope, backups);
+refreshTimeNs = scope.getTimeNs();
   }
 
   void monitorBucket(String clusterId) {
+    boolean refreshDue = scope.getTimeNs() - refreshTimeNs >= 0;
     scope.onCompletion(
-        generations.markBucket(clusterId),
-        _ -> recordResult(clusterId, ""),
+        refreshDue ? generations.refreshMarkers(clusterId) : generations.markBucket(clusterId),
+        _ -> {
+          if (refreshDue) {
+            refreshTimeNs = scope.getTimeNs() + BackupWriter.REFRESH_INTERVAL_NS;
+          }
+          recordResult(clusterId, "");
+        },
         error -> recordResult(clusterId, String.valueOf(error.getMessage())));
   }
 

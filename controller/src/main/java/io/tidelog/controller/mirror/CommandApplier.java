@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -54,6 +55,11 @@ final class CommandApplier {
   void createCluster(UUID clusterId, int featureLevel) {
     state.assignClusterId(clusterId);
     state.assignFeatureLevel(featureLevel);
+    takeSnapshot();
+  }
+
+  void addEntries(Map<String, byte[]> entries) {
+    state.addEntries(entries);
     takeSnapshot();
   }
 

@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import java.util.List;
 import io.tidelog.controller.client.ControllerProtocol;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +25,12 @@ public interface ConsensusLog {
    * Completes if every other controller has answered that it does not lead, and fails otherwise.
    */
   CompletableFuture<Void> confirmNoPeerLeads();
+
+  /** Returns controller.addresses. */
+  List<String> getMemberAddresses();
+
+  /** Fails if this controller's address may belong to another process. */
+  CompletableFuture<Void> confirmOwnAddress();
 
   /** Returns how long the other controllers may take to replace a leader, or 0 without any. */
   long getFailoverDurationMs();

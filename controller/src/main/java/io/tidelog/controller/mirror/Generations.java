@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.controller.backup.CredentialCipher;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.object.BucketMismatchException;
@@ -54,9 +55,9 @@ record Generations(TaskScope scope, BackupStore store) {
    * Stores the first snapshot of the state's generation unless that number is taken. Returns
    * whether the stored object is this generation's.
    */
-  CompletableFuture<Boolean> storeGeneration(MirroredState state) {
+  CompletableFuture<Boolean> storeGeneration(MirroredState state, CredentialCipher cipher) {
     MirroredState.Generation generation = requireNonNull(state.getGeneration());
-    var backup = new BackupStore.Backup(scope.getWallTimeMs(), state.encodeBackup());
+    var backup = new BackupStore.Backup(scope.getWallTimeMs(), state.encodeBackup(cipher));
     CompletableFuture<Void> verification =
         generation.number() == 0
             ? CompletableFuture.completedFuture(null)
@@ -81,6 +82,10 @@ record Generations(TaskScope scope, BackupStore store) {
   /** Like {@link #verifyBucket}, and then writes the markers that the bucket lacks. */
   CompletableFuture<Void> markBucket(String clusterId) {
     return callOwnership(clusterId, BucketOwnership::writeMissingMarkers);
+  }
+
+  CompletableFuture<Void> refreshMarkers(String clusterId) {
+    return callOwnership(clusterId, BucketOwnership::refreshMarkers);
   }
 
   CompletableFuture<NavigableMap<Long, ObjectStore.ObjectSummary>> listGenerations() {

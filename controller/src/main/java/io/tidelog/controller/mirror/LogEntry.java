@@ -65,6 +65,11 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
   @Since(1)
   record CreateCluster(UUID clusterId, int featureLevel) implements Action {}
 
+  /** Stores controller.addresses of the leader. See {@link AddressCheck}. */
+  @Tag(9)
+  @Since(2)
+  record RecordAddresses(List<String> addresses) implements Action {}
+
   private static final RecordCodec<LogEntry> CODEC = RecordCodec.of(LogEntry.class);
 
   static Action createAction(Command command) {

@@ -45,9 +45,9 @@ final class MirrorCheck implements AutoCloseable {
   }
 
   /** Completes once all volumes have passed, and fails as soon as one shows a conflict. */
-  CompletableFuture<Void> checkVolumes(List<MirrorVolume> volumes) {
+  CompletableFuture<Void> checkVolumes(List<MirrorVolume> volumes, AddressCheck addressCheck) {
     return runOnVolumes(volumes, this::checkVolume)
-        .thenCompose(_ -> claimVolumes(volumes));
+        .thenCompose(_ -> addressCheck.verifyAddresses()).thenComposeAsync(_ -> claimVolumes(volumes), scope);
   }
 
   void onFrameCommitted(MirrorFrame frame) {
@@ -109,7 +109,7 @@ final class MirrorCheck implements AutoCloseable {
   private CompletableFuture<Void> checkVolume(MirrorVolume volume) {
     var idle = new CompletableFuture<Void>();
     waitUntilIdle(volume, 0, idle);
-    return idle.thenCompose(_ -> compareFrames(volume));
+    return idle.thenCompose(_ -> compareFrames(volume)).thenCompose(_ -> compareClaim(volume, FrameClaim.Slot.TAKEOVER));
   }
 
   /** {@code foreignCount} counts the successive heartbeats that no peer can have written. */
@@ -162,7 +162,7 @@ final class MirrorCheck implements AutoCloseable {
     if (end.pair().equals(state.getAppliedCursor().pair())) {
       checks.add(compareFrame(volume, end, null));
     }
-    checks.add(compareWriteClaim(volume));
+    checks.add(compareClaim(volume, FrameClaim.Slot.WRITE));
     checks.addFirst(
         volume
             .readFence()
@@ -176,9 +176,9 @@ final class MirrorCheck implements AutoCloseable {
   }
 
   /** Fails if a write of a frame that the log lacks may still be in flight. */
-  private CompletableFuture<Void> compareWriteClaim(MirrorVolume volume) {
+  private CompletableFuture<Void> compareClaim(MirrorVolume volume, FrameClaim.Slot slot) {
     return volume
-        .readClaim(FrameClaim.Slot.WRITE)
+        .readClaim(slot)
         .thenAccept(
             claim -> {
               if (claim.isPresent() && claim.get().conflictsWith(state)) {

@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
@@ -21,7 +22,7 @@ public record MirrorContext(
     VolumeHost volumeHost,
     BackupStore backups,
     long capacityBytes,
- int maxVolumeCount) {
+ int maxVolumeCount, CredentialCipher cipher) {
 /** A volume's client token is this prefix and a number, which is unique in the generation. */
   static String getClientTokenPrefix(String clusterId, long generationNumber) {
     return "mirror-" + clusterId + "-" + generationNumber + "-";

@@ -50,6 +50,7 @@ public final class MirrorLeader implements AutoCloseable {
   private final Proposer proposer;
   private final Generations generations;
   private final BucketMonitor bucketMonitor;
+private final AddressCheck addressCheck;
   private final VolumeStorageCheck storageCheck;
   private List<MirrorWriter> writers = List.of();
 
@@ -80,7 +81,8 @@ public final class MirrorLeader implements AutoCloseable {
     proposer = new Proposer(context, state, consensus, leaderTerm);
     generations = new Generations(scope, context.backups());
     storageCheck = new VolumeStorageCheck(scope, context.volumeManager());
-    bucketMonitor = new BucketMonitor(scope, context.backups());
+    addressCheck = new AddressCheck(scope, state, consensus);
+bucketMonitor = new BucketMonitor(scope, context.backups());
   }
 
   void startTerm() {
@@ -105,7 +107,9 @@ public final class MirrorLeader implements AutoCloseable {
     return successor;
   }
 
-  void onFrameCommitted(MirrorFrame frame) {
+  void acceptAddresses() { addressCheck.skipCheck(); }
+
+void onFrameCommitted(MirrorFrame frame) {
     writers.forEach(writer -> writer.addFrame(frame));
     if (check != null) {
       check.onFrameCommitted(frame);
@@ -140,6 +144,7 @@ confirmEntries();
       consensus.requestStepDown();
     } else if (rotation != null) {
       sendHeartbeats();
+addressCheck.recordAddresses(proposer);
 rotation.reconcilePairs();
     }
   }
@@ -165,7 +170,7 @@ rotation.reconcilePairs();
           false,
           false,
           rotation == null ? "" : rotation.getSharedServiceId(),
-rotation == null ? "" : rotation.describeMissingRedundancy());
+rotation == null ? "" : rotation.describeMissingRedundancy(), false);
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
@@ -173,10 +178,11 @@ rotation == null ? "" : rotation.describeMissingRedundancy());
             && !otherLeaderActive
             && storageCheck.hasResult()
             && pair.isIncomplete();
-    String problem;
+    String addressProblem = verified ? "" : addressCheck.getProblem();
+String problem;
     if (otherLeaderActive) {
       problem = MirrorCheck.OTHER_LEADER_PROBLEM;
-    } else if (volumeMissing) {
+    } else if (!addressProblem.isEmpty()) { problem = addressProblem; } else if (volumeMissing) {
       problem =
           "The mirror's volumes %s do not exist. First check that the volume.* settings name this cluster's storage. If they do and the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
               .formatted(pair.getMissingVolumeIds());
@@ -189,7 +195,7 @@ rotation == null ? "" : rotation.describeMissingRedundancy());
         problem,
         bucketMonitor.getProblem(),
         rotation == null,
-        volumeMissing && !storageCheck.isVerified(), "", "");
+        volumeMissing && !storageCheck.isVerified(), "", "", !addressProblem.isEmpty());
   }
 
   @Override
@@ -254,7 +260,7 @@ rotation == null ? "" : rotation.describeMissingRedundancy());
   private void storeGeneration() {
     awaitStep(
         generations
-            .storeGeneration(state)
+            .storeGeneration(state, context.cipher())
             .thenAccept(
                 stored -> {
                   if (!stored) {
@@ -282,7 +288,7 @@ rotation == null ? "" : rotation.describeMissingRedundancy());
     var newCheck = new MirrorCheck(scope, state, consensus, proposer, leaderTerm);
     check = newCheck;
     scope.onCompletion(
-        newCheck.checkVolumes(pair.getVolumes()), first::complete, first::completeExceptionally);
+        newCheck.checkVolumes(pair.getVolumes(), addressCheck), first::complete, first::completeExceptionally);
     awaitStep(first.thenRun(newCheck::close), this::startWriters);
   }
 
@@ -331,7 +337,8 @@ rotation == null ? "" : rotation.describeMissingRedundancy());
       // Any later entry tells the next leader that the generation is in the bucket.
       var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
     }
-    bucketMonitor.monitorBucket(state.getClusterId());
+    addressCheck.recordAddresses(proposer);
+bucketMonitor.monitorBucket(state.getClusterId());
     new MirrorAuditor(context.volumeManager(), scope, state).scheduleAudit();
     rotation = new MirrorRotation(context, scope, state, pair, proposer);
     notifyServingStarted(rotation);

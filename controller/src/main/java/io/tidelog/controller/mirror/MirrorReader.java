@@ -35,13 +35,18 @@ final class MirrorReader {
     OUTDATED,
     /** The frames end before an entry that had taken effect. */
     DAMAGED,
+/** The frames end before the index that the leader has stored in the bucket. */
+REVERTED,
     /** Another process of this host has a volume open, so the mirror cannot be read. */
     LOCKED,
     /** A controller still writes to the mirror. */
     IN_USE;
 
     boolean isIncomplete() {
-      return this == VOLUME_MISSING || this == STORAGE_UNVERIFIED || this == DAMAGED;
+      return this == VOLUME_MISSING || this == STORAGE_UNVERIFIED || this == DAMAGED || this == REVERTED; }
+
+    Outcome withLostDecisions() {
+      return this == COMPLETE || this == OUTDATED ? REVERTED : this;
     }
   }
 

@@ -67,7 +67,9 @@ public final class MirrorRestore {
   /** The numbers that another cluster or a copy has taken in this bucket, which a restore skips. */
   private final Set<Long> skippedGenerationNumbers = new HashSet<>();
 
-  /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
+  private boolean acceptsCredentialLoss;
+
+/** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
   public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
     this(context, requestedClusterId, false);
   }
@@ -80,6 +82,11 @@ public final class MirrorRestore {
     this.requestedClusterId = requestedClusterId;
     scope = new TaskScope(context.scheduler());
     generations = new Generations(scope, context.backups());
+  }
+
+  /** Lets the restore continue without the backup's credentials if it cannot decrypt them. */
+  public void acceptCredentialLoss() {
+    acceptsCredentialLoss = true;
   }
 
   /** Returns what a restore would recover, and writes nothing. */
@@ -140,7 +147,11 @@ public final class MirrorRestore {
       return "The backup " + attempt.sourceKey() + " names no mirror.";
     }
     MirrorCursor end = attempt.state().getAppliedCursor();
-    return attempt.outcome() == MirrorReader.Outcome.DAMAGED
+    if (attempt.outcome() == MirrorReader.Outcome.REVERTED) {
+      return "The mirror's volumes %s end before the last decision that the bucket names, so they may be a former copy. First check that the volume.* settings name this cluster's storage."
+          .formatted(end.pair().volumeIds());
+    }
+return attempt.outcome() == MirrorReader.Outcome.DAMAGED
         ? "The mirror's volumes %s lack a confirmed entry at position=%d."
             .formatted(end.pair().volumeIds(), end.position())
         : "Fewer than two of the mirror's volumes %s exist. First check that the volume.* settings name this cluster's storage."
@@ -163,7 +174,7 @@ public final class MirrorRestore {
                       new LogEntry.StartGeneration(number, pair));
               state.addEntry(
                   state.getAppliedIndex() + SKIPPED_INDEX_COUNT, entry, entry.encodeEntry());
-              return generations.storeGeneration(state);
+              return generations.storeGeneration(state, context.cipher());
             });
   }
 
@@ -172,7 +183,7 @@ public final class MirrorRestore {
     MirroredState state = attempt.state();
     long term = (requireNonNull(state.getGeneration()).number() << TERM_BITS_PER_GENERATION) + 1;
     return new RestoredSnapshot(
-        attempt.replay(), term, state.getAppliedIndex(), state.encodeBackup());
+        attempt.replay(), term, state.getAppliedIndex(), state.encodeSnapshot());
   }
 
   private CompletableFuture<Attempt> inspectNewestSnapshot(MirrorReader.Mode mode) {
@@ -200,7 +211,16 @@ public final class MirrorRestore {
   }
 
   private CompletableFuture<Attempt> replaySnapshot(Source source, MirrorReader.Mode mode) {
-    return MirrorReader.replayMirror(context, source.state(), mode, skipsStorageCheck)
+    MirroredState state = source.state();
+    if (!state.decryptCredentials(context.cipher()) && !acceptsCredentialLoss) {
+      throw new MirrorConflictException(
+          "The SCRAM credentials in %s are encrypted with another cluster.secret. Nothing was changed. Give the secret that the controllers last had as cluster.secret or cluster.previous.secret. If it is lost, add --discard-credentials, and create the users again."
+              .formatted(source.key()));
+    }
+    // The index is read first, since running controllers advance it.
+    return scope.retryCall("list the bucket", Generations.BUCKET_TIMEOUT_MS, () -> context.backups().readLastIndex(state.getClusterId()))
+        .thenCompose(lastIndex -> MirrorReader.replayMirror(context, state, mode, skipsStorageCheck)
+            .thenApply(outcome -> state.getAppliedIndex() < lastIndex ? outcome.withLostDecisions() : outcome))
         .thenCompose(
             outcome -> {
               if (!outcome.isIncomplete()) {

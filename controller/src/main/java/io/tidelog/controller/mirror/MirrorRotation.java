@@ -79,7 +79,7 @@ if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains()))
 
   @Override
   public byte[] encodeBackup() {
-    return state.encodeBackup();
+    return state.encodeBackup(context.cipher());
   }
 
   @Override

@@ -11,6 +11,7 @@ package io.tidelog.controller.mirror;
  * @param storageUnverified whether the storage that lacks a volume lists no other of this cluster
  * @param sharedServiceId the one of several volume services that has both volumes, or empty
  * @param redundancyProblem why the failure of one more volume service would stop decisions or a lossless restore, or empty
+ * @param addressesUnconfirmed whether this leader waits because its directory may be a copy
  */
 public record MirrorStatus(
     boolean reachable,
@@ -19,10 +20,10 @@ public record MirrorStatus(
     String bucketProblem,
     boolean starting,
     boolean storageUnverified,
-    String sharedServiceId, String redundancyProblem) {
+    String sharedServiceId, String redundancyProblem, boolean addressesUnconfirmed) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {
-    return new MirrorStatus(reachable, false, "", "", false, false, "", "");
+    return new MirrorStatus(reachable, false, "", "", false, false, "", "", false);
   }
 }

@@ -101,6 +101,13 @@ public final class MirroredLog implements AutoCloseable {
     }
   }
 
+  /** If this leader's directory may be a copy, declares that the original never starts again. */
+  public void acceptAddresses() {
+    if (leader != null && leader.getStatus().addressesUnconfirmed()) {
+      leader.acceptAddresses();
+    }
+  }
+
   @Override
   public void close() {
     endTerm();

@@ -1,5 +1,7 @@
 package io.tidelog.controller.mirror;
 
+import java.util.Map;
+import io.tidelog.controller.backup.CredentialCipher;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -52,7 +54,13 @@ final class MirroredState {
       @Nullable MirrorCursor cursor,
       long pairStartIndex,
       List<String> retiredVolumeIds,
-      List<StoredEntry> unconfirmedEntries) {}
+      List<StoredEntry> unconfirmedEntries,
+      LogEntry.@Nullable RecordAddresses addresses,
+      CredentialCipher.@Nullable Ciphertext credentials) {}
+
+  /** The entries that a backup has only in encrypted form. */
+  @Stored("controller-backup-credentials")
+  record Credentials(Map<String, byte[]> entries) {}
 
   private record UnconfirmedEntry(LogEntry entry, MirrorFrame frame) {
     MirrorCursor getNextCursor() {
@@ -66,7 +74,9 @@ final class MirroredState {
   private static final RecordCodec<SnapshotHeader> HEADER_CODEC =
       RecordCodec.of(SnapshotHeader.class);
 
-  private final CommandApplier applier = new CommandApplier(ClusterState::applyCommand);
+  private static final RecordCodec<Credentials> CREDENTIALS_CODEC = RecordCodec.of(Credentials.class);
+
+private final CommandApplier applier = new CommandApplier(ClusterState::applyCommand);
   private final Consumer<AppliedEntry> onEntryApplied;
   private final ArrayDeque<UnconfirmedEntry> unconfirmedEntries = new ArrayDeque<>();
   private final List<String> retiredVolumeIds = new ArrayList<>();
@@ -77,6 +87,10 @@ final class MirroredState {
   private @Nullable MirrorCursor cursor;
 
   private long pairStartIndex;
+  private LogEntry.@Nullable RecordAddresses addresses;
+
+  /** Not null between the loading of a backup and {@link #decryptCredentials}. */
+  private CredentialCipher.@Nullable Ciphertext encryptedCredentials;
 
   MirroredState(Consumer<AppliedEntry> onEntryApplied) {
     this.onEntryApplied = onEntryApplied;
@@ -144,6 +158,18 @@ final class MirroredState {
     return List.copyOf(retiredVolumeIds);
   }
 
+  /** Returns the addresses that a leader of this generation has recorded, if any. */
+  List<String> getControllerAddresses() {
+    LogEntry.RecordAddresses last = addresses;
+    // After a restart, the log's last entries are unconfirmed although they have taken effect.
+    for (UnconfirmedEntry unconfirmed : unconfirmedEntries) {
+      if (unconfirmed.entry().action() instanceof LogEntry.RecordAddresses recorded) {
+        last = recorded;
+      }
+    }
+    return last == null ? List.of() : last.addresses();
+  }
+
   boolean hasUnconfirmedEntries() {
     return !unconfirmedEntries.isEmpty();
   }
@@ -198,13 +224,31 @@ final class MirroredState {
   byte[] encodeSnapshot() {
     return encodeState(
         unconfirmedEntries.stream()
-            .map(entry -> new StoredEntry(entry.frame().index(), entry.frame().entry()))
-            .toList());
+            .map(entry -> new StoredEntry(entry.frame().index(), entry.frame().entry())).toList(), null, applier.takeSnapshot());
   }
 
   /** Returns the snapshot for the bucket, which has only what has taken effect. */
-  byte[] encodeBackup() {
-    return encodeState(List.of());
+  byte[] encodeBackup(CredentialCipher cipher) {
+    ClusterState cluster = getClusterState();
+    Map<String, byte[]> credentials = cluster.getCredentialEntries();
+    if (credentials.isEmpty() || !cipher.hasSecret() || cluster.getFeatureLevel() < FeatureLevel.PROTECTED_BACKUPS) {
+      return encodeState(List.of(), null, applier.takeSnapshot());
+    }
+    return encodeState(
+        List.of(),
+        cipher.encryptBytes(CREDENTIALS_CODEC.encodeValue(new Credentials(credentials))),
+        cluster.encodeSnapshotWithoutCredentials());
+  }
+
+  /** Adds the credentials of the loaded backup, and returns false if the cipher lacks their key. */
+  boolean decryptCredentials(CredentialCipher cipher) {
+    if (encryptedCredentials == null) {
+      return true;
+    }
+    Optional<byte[]> plaintext = cipher.decryptBytes(encryptedCredentials);
+    encryptedCredentials = null;
+    plaintext.ifPresent(bytes -> applier.addEntries(CREDENTIALS_CODEC.decodeValue(bytes).entries()));
+    return plaintext.isPresent();
   }
 
   void loadSnapshot(byte[] storedSnapshot) throws IOException {
@@ -218,6 +262,8 @@ final class MirroredState {
     generation = header.generation();
     cursor = header.cursor();
     pairStartIndex = header.pairStartIndex();
+addresses = header.addresses();
+encryptedCredentials = header.credentials();
     retiredVolumeIds.clear();
     retiredVolumeIds.addAll(header.retiredVolumeIds());
     unconfirmedEntries.clear();
@@ -226,12 +272,11 @@ final class MirroredState {
     }
   }
 
-  private byte[] encodeState(List<StoredEntry> entries) {
+  private byte[] encodeState(List<StoredEntry> entries, CredentialCipher.@Nullable Ciphertext credentials, byte[] clusterSnapshot) {
     byte[] header =
         HEADER_CODEC.encodeValue(
             new SnapshotHeader(
-                appliedIndex, generation, cursor, pairStartIndex, retiredVolumeIds, entries));
-    byte[] clusterSnapshot = applier.takeSnapshot();
+                appliedIndex, generation, cursor, pairStartIndex, retiredVolumeIds, entries, addresses, credentials));
     return ByteBuffer.allocate(2 * Integer.BYTES + header.length + clusterSnapshot.length)
         .putInt(SNAPSHOT_MAGIC)
         .putInt(header.length)
@@ -254,12 +299,14 @@ final class MirroredState {
           applier.createCluster(clusterId, featureLevel);
       case LogEntry.StartGeneration(long number, MirrorPair pair) -> {
         generation = new Generation(number, entry.proposalId(), index);
+addresses = null;
         replacePair(pair);
       }
       case LogEntry.SwitchMirror(MirrorPair pair) -> replacePair(pair);
       case LogEntry.RemoveRetiredVolumes(List<String> volumeIds) ->
           retiredVolumeIds.removeAll(volumeIds);
-      case LogEntry.PublishConfirmedIndex() -> {}
+      case LogEntry.RecordAddresses recorded -> addresses = recorded;
+case LogEntry.PublishConfirmedIndex() -> {}
     }
     onEntryApplied.accept(new AppliedEntry(entry, result));
   }

@@ -62,7 +62,7 @@ private final MirrorContext context;
             serviceId ->
                 serviceIds.size() == MirrorPair.READ_QUORUM
                     ? preferService(serviceId)
-                    : new VolumePlacement(context.volumeHost().getHostId(), "", Set.of(), serviceId))
+                    : VolumePlacement.requireService(context.volumeHost().getHostId(), serviceId))
         .toList();
   }
 

@@ -48,7 +48,9 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private static final long BUCKET_PROBE_TIMEOUT_MS = 5000;
   private static final long SUSPENDED_ELECTION_TIMEOUT_COUNT = 5;
 
-  /** Covers three elections, each of which starts after at most 1.5 election timeouts. */
+  private static final long OWN_ADDRESS_TIMEOUT_MS = 5_000;
+
+/** Covers three elections, each of which starts after at most 1.5 election timeouts. */
   private static final long FAILOVER_ELECTION_TIMEOUT_COUNT = 5;
 
   private final ReplicatedState state;
@@ -114,7 +116,8 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
               .formatted(dataDirectory, e.getMessage(), repair));
     }
     new RaftEndpoints(division, barrier, monitor, storageSync, peerExecutor).addHandlers(rpcServer);
-    monitor.startMonitoring(division, stateMachine);
+    rpcServer.addHandler(RaftProtocol.CONFIRM_PROCESS_ID, processId -> CompletableFuture.completedFuture(processId.equals(clientId.toString())));
+monitor.startMonitoring(division, stateMachine);
   }
 
   private static ExecutorService createExecutor(String name) {
@@ -248,6 +251,21 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   @Override
   public CompletableFuture<Void> confirmNoPeerLeads() {
     return Completions.awaitAll(peers.getRemoteIds().stream().map(this::confirmFollower).toList());
+  }
+
+  @Override
+  public List<String> getMemberAddresses() {
+    return peers.addresses().stream().map(Address::toString).toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmOwnAddress() {
+    // With peers, the election has shown that no other quorum has these addresses.
+    return peers.getRemoteIds().isEmpty()
+        ? peers
+            .callPeer(peers.localId(), RaftProtocol.CONFIRM_PROCESS_ID, clientId.toString(), OWN_ADDRESS_TIMEOUT_MS)
+            .thenCompose(same -> same ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(new IOException("another controller answers there")))
+        : CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -25,6 +25,10 @@ public final class RaftProtocol {
   static final RpcMethod<Long, Boolean> CONFIRM_TERM =
       new RpcMethod<>("raft.confirmTerm.v1", Long.class, Boolean.class);
 
+  /** Returns whether the process has the given random id. A controller calls only itself. */
+  static final RpcMethod<String, Boolean> CONFIRM_PROCESS_ID =
+      new RpcMethod<>("raft.confirmProcessId.v1", String.class, Boolean.class);
+
   /** Returns whether this is the last vote that the process has granted. */
   static final RpcMethod<VoteConfirmer.Vote, Boolean> CONFIRM_VOTE =
       new RpcMethod<>("raft.confirmVote.v1", VoteConfirmer.Vote.class, Boolean.class);

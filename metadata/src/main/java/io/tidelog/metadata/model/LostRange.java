@@ -7,6 +7,12 @@ import java.util.List;
  * then one batch without records.
  */
 public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
+  /**
+   * The ranges that a lossy restore skips: one for the lost records, and one for each abandoned WAL
+   * that its backup may lack. A batch cannot span a single range of that size.
+   */
+  public static final int RESTORE_RANGE_COUNT = 4;
+
   public static LostRange of(Tail tail) {
     return new LostRange(
         tail.leaderEpoch(),
@@ -31,7 +37,11 @@ public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
    * read a sealed tail to its end, and Fetch refuses the positions inside it.
    */
   public long getEpochEndOffset() {
-    return endOffset - startOffset == Wal.LOST_OFFSET_COUNT ? startOffset : endOffset;
+    return wasOpen() ? startOffset : endOffset; }
+
+  /** Returns whether the end of the lost tail was unknown. */
+  public boolean wasOpen() {
+    return endOffset - startOffset == Wal.LOST_OFFSET_COUNT;
   }
 
   public boolean containsOffset(long offset) {

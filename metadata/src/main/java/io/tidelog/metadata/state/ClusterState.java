@@ -1,5 +1,7 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.EntrySizes;
+import java.util.HashMap;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.metadata.history.DefaultCandidates;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe. A malformed or stale command is refused with a status and changes nothing.
  */
 public final class ClusterState {
+
+
   private Tables tables = new Tables();
 
   /** Returns the version of the last command, or 0. */
@@ -172,7 +176,27 @@ public final class ClusterState {
 
   /** Returns all state. */
   public byte[] encodeSnapshot() {
-    return Snapshots.encodeTables(tables);
+    return Snapshots.encodeTables(tables, tables.topics.getEntries());
+  }
+
+  /** Returns the entries that a backup encrypts: the SCRAM credentials. */
+  public Map<String, byte[]> getCredentialEntries() {
+    return tables.topics.selectEntries(ClusterState::isCredentialKey);
+  }
+
+  public byte[] encodeSnapshotWithoutCredentials() {
+    return Snapshots.encodeTables(tables, tables.topics.selectEntries(key -> !isCredentialKey(key)));
+  }
+
+  /** Adds the entries that the loaded snapshot has omitted. */
+  public void addEntries(Map<String, byte[]> omittedEntries) {
+    Map<String, byte[]> entries = new HashMap<>(tables.topics.getEntries());
+    entries.putAll(omittedEntries);
+    tables.topics.replaceEntries(entries);
+  }
+
+  private static boolean isCredentialKey(String key) {
+    return key.startsWith(EntrySizes.CREDENTIAL_KEY_PREFIX);
   }
 
   /** Replaces all state, or changes nothing if the snapshot cannot be read. */

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Topic;
@@ -32,12 +33,16 @@ final class RestoreTransition {
     // The lost decisions may have added partitions to any topic but an internal one.
     for (Topic topic : List.copyOf(tables.topics.getTopics())) {
       if (!topic.isInternal()) {
-        tables.topics.putTopic(topic.withFirstOffset(topic.firstOffset() + Wal.LOST_OFFSET_COUNT));
+        tables.topics.putTopic(topic.withFirstOffset(topic.firstOffset() + (long) LostRange.RESTORE_RANGE_COUNT * Wal.LOST_OFFSET_COUNT));
       }
     }
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);
     // The lost decisions may have reopened these WALs' partitions after their lost ranges.
     previouslyLostWals.forEach(wal -> tables.partitions.appendLostTails(wal.walEpoch()));
+    // They may also have abandoned further WALs.
+    for (int count = 1; count < LostRange.RESTORE_RANGE_COUNT; count++) {
+      tables.fleet.getWals().forEach(wal -> tables.partitions.appendLostTails(wal.walEpoch()));
+    }
     // A node of level 0 ignores Topic.firstOffset, and would lose an added partition's records.
     // It refuses a snapshot or a view with a higher level.
     tables.topics.raiseFeatureLevel(FeatureLevel.NONZERO_FIRST_OFFSET);

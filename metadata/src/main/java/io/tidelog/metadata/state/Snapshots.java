@@ -43,7 +43,7 @@ final class Snapshots {
 
   private Snapshots() {}
 
-  static byte[] encodeTables(Tables tables) {
+  static byte[] encodeTables(Tables tables, Map<String, byte[]> entries) {
     var output = new ByteArrayOutputStream();
     writeInt(output, FormatVersion.CURRENT);
     writeRecord(
@@ -52,7 +52,7 @@ final class Snapshots {
             new Header(
                 tables.changes.getVersion(),
                 tables.fleet.createSnapshot(),
-                tables.topics.createSnapshot(),
+                tables.topics.createSnapshot(entries),
                 tables.partitions.getPinnedBrokerIds(),
                 tables.partitions.getCoordinatorState(),
                 tables.drains.createSnapshot(),

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import java.util.function.Predicate;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.AclEntries;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
@@ -155,11 +156,16 @@ final class TopicTable {
     }
   }
 
-  Snapshot createSnapshot() {
+  Map<String, byte[]> selectEntries(Predicate<String> includesKey) {
+    Map<String, byte[]> selected = new TreeMap<>(entries);
+    selected.keySet().removeIf(includesKey.negate());
+    return selected;
+  }
+
+  Snapshot createSnapshot(Map<String, byte[]> storedEntries) {
     return new Snapshot(
         lastTopicNumber,
-        List.copyOf(getTopics()),
-        entries,
+        List.copyOf(getTopics()), storedEntries,
         new TreeMap<>(firstLeaderEpochsByNameHash),
         new TreeSet<>(nameHashesWithoutEpochZero));
   }

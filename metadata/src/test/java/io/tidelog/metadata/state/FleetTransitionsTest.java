@@ -185,13 +185,13 @@ class FleetTransitionsTest {
     restored.loadBackup(new ByteArrayInputStream(fixture.state.encodeSnapshot()));
 
     Partition partition = restored.getPartitions().getPartition(partitionId);
-    assertEquals(2L * Wal.LOST_OFFSET_COUNT, LostRange.of(partition.tails().getLast()).endOffset());
-    assertEquals(2L * Wal.LOST_OFFSET_COUNT, LostRange.skipLostOffsets(partition.lostRanges(), 0));
+    assertEquals(5L * Wal.LOST_OFFSET_COUNT, LostRange.of(partition.tails().getLast()).endOffset());
+    assertEquals(5L * Wal.LOST_OFFSET_COUNT, LostRange.skipLostOffsets(partition.lostRanges(), 0));
   }
 
   /** The supervisor assigns the recoverer after a failed backup too. */
   @Test
-  @ExpectedFailure(bug = "bucket-5")
+  
   void aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas() throws IOException {
     byte[] backup = fixture.state.encodeSnapshot();
     fixture.fenceBroker(0);

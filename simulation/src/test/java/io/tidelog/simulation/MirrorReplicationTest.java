@@ -1,0 +1,177 @@
+package io.tidelog.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.cloud.service.FakeVolumeNode;
+import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
+import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.controller.mirror.MirroredLog;
+import io.tidelog.metadata.protocol.BrokerCommand;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A mirror on three volume services, of which one fails. */
+class MirrorReplicationTest {
+  enum Fault { PAUSED, KILLED, EMPTY_DISK, OLD_DISK }
+
+  private final SimulatedCluster cluster = startCluster("a,b,c");
+  private final SimulatedController controller = cluster.getController();
+  private final DiskImage oldDisk = getNode(0).captureDisk();
+  private long decisionCount;
+
+  @ParameterizedTest
+  @CsvSource({"'a,a,b,b,c,c', abc", "'a,a,a', aaa", "'a,a,a,b', ab", "'a,b', ab"})
+  void placesEachVolumeInAnotherFailureDomain(String zones, String expectedZones) {
+    SimulatedCluster other = startCluster(zones);
+
+    List<String> usedZones =
+        other.getController().getLastLeader().log.getVolumeIds().stream()
+            .map(other.getVolumes()::getServiceId)
+            .distinct()
+            .map(other.getVolumes().getZoneByServiceId()::get)
+            .sorted()
+            .toList();
+
+    assertEquals(expectedZones, String.join("", usedZones));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneFailedServiceDelaysNoDecisionAndRedundancyReturns(Fault fault) {
+    List<String> volumeIds = getLog().getVolumeIds();
+
+    injectFault(fault);
+    for (int second = 0; second < 60; second++) {
+      assertDecision(100);
+      cluster.getScheduler().runFor(1_000);
+    }
+    assertTrue(Collections.disjoint(volumeIds, getLog().getVolumeIds()));
+    if (fault == Fault.PAUSED || fault == Fault.KILLED) {
+      assertTrue(getLog().getStatus().redundancyProblem().contains("spans 2 of 3"));
+      getNode(0).restartProcess();
+    }
+
+    cluster.getScheduler().runUntil(() -> getLog().getStatus().redundancyProblem().isEmpty(), 20_000);
+    assertEquals(3, getLog().getVolumeIds().size());
+  }
+
+  /** Only services 0 and 1 have the last decision. */
+  @ParameterizedTest
+  @EnumSource
+  void aRestoreNeedsAnyTwoVolumes(Fault fault) {
+    loseControllersAfterDecisionWithout(2);
+    injectFault(fault);
+
+    cluster.getScheduler().awaitResult(startRestore());
+
+    electLeader();
+    assertDecision(10_000);
+  }
+
+  @Test
+  void aRestoreWaitsForTheThirdVolumeBesideAnOldOne() {
+    loseControllersAfterDecisionWithout(2);
+    injectFault(Fault.OLD_DISK);
+    getNode(1).setPaused(true);
+
+    CompletableFuture<Void> restore = startRestore();
+    cluster.getScheduler().runFor(120_000);
+    assertFalse(restore.isDone());
+    getNode(1).setPaused(false);
+
+    cluster.getScheduler().awaitResult(restore);
+    electLeader();
+    assertDecision(10_000);
+  }
+
+  /** The restore has fenced services 0 and 1, and service 0 then loses its fence. */
+  @Test
+  void aFencedLeaderConfirmsNothingOnAVolumeThatHasLostItsFence() {
+    SimulatedLeader formerLeader = controller.getLastLeader();
+    formerLeader.volumeHost.setPartitioned(true);
+    var result = controller.submitCommand(new BrokerCommand.AllocateProducerIds(1));
+    cluster.getScheduler().runFor(100);
+    controller.loseDisks(600_000);
+    cluster.getVolumes().stopNode(2, false);
+    cluster.getScheduler().awaitResult(startRestore());
+
+    injectFault(Fault.OLD_DISK);
+    cluster.getVolumes().stopNode(1, false);
+    cluster.getVolumes().startNode(2);
+    formerLeader.volumeHost.setPartitioned(false);
+    cluster.getScheduler().runFor(30_000);
+
+    assertFalse(result.isDone());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EMPTY_DISK", "OLD_DISK"})
+  void controllersServeWithoutAnOperatorAfterAPowerLoss(Fault fault) {
+    assertDecision(100);
+    controller.deposeLeader(0);
+    controller.replaceDisks(controller.copyDisks());
+    getNode(1).restartProcess();
+    getNode(2).restartProcess();
+    injectFault(fault);
+
+    electLeader();
+
+    assertDecision(100);
+  }
+
+  private static SimulatedCluster startCluster(String zones) {
+    var settings = Map.of(FakeVolumeService.NODE_COUNT_KEY, String.valueOf(zones.split(",", 0).length), "volume.service.zones", zones);
+    SimulatedCluster started = new Scenario(1, 1, 1 << 20, settings).cluster;
+    started.getScheduler().runFor(10_000);
+    return started;
+  }
+
+  private void injectFault(Fault fault) {
+    switch (fault) {
+      case PAUSED -> getNode(0).setPaused(true);
+      case KILLED -> getNode(0).killProcess();
+      case EMPTY_DISK -> getNode(0).restartProcess(DiskImage.EMPTY);
+      case OLD_DISK -> getNode(0).restartProcess(oldDisk);
+    }
+  }
+
+  private void loseControllersAfterDecisionWithout(int nodeIndex) {
+    cluster.getVolumes().stopNode(nodeIndex, false);
+    assertDecision(100);
+    controller.loseDisks(0);
+    cluster.getScheduler().runFor(100);
+    cluster.getVolumes().startNode(nodeIndex);
+  }
+
+  /** Each decision allocates the next producer id, which shows that no earlier one was lost. */
+  private void assertDecision(long timeoutMs) {
+    var result = controller.submitCommand(new BrokerCommand.AllocateProducerIds(1));
+    cluster.getScheduler().runUntil(result::isDone, timeoutMs);
+    assertEquals(decisionCount++, result.join().value());
+  }
+
+  private void electLeader() {
+    controller.electLeader();
+    cluster.runUntil("the controller serves", controller::isServing);
+  }
+
+  private CompletableFuture<Void> startRestore() {
+    return controller.restoreDisks(cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"));
+  }
+
+  private MirroredLog getLog() {
+    return controller.getLastLeader().log;
+  }
+
+  private FakeVolumeNode getNode(int nodeIndex) {
+    return cluster.getVolumes().getNode(nodeIndex);
+  }
+}
