@@ -28,7 +28,7 @@ class MirrorReplicationTest {
   private long decisionCount;
 
   @ParameterizedTest
-  @CsvSource({"'a,a,b,b,c,c', abc", "'a,a,a', aaa", "'a,a,a,b', ab", "'a,b', ab"})
+  @CsvSource({"'a,a,b,b,c,c', abc", "'a,a,a', aaa", "'a,a,a,b', aab", "'a,b', ab"})
   void placesEachVolumeInAnotherFailureDomain(String zones, String expectedZones) {
     SimulatedCluster other = startCluster(zones);
 

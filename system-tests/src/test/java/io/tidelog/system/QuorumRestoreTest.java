@@ -219,7 +219,7 @@ class QuorumRestoreTest {
       assertTrue(report.contains("events-0 recovers offsets 0-99 "), report);
       cluster.getCluster().startCluster();
       topic.produceRecords(10);
-      long nextOffset = 100 + Wal.LOST_OFFSET_COUNT;
+      long nextOffset = 100 + (1L << 32);
       assertEquals(
           99, KafkaClients.readRecords(cluster.getBootstrap(), "events", 100).get(99).offset());
       try (var consumer = KafkaClients.createConsumer(cluster.getBootstrap(), Map.of())) {
@@ -316,7 +316,7 @@ class QuorumRestoreTest {
     }
     try (var producer = KafkaClients.createProducer(cluster.getBootstrap(), Map.of())) {
       assertEquals(
-          Wal.LOST_OFFSET_COUNT,
+          (1L << 32),
           KafkaClients.getResult(producer.send(new ProducerRecord<>("events", 1, "key", "added")))
               .offset());
     }

@@ -191,8 +191,7 @@ final class MirrorCheck implements AutoCloseable {
 
   private static CompletableFuture<Void> compareFrame(
       MirrorVolume volume, MirrorCursor start, @Nullable MirrorFrame expected) {
-    return volume
-        .readFrame(start)
+    return MirrorVolume.readUnlessPresent(volume.readFrame(start), () -> volume.readFrameCopy(start))
         .thenAccept(
             stored -> {
               if (stored.isPresent()

@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.cloud.volume.FailureDomains;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.FeatureLevel;
 import java.util.ArrayList;
@@ -12,8 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Assigns the mirror's volumes to failure domains: the volume services' zones if there are several,
- * and otherwise the services. Two domains get two volumes, since the domain with two of three
+ * Assigns the mirror's volumes to {@link FailureDomains}. Two domains get two volumes, since the domain with two of three
  * volumes would be needed for every decision.
  */
 record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
@@ -30,33 +30,20 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
     List<String> serviceIds = new ArrayList<>(getServiceIds());
     Collections.rotate(serviceIds, (int) -number);
     Map<String, Boolean> availability = manager.getAvailabilityByServiceId();
-    Set<String> usedDomains = new HashSet<>();
-    return serviceIds.stream()
-        .filter(id -> availability.getOrDefault(id, true) && !avoidedServiceIds.contains(id))
-        .filter(id -> usedDomains.add(getDomain(id)))
-        .limit(maxVolumeCount)
-        .toList();
-  }
+    serviceIds.removeIf(id -> !availability.getOrDefault(id, true) || avoidedServiceIds.contains(id));
+ return getDomains().selectServiceIds(serviceIds, maxVolumeCount); }
 
-  Set<String> getServiceIds() {
+Set<String> getServiceIds() {
     return new TreeSet<>(manager.getZoneByServiceId().keySet());
   }
 
   /** Returns the number of domains that the mirror spans while every service is available. */
   int getTargetDomainCount() {
-    return Math.clamp(countServiceDomains(getServiceIds()), 1, maxVolumeCount);
+    return Math.clamp(getDomains().countDomains(getServiceIds()), 1, maxVolumeCount);
   }
 
   int countDomains(MirrorPair pair) {
-    return countServiceDomains(pair.volumeIds().stream().map(manager::getServiceId).toList());
+    return getDomains().countDomains(pair.volumeIds().stream().map(manager::getServiceId).toList());
   }
 
-  private int countServiceDomains(Collection<String> serviceIds) {
-    return (int) serviceIds.stream().map(this::getDomain).distinct().count();
-  }
-
-  private String getDomain(String serviceId) {
-    Map<String, String> zones = manager.getZoneByServiceId();
-    return Set.copyOf(zones.values()).size() > 1 ? zones.getOrDefault(serviceId, "") : serviceId;
-  }
-}
+  private FailureDomains getDomains() { return new FailureDomains(manager.getZoneByServiceId()); } }

@@ -123,8 +123,15 @@ this.trustsRestartedVolumes = trustsRestartedVolumes;
         readNextFrame(), frame -> frame.ifPresentOrElse(this::applyFrame, this::finishReplay));
   }
 
+  /** A copy replaces a damaged frame. It may be a defeated leader's, so any frame has precedence. */
   private CompletableFuture<Optional<MirrorFrame>> readNextFrame() {
-    return readEachVolume(volume -> volume.readFrame(state.getAppliedCursor()))
+    MirrorCursor cursor = state.getAppliedCursor();
+    return MirrorVolume.readUnlessPresent(
+        findFrame(volume -> volume.readFrame(cursor)), () -> findFrame(volume -> volume.readFrameCopy(cursor)));
+  }
+
+  private CompletableFuture<Optional<MirrorFrame>> findFrame(Function<MirrorVolume, CompletableFuture<Optional<MirrorFrame>>> read) {
+    return readEachVolume(read)
         .thenApply(frames -> frames.stream().flatMap(Optional::stream).findFirst());
   }
 

@@ -216,11 +216,18 @@ final class MirrorVolume implements AutoCloseable {
 
   /** Returns false if the block before {@code cursor} belongs to a frame, and has only zeros. */
   CompletableFuture<Boolean> hasDataBefore(MirrorCursor cursor) {
+    if (cursor.position() == FIRST_FRAME_POSITION) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> frame = hasDataBefore(cursor.position());
+    return pair.isRedundant()
+        ? frame.thenCombine(hasDataBefore(pair.getFrameLimit() + cursor.position()), Boolean::logicalOr)
+        : frame;
+  }
+
+  private CompletableFuture<Boolean> hasDataBefore(long position) {
     int sizeBytes = BlockVolume.BLOCK_SIZE_BYTES;
-    return cursor.position() == FIRST_FRAME_POSITION
-        ? CompletableFuture.completedFuture(true)
-        : readBytes(cursor.position() - sizeBytes, sizeBytes)
-            .thenApply(block -> !Arrays.equals(block, new byte[sizeBytes]));
+    return readBytes(position - sizeBytes, sizeBytes).thenApply(block -> !Arrays.equals(block, new byte[sizeBytes]));
   }
 
   CompletableFuture<Long> readLeaderHeartbeat() {
@@ -254,9 +261,8 @@ final class MirrorVolume implements AutoCloseable {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** Returns the frame at {@code start}, or else its copy: the frame may be damaged or in flight. */
   CompletableFuture<Optional<MirrorFrame>> readFrame(MirrorCursor start) {
-    return readUnlessPresent(readFrameAt(start, start.position()), () -> readFrameCopy(start));
+    return readFrameAt(start, start.position());
   }
 
   @Override
@@ -280,7 +286,7 @@ final class MirrorVolume implements AutoCloseable {
         .thenApply(block -> ByteBuffer.wrap(block).getLong());
   }
 
-  private CompletableFuture<Optional<MirrorFrame>> readFrameCopy(MirrorCursor start) {
+  CompletableFuture<Optional<MirrorFrame>> readFrameCopy(MirrorCursor start) {
     return pair.isRedundant()
         ? readFrameAt(start, pair.getFrameLimit() + start.position())
         : CompletableFuture.completedFuture(Optional.empty());
@@ -291,7 +297,7 @@ final class MirrorVolume implements AutoCloseable {
     return readUnlessPresent(readFrameOnce(start, position), () -> readFrameOnce(start, position));
   }
 
-  private static CompletableFuture<Optional<MirrorFrame>> readUnlessPresent(
+  static CompletableFuture<Optional<MirrorFrame>> readUnlessPresent(
       CompletableFuture<Optional<MirrorFrame>> firstRead,
       Supplier<CompletableFuture<Optional<MirrorFrame>>> nextRead) {
     return firstRead.thenCompose(frame -> frame.isPresent() ? firstRead : nextRead.get());
