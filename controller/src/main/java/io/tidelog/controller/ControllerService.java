@@ -100,7 +100,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
           if (override) {
             raftMember.overrideBarrier();
             scheduler.execute(log::replaceMissingMirror);
-scheduler.execute(log::acceptAddresses);
+            scheduler.execute(log::acceptAddresses);
           }
           return CompletableFuture.completedFuture(raftMember.getStatus());
         });

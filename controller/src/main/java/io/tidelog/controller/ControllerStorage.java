@@ -1,7 +1,5 @@
 package io.tidelog.controller;
 
-import io.tidelog.rpc.RpcSettings;
-import io.tidelog.controller.backup.CredentialCipher;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cloud.s3.S3ObjectStore;
@@ -12,9 +10,11 @@ import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcSettings;
 import io.tidelog.rpc.Transport;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -51,8 +51,12 @@ public final class ControllerStorage implements AutoCloseable {
                   objects,
                   task -> Thread.ofPlatform().name("backup-compression").daemon().start(task)),
               settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES),
-// A fixed pool that was sized for an earlier release has no devices for a third volume.
-settings.getValue(VolumeSettings.BACKEND).equals("device") ? 2 : 3, new CredentialCipher(settings.getValue(RpcSettings.CLUSTER_SECRET), settings.getValue(RpcSettings.PREVIOUS_CLUSTER_SECRET)));
+              // A fixed pool that was sized for an earlier release has no devices for a third
+              // volume.
+              settings.getValue(VolumeSettings.BACKEND).equals("device") ? 2 : 3,
+              new CredentialCipher(
+                  settings.getValue(RpcSettings.CLUSTER_SECRET),
+                  settings.getValue(RpcSettings.PREVIOUS_CLUSTER_SECRET)));
     } catch (RuntimeException e) {
       close();
       throw e;

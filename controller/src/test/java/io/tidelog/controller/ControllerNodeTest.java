@@ -1,6 +1,5 @@
 package io.tidelog.controller;
 
-import io.tidelog.controller.backup.CredentialCipher;
 import static io.tidelog.controller.QuorumFixtures.awaitResult;
 import static io.tidelog.controller.QuorumFixtures.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +17,7 @@ import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.client.RpcControllerClient;
 import io.tidelog.controller.mirror.MirrorContext;
@@ -382,7 +382,10 @@ class ControllerNodeTest {
         random,
         volumes,
         hostsById.computeIfAbsent(hostId, volumes::createHost),
-        backups, 64 << 20, 3, new CredentialCipher("", ""));
+        backups,
+        64 << 20,
+        3,
+        new CredentialCipher("", ""));
   }
 
   private void stopAllNodes() {

@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.metadata.model.EntrySizes;
 import static io.tidelog.simulation.SimulatedLeader.CLUSTER_SECRET;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -12,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.controller.mirror.MirrorRestore;
+import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,8 @@ class BackupEncryptionTest {
 
   @BeforeEach
   void loseControllersAfterABackup() {
-    cluster.submitCommand(new TopicCommand.UpdateEntries(Map.of(KEY, HASH.getBytes(ISO_8859_1)), List.of()));
+    cluster.submitCommand(
+        new TopicCommand.UpdateEntries(Map.of(KEY, HASH.getBytes(ISO_8859_1)), List.of()));
     cluster.getScheduler().runFor(70_000);
     cluster.getController().loseDisks(0);
   }
@@ -57,7 +58,8 @@ class BackupEncryptionTest {
   void aRestoreWithoutTheSecretRefusesUnlessItMayDiscardTheCredentials(String secret) {
     MirrorRestore restore = createRestore(secret, "");
 
-    var error = assertThrows(CompletionException.class, () -> awaitResult(restore.restoreState(true)));
+    var error =
+        assertThrows(CompletionException.class, () -> awaitResult(restore.restoreState(true)));
     assertTrue(error.getMessage().contains("cluster.previous.secret"), error.getMessage());
     assertFalse(cluster.getObjects().getKeys().contains("controller-generations/1"));
 
@@ -68,12 +70,17 @@ class BackupEncryptionTest {
   }
 
   private static void assertHasCredential(MirrorRestore.Replay replay) {
-    assertArrayEquals(HASH.getBytes(ISO_8859_1), replay.clusterState().getCredentialEntries().get(KEY));
+    assertArrayEquals(
+        HASH.getBytes(ISO_8859_1), replay.clusterState().getCredentialEntries().get(KEY));
   }
 
   private MirrorRestore createRestore(String secret, String previousSecret) {
     return new MirrorRestore(
-        SimulatedLeader.createContext(cluster, cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"), new CredentialCipher(secret, previousSecret)),
+        SimulatedLeader.createContext(
+            cluster,
+            cluster.createProcess("restore"),
+            cluster.getVolumes().createHost("restore"),
+            new CredentialCipher(secret, previousSecret)),
         null);
   }
 

@@ -52,13 +52,20 @@ class ControllerBucketTest {
   void backupsAndRestoresContinueAfterTheMarkersAndGenerationsHaveExpired() {
     cluster.getScheduler().runFor(3_000);
     Map<String, byte[]> remainingObjects = copyObjects(cluster);
-    remainingObjects.keySet().removeIf(key -> key.startsWith("cluster-markers/") || key.startsWith("controller-generations/"));
+    remainingObjects
+        .keySet()
+        .removeIf(
+            key -> key.startsWith("cluster-markers/") || key.startsWith("controller-generations/"));
     replaceObjects(remainingObjects);
 
     cluster.submitCommand(new BrokerCommand.AllocateProducerIds(1));
     cluster.getScheduler().runFor(130_000);
 
-    assertTrue(cluster.getObjects().getKeys().stream().anyMatch(key -> key.startsWith("controller-backups/") && !remainingObjects.containsKey(key)));
+    assertTrue(
+        cluster.getObjects().getKeys().stream()
+            .anyMatch(
+                key ->
+                    key.startsWith("controller-backups/") && !remainingObjects.containsKey(key)));
     assertEquals("", getStatus().bucketProblem());
     controller.loseDisks(0);
     assertTrue(restoreState(null).replay().lossless());

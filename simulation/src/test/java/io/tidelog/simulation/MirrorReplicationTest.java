@@ -20,7 +20,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A mirror on three volume services, of which one fails. */
 class MirrorReplicationTest {
-  enum Fault { PAUSED, KILLED, EMPTY_DISK, OLD_DISK }
+  enum Fault {
+    PAUSED,
+    KILLED,
+    EMPTY_DISK,
+    OLD_DISK
+  }
 
   private final SimulatedCluster cluster = startCluster("a,b,c");
   private final SimulatedController controller = cluster.getController();
@@ -59,7 +64,9 @@ class MirrorReplicationTest {
       getNode(0).restartProcess();
     }
 
-    cluster.getScheduler().runUntil(() -> getLog().getStatus().redundancyProblem().isEmpty(), 20_000);
+    cluster
+        .getScheduler()
+        .runUntil(() -> getLog().getStatus().redundancyProblem().isEmpty(), 20_000);
     assertEquals(3, getLog().getVolumeIds().size());
   }
 
@@ -128,7 +135,12 @@ class MirrorReplicationTest {
   }
 
   private static SimulatedCluster startCluster(String zones) {
-    var settings = Map.of(FakeVolumeService.NODE_COUNT_KEY, String.valueOf(zones.split(",", 0).length), "volume.service.zones", zones);
+    var settings =
+        Map.of(
+            FakeVolumeService.NODE_COUNT_KEY,
+            String.valueOf(zones.split(",", 0).length),
+            "volume.service.zones",
+            zones);
     SimulatedCluster started = new Scenario(1, 1, 1 << 20, settings).cluster;
     started.getScheduler().runFor(10_000);
     return started;
@@ -164,7 +176,8 @@ class MirrorReplicationTest {
   }
 
   private CompletableFuture<Void> startRestore() {
-    return controller.restoreDisks(cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"));
+    return controller.restoreDisks(
+        cluster.createProcess("restore"), cluster.getVolumes().createHost("restore"));
   }
 
   private MirroredLog getLog() {

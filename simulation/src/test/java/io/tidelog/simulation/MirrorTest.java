@@ -193,7 +193,8 @@ class MirrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2}) void restoresEntriesThatOneVolumeLacks(int failedIndex) {
+  @ValueSource(ints = {0, 1, 2})
+  void restoresEntriesThatOneVolumeLacks(int failedIndex) {
     cluster
         .getVolumes()
         .getFaults()

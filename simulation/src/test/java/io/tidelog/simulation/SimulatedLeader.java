@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeHost;
@@ -12,6 +11,7 @@ import io.tidelog.controller.Leadership;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.BackupWriter;
+import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.controller.mirror.ConsensusLog;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.mirror.MirrorLeader;
@@ -32,8 +32,8 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
   static final String MIRROR_CAPACITY_KEY = "simulation.mirror.capacity.bytes";
 
   static final String MIRROR_VOLUME_COUNT_KEY = "simulation.mirror.volume.count";
-static final String CLUSTER_SECRET = "secret of the simulated cluster";
-private static final long PROBE_TIMEOUT_MS = 800;
+  static final String CLUSTER_SECRET = "secret of the simulated cluster";
+  private static final long PROBE_TIMEOUT_MS = 800;
 
   final SimulatedProcess process;
   final FakeVolumeService.FakeHost volumeHost;
@@ -60,7 +60,11 @@ private static final long PROBE_TIMEOUT_MS = 800;
     return createContext(cluster, process, volumeHost, new CredentialCipher(CLUSTER_SECRET, ""));
   }
 
-  static MirrorContext createContext(SimulatedCluster cluster, SimulatedProcess process, VolumeHost volumeHost, CredentialCipher cipher) {
+  static MirrorContext createContext(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      VolumeHost volumeHost,
+      CredentialCipher cipher) {
     return new MirrorContext(
         process,
         cluster.getRandom(),
@@ -69,7 +73,9 @@ private static final long PROBE_TIMEOUT_MS = 800;
         new BackupStore(process.bindService(ObjectStore.class, cluster.getObjects()), process),
         Long.parseLong(
             cluster.getConfiguration().settings().getOrDefault(MIRROR_CAPACITY_KEY, "1073741824")),
-Integer.parseInt(cluster.getConfiguration().settings().getOrDefault(MIRROR_VOLUME_COUNT_KEY, "3")), cipher);
+        Integer.parseInt(
+            cluster.getConfiguration().settings().getOrDefault(MIRROR_VOLUME_COUNT_KEY, "3")),
+        cipher);
   }
 
   /** Returns null while this process does not serve. */

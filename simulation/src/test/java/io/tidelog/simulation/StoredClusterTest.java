@@ -131,7 +131,7 @@ class StoredClusterTest {
     FinalChecks.verifyBucket(cluster, restored);
     assertEquals(
         cluster.getState().getUpdate(Broker.NO_BROKER, 0).topics().stream()
-            .map(topic -> topic.isInternal() ? topic : topic.withFirstOffset(Wal.LOST_OFFSET_COUNT))
+            .map(topic -> topic.isInternal() ? topic : topic.withFirstOffset(1L << 32))
             .toList(),
         restored.getUpdate(Broker.NO_BROKER, 0).topics());
   }

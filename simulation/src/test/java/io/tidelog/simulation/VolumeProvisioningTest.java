@@ -78,7 +78,8 @@ class VolumeProvisioningTest {
     assertEquals(volumeIds, getMirrorVolumeIds());
     volumes.startNode(nodeIndex);
     cluster.runUntil(
-        "the mirror has every service and no other volume", () -> listMirrorServiceIds().size() == nodeCount && countMirrorVolumes() == nodeCount);
+        "the mirror has every service and no other volume",
+        () -> listMirrorServiceIds().size() == nodeCount && countMirrorVolumes() == nodeCount);
   }
 
   @ParameterizedTest
@@ -182,8 +183,8 @@ class VolumeProvisioningTest {
     List<String> volumeIds =
         Stream.of(
                 prefix + "-0-1",
-                prefix + "-0-3",
-                prefix + "-0-4",
+                prefix + "-0-5",
+                prefix + "-0-8",
                 prefix + "-1-0",
                 "mirror-other-0-0")
             .map(token -> cluster.getScheduler().awaitResult(volumes.createVolume(token, 1 << 20)))

@@ -76,12 +76,12 @@ class QuorumRepairTest {
   }
 
   @Test
-  void replacesOneLostMirrorVolumeAutomaticallyAndBothOnRequest() {
+  void replacesOneLostMirrorVolumeAutomaticallyAndAllOnRequest() {
     try (var cluster = TestCluster.startCluster(1, 3, Map.of());
         var storage = new ControllerStorage(cluster.getCluster().getClientSettings(), "test");
         var volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings())) {
       TestCluster.waitUntil(
-          "the first pair is listed", () -> listMirrorVolumeIds(storage).size() == 2);
+          "the first pair is listed", () -> listMirrorVolumeIds(storage).size() == 3);
       List<String> firstPair = listMirrorVolumeIds(storage);
 
       assertTrue(volumes.destroyVolume(firstPair.getFirst()));
@@ -89,7 +89,7 @@ class QuorumRepairTest {
           "the first pair is deleted",
           () -> Collections.disjoint(firstPair, listMirrorVolumeIds(storage)));
       TestCluster.waitUntil(
-          "the second pair is listed", () -> listMirrorVolumeIds(storage).size() == 2);
+          "the second pair is listed", () -> listMirrorVolumeIds(storage).size() == 3);
       listMirrorVolumeIds(storage).forEach(volumeId -> assertTrue(volumes.destroyVolume(volumeId)));
       waitForOutput("do not exist", "quorum", "status", "--dir", cluster.getDirectory());
       runCommand(0, "quorum", "open-gate", "--confirm", "--dir", cluster.getDirectory());

@@ -15,7 +15,6 @@ import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.volume.VolumeServiceAdmin;
-import io.tidelog.metadata.model.Wal;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The loss of all controller disks, with real processes and clients. */
 class QuorumRestoreTest {
   private static final TopicPartition PAYMENTS = new TopicPartition("payments", 0);
-  private static final Pattern MIRROR_VOLUMES = Pattern.compile("volumes \\[([^,]+),");
+  private static final Pattern MIRROR_VOLUMES = Pattern.compile("volumes \\[([^,]+, [^,]+),");
 
   @Test
   void losesNothingAfterATotalLossDuringMovesAndAnObjectStoreOutage() throws IOException {
@@ -207,9 +206,11 @@ class QuorumRestoreTest {
       topic.produceRecords(50);
       cluster.getBroker(0).killProcess();
       try (var volumes = new VolumeServiceAdmin(cluster.getCluster().getClientSettings())) {
-        assertTrue(
-            volumes.destroyVolume(
-                MIRROR_VOLUMES.matcher(refusal).results().findFirst().orElseThrow().group(1)));
+        String volumeIds =
+            MIRROR_VOLUMES.matcher(refusal).results().findFirst().orElseThrow().group(1);
+        for (String volumeId : volumeIds.split(", ", 0)) {
+          assertTrue(volumes.destroyVolume(volumeId));
+        }
       }
 
       runCommand(1, createRestoreArguments(cluster)).assertErrorContains("--accept-data-loss");
@@ -254,7 +255,9 @@ class QuorumRestoreTest {
         producer.close(Duration.ZERO);
       }
       loseControllers(cluster);
-      assertTrue(volumes.destroyVolume(findMirrorVolumeId(cluster)));
+      listMirrorVolumeIds(cluster).stream()
+          .skip(1)
+          .forEach(volumeId -> assertTrue(volumes.destroyVolume(volumeId)));
 
       for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
         loseControllers(cluster);
@@ -330,18 +333,18 @@ class QuorumRestoreTest {
     }
   }
 
-  private static String findMirrorVolumeId(TestCluster cluster) {
+  private static List<String> listMirrorVolumeIds(TestCluster cluster) {
     Settings settings = cluster.getCluster().getClientSettings();
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     try (var manager = VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
-      Supplier<Optional<String>> findId =
+      Supplier<List<String>> listIds =
           () ->
               manager.listVolumes().join().stream()
                   .filter(volume -> volume.clientToken().startsWith("mirror-"))
                   .map(VolumeDescription::volumeId)
-                  .findFirst();
-      TestCluster.waitUntil("the mirror is listed", () -> findId.get().isPresent());
-      return findId.get().orElseThrow();
+                  .toList();
+      TestCluster.waitUntil("the mirror is listed", () -> listIds.get().size() == 3);
+      return listIds.get();
     } finally {
       Transport.closeGroup(group);
     }

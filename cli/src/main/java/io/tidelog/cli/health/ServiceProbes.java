@@ -98,8 +98,10 @@ final class ServiceProbes implements AutoCloseable {
       String problem = status.mirror().redundancyProblem();
       return problem.isEmpty() ? null : Problem.of(Kind.FLEET_DEGRADED, problem);
     }
-    return Problem.of(Kind.FLEET_DEGRADED, "Both volumes of the controllers' mirror are on volume service %s, whose failure would stop all decisions. Check the other services, and the controller leader's network to them."
-                .formatted(serviceId));
+    return Problem.of(
+        Kind.FLEET_DEGRADED,
+        "Both volumes of the controllers' mirror are on volume service %s, whose failure would stop all decisions. Check the other services, and the controller leader's network to them."
+            .formatted(serviceId));
   }
 
   /** Throws if the controller does not count towards a majority. */

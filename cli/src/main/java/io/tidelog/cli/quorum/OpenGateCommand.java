@@ -48,7 +48,10 @@ final class OpenGateCommand implements Runnable {
       List<Integer> waitingIds =
           running.stream()
               .filter(
-                  status -> !status.awaitedPeerIds().isEmpty() || status.mirror().volumeMissing() || status.mirror().addressesUnconfirmed())
+                  status ->
+                      !status.awaitedPeerIds().isEmpty()
+                          || status.mirror().volumeMissing()
+                          || status.mirror().addressesUnconfirmed())
               .map(MemberStatus::nodeId)
               .toList();
       if (waitingIds.isEmpty()) {

@@ -54,7 +54,8 @@ final class RestoreCommand implements Runnable {
 
   @Option(
       names = "--discard-credentials",
-      description = "Omits the backup's SCRAM users if the cluster.secret that encrypted them is lost.")
+      description =
+          "Omits the backup's SCRAM users if the cluster.secret that encrypted them is lost.")
   private boolean discardsCredentials;
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -73,7 +74,9 @@ final class RestoreCommand implements Runnable {
     try (var storage = new ControllerStorage(settings, "restore")) {
       MirrorContext context = storage.getContext();
       var restore = new MirrorRestore(context, clusterId, forced);
-if (discardsCredentials) { restore.acceptCredentialLoss(); }
+      if (discardsCredentials) {
+        restore.acceptCredentialLoss();
+      }
       if (dataDirectory == null) {
         MirrorRestore.Replay replay = awaitResult(context, restore::inspectMirror);
         printReplay(replay);

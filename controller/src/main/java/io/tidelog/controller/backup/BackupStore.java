@@ -33,7 +33,9 @@ import java.util.zip.GZIPOutputStream;
 /**
  * The controller's snapshots in the bucket, as {@code controller-backups/CLUSTER/VERSION}, and the
  * first snapshot of each generation as {@code controller-generations/NUMBER}, which is never
- * deleted. An object is a gzip stream, which has a checksum, of an 8-byte wall time and the snapshot. The key {@code controller-positions/CLUSTER/INDEX} names a recent decision, which a restore must reach. Thread-safe.
+ * deleted. An object is a gzip stream, which has a checksum, of an 8-byte wall time and the
+ * snapshot. The key {@code controller-positions/CLUSTER/INDEX} names a recent decision, which a
+ * restore must reach. Thread-safe.
  */
 public final class BackupStore {
   /** A stored backup. */
@@ -54,8 +56,8 @@ public final class BackupStore {
   private static final Pattern KEY = Pattern.compile(PREFIX + "([\\w-]+)/([0-7][0-9a-f]{15})");
 
   private static final String POSITION_PREFIX = "controller-positions/";
-private static final Pattern INDEX = Pattern.compile("[0-7][0-9a-f]{15}");
-private static final String GENERATION_PREFIX = "controller-generations/";
+  private static final Pattern INDEX = Pattern.compile("[0-7][0-9a-f]{15}");
+  private static final String GENERATION_PREFIX = "controller-generations/";
   private static final Pattern GENERATION_KEY =
       Pattern.compile(GENERATION_PREFIX + "(0|[1-9][0-9]{0,8})");
   private static final Pattern LOG_OBJECT_KEY = Pattern.compile("[\\w-]{22}/log/[0-9a-f]{2,}/.+");
@@ -91,7 +93,7 @@ private static final String GENERATION_PREFIX = "controller-generations/";
    * every endpoint has the cluster's marker.
    */
   CompletableFuture<Void> replaceBackup(String clusterId, long version, Backup backup) {
-    
+
     var markers = new BucketMarkers(store, clusterId);
     return markers
         .findMissingMarkers()

@@ -1,11 +1,11 @@
 package io.tidelog.controller.backup;
 
-import io.tidelog.metadata.model.LostRange;
-import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.HistoryQuery.DescribeIndexes;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
@@ -43,8 +43,8 @@ public final class BackupWriter implements AutoCloseable {
   private Set<ObjectId> deletableObjectIds = Set.of();
   private List<Long> storedLostWalEpochs = List.of();
   private long storedVersion;
-private long storedTimeNs;
-private long storedIndex;
+  private long storedTimeNs;
+  private long storedIndex;
   private long requiredVersion;
   private int failureCount;
   private String lastFailure = "";
@@ -67,8 +67,8 @@ private long storedIndex;
     this.intervalMs = intervalMs;
     this.onBackupCurrent = onBackupCurrent;
     dueTimeNs = scheduler.getTimeNs();
-storedTimeNs = dueTimeNs;
-scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+    storedTimeNs = dueTimeNs;
+    scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
     scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
   }
 
@@ -81,13 +81,18 @@ scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
 
   /**
    * Returns whether a backup of this term has the WAL as lost, or the last backup has failed.
-   * Partitions must reopen during an outage of the bucket too, as long as a lossy restore of the last backup would still skip their offsets.
+   * Partitions must reopen during an outage of the bucket too, as long as a lossy restore of the
+   * last backup would still skip their offsets.
    */
   public boolean mayRecoverLostWal(long walEpoch) {
-    return storedLostWalEpochs.contains(walEpoch) || (failureCount > 0
+    return storedLostWalEpochs.contains(walEpoch)
+        || (failureCount > 0
             && state.getPartitions().getOwnedIds(walEpoch).stream()
                 .map(state.getPartitions()::getPartition)
-                .allMatch(partition -> partition.lostRanges().stream().filter(LostRange::wasOpen).count() < LostRange.RESTORE_RANGE_COUNT));
+                .allMatch(
+                    partition ->
+                        partition.lostRanges().stream().filter(LostRange::wasOpen).count()
+                            < LostRange.RESTORE_RANGE_COUNT));
   }
 
   public List<String> listProblems() {
@@ -140,7 +145,9 @@ scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
     closed = true;
   }
 
-  /** Lets a restore recognize old volumes. A stored backup shows that the bucket is the right one. */
+  /**
+   * Lets a restore recognize old volumes. A stored backup shows that the bucket is the right one.
+   */
   private void storeIndexIfChanged() {
     if (closed) {
       return;
@@ -180,7 +187,9 @@ scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
         state.getFleet().getWals().stream().filter(Wal::isLost).map(Wal::walEpoch).toList();
     boolean intervalElapsed = intervalMs > 0 && scheduler.getTimeNs() - dueTimeNs >= 0;
     boolean refreshDue = scheduler.getTimeNs() - storedTimeNs >= REFRESH_INTERVAL_NS;
-if ((current && !refreshDue) || !(intervalElapsed || refreshDue
+    if ((current && !refreshDue)
+        || !(intervalElapsed
+            || refreshDue
             || deletionWithheld
             || !storedLostWalEpochs.containsAll(lostWalEpochs)
             || storedVersion < requiredVersion
@@ -197,7 +206,7 @@ if ((current && !refreshDue) || !(intervalElapsed || refreshDue
           deletionWithheld = false;
           storedLostWalEpochs = lostWalEpochs;
           storedVersion = version;
-storedTimeNs = scheduler.getTimeNs();
+          storedTimeNs = scheduler.getTimeNs();
           failureCount = 0;
           source.onBackupStored(version);
           dueTimeNs = scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);

@@ -15,9 +15,10 @@ import java.util.stream.IntStream;
 
 /**
  * Decides whether a bucket is the cluster's, and writes its {@link BucketMarkers}. A bucket without
- * them belongs to the cluster of its first generation or, once a lifecycle rule has expired those, of its backup. That object verifies only its own endpoint,
- * whose marker is therefore written last: once it exists, a missing marker means a wrong endpoint.
- * Futures fail with {@link BucketMismatchException}. Thread-safe.
+ * them belongs to the cluster of its first generation or, once a lifecycle rule has expired those,
+ * of its backup. That object verifies only its own endpoint, whose marker is therefore written
+ * last: once it exists, a missing marker means a wrong endpoint. Futures fail with {@link
+ * BucketMismatchException}. Thread-safe.
  */
 public final class BucketOwnership {
   private final BackupStore backups;
@@ -42,7 +43,8 @@ public final class BucketOwnership {
   /** Like {@link #writeMissingMarkers}, and then resets the age of every marker. */
   public CompletableFuture<Void> refreshMarkers() {
     return writeMissingMarkers()
-        .thenCompose(_ -> writeMarkers(IntStream.range(0, store.getEndpointCount()).boxed().toList()));
+        .thenCompose(
+            _ -> writeMarkers(IntStream.range(0, store.getEndpointCount()).boxed().toList()));
   }
 
   private CompletableFuture<Void> writeMarkers(List<Integer> endpointIndexes) {
@@ -63,8 +65,13 @@ public final class BucketOwnership {
                 missing.isEmpty()
                     ? CompletableFuture.completedFuture(missing)
                     : findSnapshot(missing.getFirst())
-                        .thenCompose(snapshot -> verifySnapshot(snapshot)
-                                  .thenCompose(_ -> verifyPartialMarkers(store.getEndpointIndex(snapshot.key())))));
+                        .thenCompose(
+                            snapshot ->
+                                verifySnapshot(snapshot)
+                                    .thenCompose(
+                                        _ ->
+                                            verifyPartialMarkers(
+                                                store.getEndpointIndex(snapshot.key())))));
   }
 
   /** Returns the object that names the bucket's cluster. */
@@ -77,7 +84,9 @@ public final class BucketOwnership {
               if (!generations.isEmpty()) {
                 return generations.firstEntry().getValue();
               }
-              if (entries.isEmpty() || !entries.stream().allMatch(entry -> entry.clusterId().equals(markers.clusterId()))) {
+              if (entries.isEmpty()
+                  || !entries.stream()
+                      .allMatch(entry -> entry.clusterId().equals(markers.clusterId()))) {
                 throw markers.createMissingMarkerError(unmarkedIndex);
               }
               return entries.getLast().getObject();

@@ -54,13 +54,16 @@ public final class CredentialCipher {
 
   /** Returns empty if neither secret has encrypted {@code ciphertext}. */
   public Optional<byte[]> decryptBytes(Ciphertext ciphertext) {
-    return secrets.stream().flatMap(secret -> decryptWithSecret(secret, ciphertext).stream()).findFirst();
+    return secrets.stream()
+        .flatMap(secret -> decryptWithSecret(secret, ciphertext).stream())
+        .findFirst();
   }
 
   private static Optional<byte[]> decryptWithSecret(String secret, Ciphertext ciphertext) {
     try {
       return Optional.of(
-          createCipher(Cipher.DECRYPT_MODE, secret, ciphertext.nonce()).doFinal(ciphertext.content()));
+          createCipher(Cipher.DECRYPT_MODE, secret, ciphertext.nonce())
+              .doFinal(ciphertext.content()));
     } catch (AEADBadTagException _) {
       return Optional.empty();
     } catch (GeneralSecurityException e) {
@@ -68,9 +71,12 @@ public final class CredentialCipher {
     }
   }
 
-  private static Cipher createCipher(int mode, String secret, byte[] nonce) throws GeneralSecurityException {
+  private static Cipher createCipher(int mode, String secret, byte[] nonce)
+      throws GeneralSecurityException {
     var derivation =
-        HKDFParameterSpec.ofExtract().addIKM(secret.getBytes(UTF_8)).thenExpand(KEY_PURPOSE, KEY_SIZE_BYTES);
+        HKDFParameterSpec.ofExtract()
+            .addIKM(secret.getBytes(UTF_8))
+            .thenExpand(KEY_PURPOSE, KEY_SIZE_BYTES);
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
         mode,

@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Distinguishes restarted controllers from a copy of their directories, which reads the same bytes.
  * Only one process can have an address, also while it is paused. The state therefore records the
- * controllers' addresses, and a restarted quorum needs a majority of them. Confined to the scheduler.
+ * controllers' addresses, and a restarted quorum needs a majority of them. Confined to the
+ * scheduler.
  */
 final class AddressCheck {
   private final TaskScope scope;
@@ -27,7 +28,8 @@ final class AddressCheck {
   CompletableFuture<Void> verifyAddresses() {
     List<String> recorded = state.getControllerAddresses();
     List<String> configured = consensus.getMemberAddresses();
-    if (recorded.isEmpty() || 2 * recorded.stream().filter(configured::contains).count() > recorded.size()) {
+    if (recorded.isEmpty()
+        || 2 * recorded.stream().filter(configured::contains).count() > recorded.size()) {
       confirmOwnAddress();
     } else {
       failure =

@@ -1,8 +1,8 @@
 package io.tidelog.controller.mirror;
 
-import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupStore;
+import io.tidelog.controller.backup.BackupWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +17,12 @@ final class BucketMonitor {
   private final TaskScope scope;
   private final Generations generations;
   private String problem = "";
-private long refreshTimeNs;
+  private long refreshTimeNs;
 
   BucketMonitor(Scheduler scheduler, BackupStore backups) {
     scope = new TaskScope(scheduler);
     generations = new Generations(scope, backups);
-refreshTimeNs = scope.getTimeNs();
+    refreshTimeNs = scope.getTimeNs();
   }
 
   void monitorBucket(String clusterId) {

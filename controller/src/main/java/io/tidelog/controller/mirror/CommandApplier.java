@@ -1,6 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

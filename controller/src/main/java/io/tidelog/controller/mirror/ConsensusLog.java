@@ -1,7 +1,7 @@
 package io.tidelog.controller.mirror;
 
-import java.util.List;
 import io.tidelog.controller.client.ControllerProtocol;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What a leader needs from the consensus protocol. Futures complete on any thread. */

@@ -1,8 +1,8 @@
 package io.tidelog.controller.mirror;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class CurrentPair implements AutoCloseable {
       openPair = state.getAppliedCursor().pair();
       volumes = MirrorVolume.openPair(context, openPair);
       volumes.forEach(MirrorVolume::monitorOperations);
-volumes.forEach(MirrorVolume::sendHeartbeats);
+      volumes.forEach(MirrorVolume::sendHeartbeats);
     }
     return volumes;
   }
@@ -87,7 +87,8 @@ volumes.forEach(MirrorVolume::sendHeartbeats);
     List<WriteQuorum.Progress> progress = new ArrayList<>();
     for (MirrorVolume volume : getVolumes()) {
       long index = confirms.test(volume) ? 1 : 0;
-      progress.add(new WriteQuorum.Progress(index, volume.hasRestarted() ? 0 : index, volume.isMissing()));
+      progress.add(
+          new WriteQuorum.Progress(index, volume.hasRestarted() ? 0 : index, volume.isMissing()));
     }
     return !progress.isEmpty() && WriteQuorum.computeConfirmedIndex(progress) > 0;
   }

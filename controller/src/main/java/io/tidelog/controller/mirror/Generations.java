@@ -1,6 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import io.tidelog.controller.backup.CredentialCipher;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.object.BucketMismatchException;
@@ -8,6 +7,7 @@ import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Completions;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.BucketOwnership;
+import io.tidelog.controller.backup.CredentialCipher;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;

@@ -50,7 +50,8 @@ final class MirrorAuditor {
             state.getClusterId(), requireNonNull(state.getGeneration()).number());
     MirrorPair pair = state.getAppliedCursor().pair();
     return volume.clientToken().matches(Pattern.quote(prefix) + "\\d{1,18}")
-        && Long.parseLong(volume.clientToken().substring(prefix.length())) / MirrorPair.TOKENS_PER_NUMBER
+        && Long.parseLong(volume.clientToken().substring(prefix.length()))
+                / MirrorPair.TOKENS_PER_NUMBER
             <= pair.number()
         && !pair.volumeIds().contains(volume.volumeId())
         && !state.getRetiredVolumeIds().contains(volume.volumeId());

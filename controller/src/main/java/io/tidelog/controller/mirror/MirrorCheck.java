@@ -1,12 +1,12 @@
 package io.tidelog.controller.mirror;
 
-import java.util.function.Function;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,8 @@ final class MirrorCheck implements AutoCloseable {
   /** Completes once all volumes have passed, and fails as soon as one shows a conflict. */
   CompletableFuture<Void> checkVolumes(List<MirrorVolume> volumes, AddressCheck addressCheck) {
     return runOnVolumes(volumes, this::checkVolume)
-        .thenCompose(_ -> addressCheck.verifyAddresses()).thenComposeAsync(_ -> claimVolumes(volumes), scope);
+        .thenCompose(_ -> addressCheck.verifyAddresses())
+        .thenComposeAsync(_ -> claimVolumes(volumes), scope);
   }
 
   void onFrameCommitted(MirrorFrame frame) {
@@ -79,7 +80,8 @@ final class MirrorCheck implements AutoCloseable {
    */
   private CompletableFuture<Void> runOnVolumes(
       List<MirrorVolume> volumes, Function<MirrorVolume, CompletableFuture<Void>> step) {
-    List<CompletableFuture<Void>> checks = volumes.stream().map(step).map(CompletableFuture::copy).toList();
+    List<CompletableFuture<Void>> checks =
+        volumes.stream().map(step).map(CompletableFuture::copy).toList();
     skipMissingVolume(volumes, checks);
     var result = new CompletableFuture<Void>();
     checks.forEach(check -> scope.onCompletion(check, _ -> {}, result::completeExceptionally));
@@ -109,7 +111,8 @@ final class MirrorCheck implements AutoCloseable {
   private CompletableFuture<Void> checkVolume(MirrorVolume volume) {
     var idle = new CompletableFuture<Void>();
     waitUntilIdle(volume, 0, idle);
-    return idle.thenCompose(_ -> compareFrames(volume)).thenCompose(_ -> compareClaim(volume, FrameClaim.Slot.TAKEOVER));
+    return idle.thenCompose(_ -> compareFrames(volume))
+        .thenCompose(_ -> compareClaim(volume, FrameClaim.Slot.TAKEOVER));
   }
 
   /** {@code foreignCount} counts the successive heartbeats that no peer can have written. */
@@ -191,7 +194,8 @@ final class MirrorCheck implements AutoCloseable {
 
   private static CompletableFuture<Void> compareFrame(
       MirrorVolume volume, MirrorCursor start, @Nullable MirrorFrame expected) {
-    return MirrorVolume.readUnlessPresent(volume.readFrame(start), () -> volume.readFrameCopy(start))
+    return MirrorVolume.readUnlessPresent(
+            volume.readFrame(start), () -> volume.readFrameCopy(start))
         .thenAccept(
             stored -> {
               if (stored.isPresent()

@@ -1,12 +1,10 @@
 package io.tidelog.controller.mirror;
 
-import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupStore;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import io.tidelog.controller.backup.CredentialCipher;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,8 +20,9 @@ public record MirrorContext(
     VolumeHost volumeHost,
     BackupStore backups,
     long capacityBytes,
- int maxVolumeCount, CredentialCipher cipher) {
-/** A volume's client token is this prefix and a number, which is unique in the generation. */
+    int maxVolumeCount,
+    CredentialCipher cipher) {
+  /** A volume's client token is this prefix and a number, which is unique in the generation. */
   static String getClientTokenPrefix(String clusterId, long generationNumber) {
     return "mirror-" + clusterId + "-" + generationNumber + "-";
   }

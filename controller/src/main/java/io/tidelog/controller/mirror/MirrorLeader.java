@@ -1,6 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.codec.FeatureLevel;
@@ -11,6 +10,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,7 +50,7 @@ public final class MirrorLeader implements AutoCloseable {
   private final Proposer proposer;
   private final Generations generations;
   private final BucketMonitor bucketMonitor;
-private final AddressCheck addressCheck;
+  private final AddressCheck addressCheck;
   private final VolumeStorageCheck storageCheck;
   private List<MirrorWriter> writers = List.of();
 
@@ -82,7 +82,7 @@ private final AddressCheck addressCheck;
     generations = new Generations(scope, context.backups());
     storageCheck = new VolumeStorageCheck(scope, context.volumeManager());
     addressCheck = new AddressCheck(scope, state, consensus);
-bucketMonitor = new BucketMonitor(scope, context.backups());
+    bucketMonitor = new BucketMonitor(scope, context.backups());
   }
 
   void startTerm() {
@@ -107,9 +107,11 @@ bucketMonitor = new BucketMonitor(scope, context.backups());
     return successor;
   }
 
-  void acceptAddresses() { addressCheck.skipCheck(); }
+  void acceptAddresses() {
+    addressCheck.skipCheck();
+  }
 
-void onFrameCommitted(MirrorFrame frame) {
+  void onFrameCommitted(MirrorFrame frame) {
     writers.forEach(writer -> writer.addFrame(frame));
     if (check != null) {
       check.onFrameCommitted(frame);
@@ -135,8 +137,8 @@ void onFrameCommitted(MirrorFrame frame) {
     }
     if (!pair.getMissingVolumeIds().isEmpty()) {
       storageCheck.listVolumesIfDue(state.getClusterId());
-// A restarted volume counts once the third is known to be missing.
-confirmEntries();
+      // A restarted volume counts once the third is known to be missing.
+      confirmEntries();
     }
     if (pair.isFenced()) {
       reportConflict(MirrorConflictException.reportFence());
@@ -144,8 +146,8 @@ confirmEntries();
       consensus.requestStepDown();
     } else if (rotation != null) {
       sendHeartbeats();
-addressCheck.recordAddresses(proposer);
-rotation.reconcilePairs();
+      addressCheck.recordAddresses(proposer);
+      rotation.reconcilePairs();
     }
   }
 
@@ -170,19 +172,19 @@ rotation.reconcilePairs();
           false,
           false,
           rotation == null ? "" : rotation.getSharedServiceId(),
-rotation == null ? "" : rotation.describeMissingRedundancy(), false);
+          rotation == null ? "" : rotation.describeMissingRedundancy(),
+          false);
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
-        !creatingPair
-            && !otherLeaderActive
-            && storageCheck.hasResult()
-            && pair.isIncomplete();
+        !creatingPair && !otherLeaderActive && storageCheck.hasResult() && pair.isIncomplete();
     String addressProblem = verified ? "" : addressCheck.getProblem();
-String problem;
+    String problem;
     if (otherLeaderActive) {
       problem = MirrorCheck.OTHER_LEADER_PROBLEM;
-    } else if (!addressProblem.isEmpty()) { problem = addressProblem; } else if (volumeMissing) {
+    } else if (!addressProblem.isEmpty()) {
+      problem = addressProblem;
+    } else if (volumeMissing) {
       problem =
           "The mirror's volumes %s do not exist. First check that the volume.* settings name this cluster's storage. If they do and the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
               .formatted(pair.getMissingVolumeIds());
@@ -195,7 +197,10 @@ String problem;
         problem,
         bucketMonitor.getProblem(),
         rotation == null,
-        volumeMissing && !storageCheck.isVerified(), "", "", !addressProblem.isEmpty());
+        volumeMissing && !storageCheck.isVerified(),
+        "",
+        "",
+        !addressProblem.isEmpty());
   }
 
   @Override
@@ -217,7 +222,8 @@ String problem;
             .verifyNoNewerState(state)
             .thenCompose(_ -> activateLevelOfVersion1State())
             .thenCompose(_ -> assignClusterId())
-            .thenCompose(_ -> new PairCreation(context, scope, state, number).createPair(0, Set.of()))
+            .thenCompose(
+                _ -> new PairCreation(context, scope, state, number).createPair(0, Set.of()))
             .thenCompose(
                 newPair -> proposer.submitAction(new LogEntry.StartGeneration(number, newPair))),
         () -> {
@@ -288,12 +294,14 @@ String problem;
     var newCheck = new MirrorCheck(scope, state, consensus, proposer, leaderTerm);
     check = newCheck;
     scope.onCompletion(
-        newCheck.checkVolumes(pair.getVolumes(), addressCheck), first::complete, first::completeExceptionally);
+        newCheck.checkVolumes(pair.getVolumes(), addressCheck),
+        first::complete,
+        first::completeExceptionally);
     awaitStep(first.thenRun(newCheck::close), this::startWriters);
   }
 
   private void startWriters() {
-    
+
     writers =
         pair.getVolumes().stream()
             .map(
@@ -314,7 +322,8 @@ String problem;
       return;
     }
     MirrorPair writtenPair = state.getAppliedCursor().pair();
-    long index = WriteQuorum.computeConfirmedIndex(writers.stream().map(MirrorWriter::getProgress).toList());
+    long index =
+        WriteQuorum.computeConfirmedIndex(writers.stream().map(MirrorWriter::getProgress).toList());
     if (index <= state.getAppliedIndex()) {
       return;
     }
@@ -338,7 +347,7 @@ String problem;
       var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
     }
     addressCheck.recordAddresses(proposer);
-bucketMonitor.monitorBucket(state.getClusterId());
+    bucketMonitor.monitorBucket(state.getClusterId());
     new MirrorAuditor(context.volumeManager(), scope, state).scheduleAudit();
     rotation = new MirrorRotation(context, scope, state, pair, proposer);
     notifyServingStarted(rotation);

@@ -4,17 +4,15 @@ import io.tidelog.cloud.volume.FailureDomains;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.FeatureLevel;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Assigns the mirror's volumes to {@link FailureDomains}. Two domains get two volumes, since the domain with two of three
- * volumes would be needed for every decision.
+ * Assigns the mirror's volumes to {@link FailureDomains}. Two domains get two volumes, since the
+ * domain with two of three volumes would be needed for every decision.
  */
 record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
   static MirrorPlacement of(MirrorContext context, MirroredState state) {
@@ -25,15 +23,19 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
             : MirrorPair.READ_QUORUM);
   }
 
-  /** Returns available services in distinct domains. Successive numbers use all services in turn. */
+  /**
+   * Returns available services in distinct domains. Successive numbers use all services in turn.
+   */
   List<String> selectServiceIds(long number, Set<String> avoidedServiceIds) {
     List<String> serviceIds = new ArrayList<>(getServiceIds());
     Collections.rotate(serviceIds, (int) -number);
     Map<String, Boolean> availability = manager.getAvailabilityByServiceId();
-    serviceIds.removeIf(id -> !availability.getOrDefault(id, true) || avoidedServiceIds.contains(id));
- return getDomains().selectServiceIds(serviceIds, maxVolumeCount); }
+    serviceIds.removeIf(
+        id -> !availability.getOrDefault(id, true) || avoidedServiceIds.contains(id));
+    return getDomains().selectServiceIds(serviceIds, maxVolumeCount);
+  }
 
-Set<String> getServiceIds() {
+  Set<String> getServiceIds() {
     return new TreeSet<>(manager.getZoneByServiceId().keySet());
   }
 
@@ -46,4 +48,7 @@ Set<String> getServiceIds() {
     return getDomains().countDomains(pair.volumeIds().stream().map(manager::getServiceId).toList());
   }
 
-  private FailureDomains getDomains() { return new FailureDomains(manager.getZoneByServiceId()); } }
+  private FailureDomains getDomains() {
+    return new FailureDomains(manager.getZoneByServiceId());
+  }
+}

@@ -1,16 +1,16 @@
 package io.tidelog.controller.mirror;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replays the mirror onto a state from the bucket, and follows each switch to the next pair. */
 final class MirrorReader {
@@ -35,15 +35,19 @@ final class MirrorReader {
     OUTDATED,
     /** The frames end before an entry that had taken effect. */
     DAMAGED,
-/** The frames end before the index that the leader has stored in the bucket. */
-REVERTED,
+    /** The frames end before the index that the leader has stored in the bucket. */
+    REVERTED,
     /** Another process of this host has a volume open, so the mirror cannot be read. */
     LOCKED,
     /** A controller still writes to the mirror. */
     IN_USE;
 
     boolean isIncomplete() {
-      return this == VOLUME_MISSING || this == STORAGE_UNVERIFIED || this == DAMAGED || this == REVERTED; }
+      return this == VOLUME_MISSING
+          || this == STORAGE_UNVERIFIED
+          || this == DAMAGED
+          || this == REVERTED;
+    }
 
     Outcome withLostDecisions() {
       return this == COMPLETE || this == OUTDATED ? REVERTED : this;
@@ -51,7 +55,7 @@ REVERTED,
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(MirrorReader.class);
-private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
+  private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_MS;
 
   private static final long MISSING_CHECK_INTERVAL_MS = 250;
 
@@ -61,25 +65,26 @@ private static final long OBSERVATION_MS = 3 * MirrorVolume.HEARTBEAT_INTERVAL_M
   private final MirrorContext context;
   private final MirroredState state;
   private final Mode mode;
-private final boolean trustsRestartedVolumes;
+  private final boolean trustsRestartedVolumes;
   private final TaskScope scope;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-  
-/** The missing volumes of each pair that has fewer than two left. */
-private final Set<String> missingVolumeIds = new HashSet<>();
 
-private final List<String> skippedMissingVolumeIds = new ArrayList<>();
+  /** The missing volumes of each pair that has fewer than two left. */
+  private final Set<String> missingVolumeIds = new HashSet<>();
+
+  private final List<String> skippedMissingVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
   private long lockedDurationMs;
 
-/** Whether the current pair is read without a volume that does not answer. */
-private boolean volumeSkipped;
+  /** Whether the current pair is read without a volume that does not answer. */
+  private boolean volumeSkipped;
 
-private boolean waitReported;
+  private boolean waitReported;
 
-  private MirrorReader(MirrorContext context, MirroredState state, Mode mode, boolean trustsRestartedVolumes) {
-this.trustsRestartedVolumes = trustsRestartedVolumes;
- this.context = context;
+  private MirrorReader(
+      MirrorContext context, MirroredState state, Mode mode, boolean trustsRestartedVolumes) {
+    this.trustsRestartedVolumes = trustsRestartedVolumes;
+    this.context = context;
     this.state = state;
     this.mode = mode;
     scope = new TaskScope(context.scheduler());
@@ -87,7 +92,8 @@ this.trustsRestartedVolumes = trustsRestartedVolumes;
 
   /** Applies every later frame to {@code state}. */
   static CompletableFuture<Outcome> replayMirror(
-      MirrorContext context, MirroredState state, Mode mode, boolean trustsRestartedVolumes) { if (state.getGeneration() == null) {
+      MirrorContext context, MirroredState state, Mode mode, boolean trustsRestartedVolumes) {
+    if (state.getGeneration() == null) {
       return CompletableFuture.completedFuture(Outcome.VOLUME_MISSING);
     }
     var reader = new MirrorReader(context, state, mode, trustsRestartedVolumes);
@@ -123,14 +129,18 @@ this.trustsRestartedVolumes = trustsRestartedVolumes;
         readNextFrame(), frame -> frame.ifPresentOrElse(this::applyFrame, this::finishReplay));
   }
 
-  /** A copy replaces a damaged frame. It may be a defeated leader's, so any frame has precedence. */
+  /**
+   * A copy replaces a damaged frame. It may be a defeated leader's, so any frame has precedence.
+   */
   private CompletableFuture<Optional<MirrorFrame>> readNextFrame() {
     MirrorCursor cursor = state.getAppliedCursor();
     return MirrorVolume.readUnlessPresent(
-        findFrame(volume -> volume.readFrame(cursor)), () -> findFrame(volume -> volume.readFrameCopy(cursor)));
+        findFrame(volume -> volume.readFrame(cursor)),
+        () -> findFrame(volume -> volume.readFrameCopy(cursor)));
   }
 
-  private CompletableFuture<Optional<MirrorFrame>> findFrame(Function<MirrorVolume, CompletableFuture<Optional<MirrorFrame>>> read) {
+  private CompletableFuture<Optional<MirrorFrame>> findFrame(
+      Function<MirrorVolume, CompletableFuture<Optional<MirrorFrame>>> read) {
     return readEachVolume(read)
         .thenApply(frames -> frames.stream().flatMap(Optional::stream).findFirst());
   }
@@ -141,8 +151,9 @@ this.trustsRestartedVolumes = trustsRestartedVolumes;
     if (state.getAppliedCursor().pair().equals(frame.start().pair())) {
       replayNextFrame();
     } else {
-// A former leader has nothing to confirm on this pair after its switch.
-openPair(); }
+      // A former leader has nothing to confirm on this pair after its switch.
+      openPair();
+    }
   }
 
   /** Continues without a missing volume, whose operations never complete. */
@@ -156,8 +167,8 @@ openPair(); }
       return;
     }
     if (volumeSkipped && volumes.stream().anyMatch(MirrorVolume::isMissing)) {
-openPair();
-} else if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
+      openPair();
+    } else if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
       for (MirrorVolume volume : volumes.stream().filter(MirrorVolume::isMissing).toList()) {
         skippedMissingVolumeIds.add(volume.getVolumeId());
         volume.close();

@@ -69,7 +69,7 @@ public final class MirrorRestore {
 
   private boolean acceptsCredentialLoss;
 
-/** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
+  /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
   public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
     this(context, requestedClusterId, false);
   }
@@ -151,7 +151,7 @@ public final class MirrorRestore {
       return "The mirror's volumes %s end before the last decision that the bucket names, so they may be a former copy. First check that the volume.* settings name this cluster's storage."
           .formatted(end.pair().volumeIds());
     }
-return attempt.outcome() == MirrorReader.Outcome.DAMAGED
+    return attempt.outcome() == MirrorReader.Outcome.DAMAGED
         ? "The mirror's volumes %s lack a confirmed entry at position=%d."
             .formatted(end.pair().volumeIds(), end.position())
         : "Fewer than two of the mirror's volumes %s exist. First check that the volume.* settings name this cluster's storage."
@@ -164,7 +164,9 @@ return attempt.outcome() == MirrorReader.Outcome.DAMAGED
             .filter(candidate -> !skippedGenerationNumbers.contains(candidate))
             .findFirst()
             .orElseThrow();
-    return new PairCreation(context, scope, state, number).createPair(0, Set.of()).thenCompose(
+    return new PairCreation(context, scope, state, number)
+        .createPair(0, Set.of())
+        .thenCompose(
             pair -> {
               var entry =
                   new LogEntry(
@@ -218,9 +220,19 @@ return attempt.outcome() == MirrorReader.Outcome.DAMAGED
               .formatted(source.key()));
     }
     // The index is read first, since running controllers advance it.
-    return scope.retryCall("list the bucket", Generations.BUCKET_TIMEOUT_MS, () -> context.backups().readLastIndex(state.getClusterId()))
-        .thenCompose(lastIndex -> MirrorReader.replayMirror(context, state, mode, skipsStorageCheck)
-            .thenApply(outcome -> state.getAppliedIndex() < lastIndex ? outcome.withLostDecisions() : outcome))
+    return scope
+        .retryCall(
+            "list the bucket",
+            Generations.BUCKET_TIMEOUT_MS,
+            () -> context.backups().readLastIndex(state.getClusterId()))
+        .thenCompose(
+            lastIndex ->
+                MirrorReader.replayMirror(context, state, mode, skipsStorageCheck)
+                    .thenApply(
+                        outcome ->
+                            state.getAppliedIndex() < lastIndex
+                                ? outcome.withLostDecisions()
+                                : outcome))
         .thenCompose(
             outcome -> {
               if (!outcome.isIncomplete()) {

@@ -17,13 +17,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a pair that is half full, has a failed volume or lacks an available failure domain, and deletes the retired volumes once a
- * stored backup names the current pair. Runs while the leader serves. Confined to the scheduler.
+ * Replaces a pair that is half full, has a failed volume or lacks an available failure domain, and
+ * deletes the retired volumes once a stored backup names the current pair. Runs while the leader
+ * serves. Confined to the scheduler.
  */
 final class MirrorRotation implements BackupSource {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorRotation.class);
   private static final int FAILED_HEARTBEAT_COUNT = 30;
-private static final long LISTING_INTERVAL_MS = 2_000;
+  private static final long LISTING_INTERVAL_MS = 2_000;
 
   private final MirrorContext context;
   private final TaskScope scope;
@@ -32,7 +33,7 @@ private static final long LISTING_INTERVAL_MS = 2_000;
   private final Proposer proposer;
   private long backupIndex;
   private boolean switching;
-private boolean listingDue = true;
+  private boolean listingDue = true;
 
   /** The retired volumes whose deletion has started. */
   private final Set<String> deletingVolumeIds = new HashSet<>();
@@ -56,7 +57,7 @@ private boolean listingDue = true;
 
   void reconcilePairs() {
     refreshAvailability();
-if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains())) {
+    if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains())) {
       switching = true;
       scope.onSuccess(switchPair(), _ -> switching = false);
     }
@@ -99,7 +100,9 @@ if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains()))
         || pair.getVolumes().stream()
             .anyMatch(
                 volume ->
-                    volume.isMissing() || volume.hasRestarted() || volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT);
+                    volume.isMissing()
+                        || volume.hasRestarted()
+                        || volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT);
   }
 
   private CompletableFuture<Void> switchPair() {
@@ -115,10 +118,12 @@ if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains()))
             .collect(Collectors.toSet());
     return new PairCreation(context, scope, state, requireNonNull(state.getGeneration()).number())
         .createPair(cursor.pair().number() + 1, avoidedServiceIds)
-        .thenCompose(next ->
-    // Otherwise the next attempt uses the same tokens, and so the same volumes.
-    isSwitchDue() || getPlacement().countDomains(next) > countCurrentDomains()
-     ? proposer.submitAction(new LogEntry.SwitchMirror(next)) : CompletableFuture.completedFuture(null));
+        .thenCompose(
+            next ->
+                // Otherwise the next attempt uses the same tokens, and so the same volumes.
+                isSwitchDue() || getPlacement().countDomains(next) > countCurrentDomains()
+                    ? proposer.submitAction(new LogEntry.SwitchMirror(next))
+                    : CompletableFuture.completedFuture(null));
   }
 
   /** See {@link MirrorStatus#redundancyProblem}. */

@@ -10,7 +10,8 @@ package io.tidelog.controller.mirror;
  * @param starting whether this controller is the leader and does not serve yet
  * @param storageUnverified whether the storage that lacks a volume lists no other of this cluster
  * @param sharedServiceId the one of several volume services that has both volumes, or empty
- * @param redundancyProblem why the failure of one more volume service would stop decisions or a lossless restore, or empty
+ * @param redundancyProblem why the failure of one more volume service would stop decisions or a
+ *     lossless restore, or empty
  * @param addressesUnconfirmed whether this leader waits because its directory may be a copy
  */
 public record MirrorStatus(
@@ -20,7 +21,9 @@ public record MirrorStatus(
     String bucketProblem,
     boolean starting,
     boolean storageUnverified,
-    String sharedServiceId, String redundancyProblem, boolean addressesUnconfirmed) {
+    String sharedServiceId,
+    String redundancyProblem,
+    boolean addressesUnconfirmed) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {

@@ -1,6 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// One volume of the mirror, which this class attaches and opens on demand. Every operation is
@@ -64,7 +64,7 @@ final class MirrorVolume implements AutoCloseable {
   private boolean locked;
   private int pendingOpenCount;
   private boolean fenced;
- private boolean restarted;
+  private boolean restarted;
   private boolean heartbeatInFlight;
   private CompletableFuture<Void> leaderHeartbeat = CompletableFuture.completedFuture(null);
   private boolean everAnswered;
@@ -91,7 +91,8 @@ final class MirrorVolume implements AutoCloseable {
     CompletableFuture<Void> probe =
         opened.thenCompose(
             volume ->
-                volume.readBlocks(HEARTBEAT_POSITION, block.length)
+                volume
+                    .readBlocks(HEARTBEAT_POSITION, block.length)
                     .thenAccept(ByteBuf::release)
                     .thenCompose(
                         _ ->
@@ -187,7 +188,8 @@ final class MirrorVolume implements AutoCloseable {
     scope.onSuccess(
         readFence()
             .thenCompose(
-                found -> found ? CompletableFuture.completedFuture(null) : writeHeartbeat()).thenCompose(_ -> checkForRestart()),
+                found -> found ? CompletableFuture.completedFuture(null) : writeHeartbeat())
+            .thenCompose(_ -> checkForRestart()),
         _ -> {
           heartbeatInFlight = false;
           missedHeartbeatCount = 0;
@@ -221,13 +223,15 @@ final class MirrorVolume implements AutoCloseable {
     }
     CompletableFuture<Boolean> frame = hasDataBefore(cursor.position());
     return pair.isRedundant()
-        ? frame.thenCombine(hasDataBefore(pair.getFrameLimit() + cursor.position()), Boolean::logicalOr)
+        ? frame.thenCombine(
+            hasDataBefore(pair.getFrameLimit() + cursor.position()), Boolean::logicalOr)
         : frame;
   }
 
   private CompletableFuture<Boolean> hasDataBefore(long position) {
     int sizeBytes = BlockVolume.BLOCK_SIZE_BYTES;
-    return readBytes(position - sizeBytes, sizeBytes).thenApply(block -> !Arrays.equals(block, new byte[sizeBytes]));
+    return readBytes(position - sizeBytes, sizeBytes)
+        .thenApply(block -> !Arrays.equals(block, new byte[sizeBytes]));
   }
 
   CompletableFuture<Long> readLeaderHeartbeat() {
@@ -303,11 +307,14 @@ final class MirrorVolume implements AutoCloseable {
     return firstRead.thenCompose(frame -> frame.isPresent() ? firstRead : nextRead.get());
   }
 
-  private CompletableFuture<Optional<MirrorFrame>> readFrameOnce(MirrorCursor start, long position) {
-    return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES).thenCompose(
+  private CompletableFuture<Optional<MirrorFrame>> readFrameOnce(
+      MirrorCursor start, long position) {
+    return readBytes(position, BlockVolume.BLOCK_SIZE_BYTES)
+        .thenCompose(
             block -> {
               int sizeBytes = MirrorFrame.decodeSizeBytes(start, block);
-              return sizeBytes > block.length && position + sizeBytes <= pair.capacityBytes() ? readBytes(position, sizeBytes)
+              return sizeBytes > block.length && position + sizeBytes <= pair.capacityBytes()
+                  ? readBytes(position, sizeBytes)
                   : CompletableFuture.completedFuture(block);
             })
         .thenApply(bytes -> MirrorFrame.decodeFrame(start, bytes));

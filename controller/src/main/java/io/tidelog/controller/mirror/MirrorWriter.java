@@ -1,15 +1,15 @@
 package io.tidelog.controller.mirror;
 
-import java.util.List;
 import io.tidelog.common.Completions;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
-import java.util.function.LongConsumer;
+import java.util.List;
 
 /**
  * Writes committed frames to one volume, with one write in flight, and confirms them once a later
  * read finds no fence. A {@link FrameClaim} precedes each write. The leader runs one writer for
- * each volume of the pair, and {@link WriteQuorum} combines their confirmations. Confined to the scheduler.
+ * each volume of the pair, and {@link WriteQuorum} combines their confirmations. Confined to the
+ * scheduler.
  */
 final class MirrorWriter {
   private static final int MAX_BATCH_SIZE_BYTES = 8 << 20;
@@ -22,8 +22,8 @@ final class MirrorWriter {
   private final Runnable onTakeover;
   private final ArrayDeque<MirrorFrame> queuedFrames = new ArrayDeque<>();
   private long queuedBytes;
-private long confirmedIndex;
-private long trustedIndex;
+  private long confirmedIndex;
+  private long trustedIndex;
   private boolean writeInFlight;
   private boolean takeoverCheckInFlight;
 
@@ -50,8 +50,7 @@ private long trustedIndex;
 
   /** Bounds the queue of a stalled volume, which then lacks frames that the others have. */
   void trimQueue(long appliedIndex) {
-    while (queuedBytes > MAX_BATCH_SIZE_BYTES
-        && queuedFrames.getFirst().index() <= appliedIndex) {
+    while (queuedBytes > MAX_BATCH_SIZE_BYTES && queuedFrames.getFirst().index() <= appliedIndex) {
       queuedBytes -= queuedFrames.removeFirst().getSizeBytes();
     }
   }
@@ -93,10 +92,13 @@ private long trustedIndex;
     queuedBytes -= batch.size();
     writeInFlight = true;
     byte[] frames = batch.toByteArray();
-Runnable write = () -> writeBatch(position, frames, lastIndex);
+    Runnable write = () -> writeBatch(position, frames, lastIndex);
     if (state.hasSpaceForClaims()) {
       scope.onSuccess(
-          Completions.awaitAll(List.of(volume.writeClaim(FrameClaim.Slot.WRITE, FrameClaim.of(frame, state)), volume.writeFrameCopies(position, frames))),
+          Completions.awaitAll(
+              List.of(
+                  volume.writeClaim(FrameClaim.Slot.WRITE, FrameClaim.of(frame, state)),
+                  volume.writeFrameCopies(position, frames))),
           _ -> runUnlessTakenOver(write));
     } else {
       write.run();
@@ -108,12 +110,13 @@ Runnable write = () -> writeBatch(position, frames, lastIndex);
         volume.writeBytes(position, batch).thenCompose(_ -> volume.readFence()),
         fenced -> {
           if (!fenced) {
-            scope.onSuccess(volume.checkForRestart(), restarted -> confirmBatch(lastIndex, restarted));
+            scope.onSuccess(
+                volume.checkForRestart(), restarted -> confirmBatch(lastIndex, restarted));
           }
         });
   }
 
-private void confirmBatch(long lastIndex, boolean restarted) {
+  private void confirmBatch(long lastIndex, boolean restarted) {
     confirmedIndex = lastIndex;
     if (!restarted) {
       trustedIndex = lastIndex;

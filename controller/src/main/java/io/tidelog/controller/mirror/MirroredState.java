@@ -1,7 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import java.util.Map;
-import io.tidelog.controller.backup.CredentialCipher;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -9,6 +7,7 @@ import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.common.codec.Version1Migration;
+import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -74,9 +74,10 @@ final class MirroredState {
   private static final RecordCodec<SnapshotHeader> HEADER_CODEC =
       RecordCodec.of(SnapshotHeader.class);
 
-  private static final RecordCodec<Credentials> CREDENTIALS_CODEC = RecordCodec.of(Credentials.class);
+  private static final RecordCodec<Credentials> CREDENTIALS_CODEC =
+      RecordCodec.of(Credentials.class);
 
-private final CommandApplier applier = new CommandApplier(ClusterState::applyCommand);
+  private final CommandApplier applier = new CommandApplier(ClusterState::applyCommand);
   private final Consumer<AppliedEntry> onEntryApplied;
   private final ArrayDeque<UnconfirmedEntry> unconfirmedEntries = new ArrayDeque<>();
   private final List<String> retiredVolumeIds = new ArrayList<>();
@@ -224,14 +225,19 @@ private final CommandApplier applier = new CommandApplier(ClusterState::applyCom
   byte[] encodeSnapshot() {
     return encodeState(
         unconfirmedEntries.stream()
-            .map(entry -> new StoredEntry(entry.frame().index(), entry.frame().entry())).toList(), null, applier.takeSnapshot());
+            .map(entry -> new StoredEntry(entry.frame().index(), entry.frame().entry()))
+            .toList(),
+        null,
+        applier.takeSnapshot());
   }
 
   /** Returns the snapshot for the bucket, which has only what has taken effect. */
   byte[] encodeBackup(CredentialCipher cipher) {
     ClusterState cluster = getClusterState();
     Map<String, byte[]> credentials = cluster.getCredentialEntries();
-    if (credentials.isEmpty() || !cipher.hasSecret() || cluster.getFeatureLevel() < FeatureLevel.PROTECTED_BACKUPS) {
+    if (credentials.isEmpty()
+        || !cipher.hasSecret()
+        || cluster.getFeatureLevel() < FeatureLevel.PROTECTED_BACKUPS) {
       return encodeState(List.of(), null, applier.takeSnapshot());
     }
     return encodeState(
@@ -247,7 +253,8 @@ private final CommandApplier applier = new CommandApplier(ClusterState::applyCom
     }
     Optional<byte[]> plaintext = cipher.decryptBytes(encryptedCredentials);
     encryptedCredentials = null;
-    plaintext.ifPresent(bytes -> applier.addEntries(CREDENTIALS_CODEC.decodeValue(bytes).entries()));
+    plaintext.ifPresent(
+        bytes -> applier.addEntries(CREDENTIALS_CODEC.decodeValue(bytes).entries()));
     return plaintext.isPresent();
   }
 
@@ -262,8 +269,8 @@ private final CommandApplier applier = new CommandApplier(ClusterState::applyCom
     generation = header.generation();
     cursor = header.cursor();
     pairStartIndex = header.pairStartIndex();
-addresses = header.addresses();
-encryptedCredentials = header.credentials();
+    addresses = header.addresses();
+    encryptedCredentials = header.credentials();
     retiredVolumeIds.clear();
     retiredVolumeIds.addAll(header.retiredVolumeIds());
     unconfirmedEntries.clear();
@@ -272,11 +279,21 @@ encryptedCredentials = header.credentials();
     }
   }
 
-  private byte[] encodeState(List<StoredEntry> entries, CredentialCipher.@Nullable Ciphertext credentials, byte[] clusterSnapshot) {
+  private byte[] encodeState(
+      List<StoredEntry> entries,
+      CredentialCipher.@Nullable Ciphertext credentials,
+      byte[] clusterSnapshot) {
     byte[] header =
         HEADER_CODEC.encodeValue(
             new SnapshotHeader(
-                appliedIndex, generation, cursor, pairStartIndex, retiredVolumeIds, entries, addresses, credentials));
+                appliedIndex,
+                generation,
+                cursor,
+                pairStartIndex,
+                retiredVolumeIds,
+                entries,
+                addresses,
+                credentials));
     return ByteBuffer.allocate(2 * Integer.BYTES + header.length + clusterSnapshot.length)
         .putInt(SNAPSHOT_MAGIC)
         .putInt(header.length)
@@ -299,14 +316,14 @@ encryptedCredentials = header.credentials();
           applier.createCluster(clusterId, featureLevel);
       case LogEntry.StartGeneration(long number, MirrorPair pair) -> {
         generation = new Generation(number, entry.proposalId(), index);
-addresses = null;
+        addresses = null;
         replacePair(pair);
       }
       case LogEntry.SwitchMirror(MirrorPair pair) -> replacePair(pair);
       case LogEntry.RemoveRetiredVolumes(List<String> volumeIds) ->
           retiredVolumeIds.removeAll(volumeIds);
       case LogEntry.RecordAddresses recorded -> addresses = recorded;
-case LogEntry.PublishConfirmedIndex() -> {}
+      case LogEntry.PublishConfirmedIndex() -> {}
     }
     onEntryApplied.accept(new AppliedEntry(entry, result));
   }

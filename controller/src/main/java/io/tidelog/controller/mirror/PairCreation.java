@@ -1,9 +1,9 @@
 package io.tidelog.controller.mirror;
 
-import java.util.HashSet;
-import java.util.Collections;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumePlacement;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +12,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Provides the volumes of one new pair. A creation, an attachment or I/O may fail permanently, so
- * after each timeout another volume races the earlier ones, and the first ones are used. {@link MirrorAuditor} deletes the others. If the third failure domain provides no volume, two suffice. Confined to the scheduler.
+ * after each timeout another volume races the earlier ones, and the first ones are used. {@link
+ * MirrorAuditor} deletes the others. If the third failure domain provides no volume, two suffice.
+ * Confined to the scheduler.
  */
 final class PairCreation {
   /** Allows one repetition of a call that hangs. Doubles with each further volume. */
@@ -20,7 +22,7 @@ final class PairCreation {
 
   private static final long THIRD_DOMAIN_TIMEOUT_MS = 10_000;
 
-private final MirrorContext context;
+  private final MirrorContext context;
   private final TaskScope scope;
   private final String tokenPrefix;
   private final MirrorPlacement placement;
@@ -40,11 +42,13 @@ private final MirrorContext context;
   /** The racing volumes ignore {@code avoidedServiceIds}, since the other services may fail too. */
   CompletableFuture<MirrorPair> createPair(long minPairNumber, Set<String> avoidedServiceIds) {
     if (placement.getTargetDomainCount() == 1) {
-      startVolumes(minPairNumber, Collections.nCopies(placement.maxVolumeCount(), avoidServices(Set.of())));
+      startVolumes(
+          minPairNumber, Collections.nCopies(placement.maxVolumeCount(), avoidServices(Set.of())));
     } else {
       // The listing tells the manager which services are unavailable.
       scope.onSuccess(
-          scope.retryCall("list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes),
+          scope.retryCall(
+              "list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes),
           _ -> startVolumes(minPairNumber, selectPlacements(minPairNumber, avoidedServiceIds)));
     }
     return result;
@@ -90,7 +94,7 @@ private final MirrorContext context;
         () -> {
           if (!result.isDone()) {
             startVolume(avoidServices(Set.of()));
-acceptTwoVolumes();
+            acceptTwoVolumes();
             scheduleRace(2 * timeoutMs);
           }
         });
@@ -107,9 +111,8 @@ acceptTwoVolumes();
   }
 
   /** Like {@link #attachVolume}, stops its retries once the pair is complete. */
-  private CompletableFuture<String> createVolume(
-      String clientToken, VolumePlacement target) {
-return scope.retryCall(
+  private CompletableFuture<String> createVolume(String clientToken, VolumePlacement target) {
+    return scope.retryCall(
         "create a mirror volume",
         TaskScope.CLOUD_TIMEOUT_MS,
         () ->
@@ -163,7 +166,7 @@ return scope.retryCall(
   /** The pair's number covers every token that was used, so the next pair shares none of them. */
   private void completeIfReady() {
     if (volumeIdByTokenNumber.size() == volumeCount) {
-result.complete(
+      result.complete(
           new MirrorPair(
               (nextTokenNumber - 1) / MirrorPair.TOKENS_PER_NUMBER,
               List.copyOf(volumeIdByTokenNumber.values()),

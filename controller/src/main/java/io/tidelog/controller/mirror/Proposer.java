@@ -121,7 +121,7 @@ final class Proposer implements AutoCloseable {
   /** Pending frames must fit in the next pair, and leave one block of this one for the switch. */
   private long getPendingLimitBytes() {
     // Half of the space for frames, which is half of a volume that also has their copies.
-long limitBytes = Math.min(MAX_PENDING_BYTES, context.capacityBytes() / 4);
+    long limitBytes = Math.min(MAX_PENDING_BYTES, context.capacityBytes() / 4);
     if (state.getGeneration() == null) {
       return limitBytes;
     }

@@ -50,7 +50,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
 
   private static final long OWN_ADDRESS_TIMEOUT_MS = 5_000;
 
-/** Covers three elections, each of which starts after at most 1.5 election timeouts. */
+  /** Covers three elections, each of which starts after at most 1.5 election timeouts. */
   private static final long FAILOVER_ELECTION_TIMEOUT_COUNT = 5;
 
   private final ReplicatedState state;
@@ -116,8 +116,10 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
               .formatted(dataDirectory, e.getMessage(), repair));
     }
     new RaftEndpoints(division, barrier, monitor, storageSync, peerExecutor).addHandlers(rpcServer);
-    rpcServer.addHandler(RaftProtocol.CONFIRM_PROCESS_ID, processId -> CompletableFuture.completedFuture(processId.equals(clientId.toString())));
-monitor.startMonitoring(division, stateMachine);
+    rpcServer.addHandler(
+        RaftProtocol.CONFIRM_PROCESS_ID,
+        processId -> CompletableFuture.completedFuture(processId.equals(clientId.toString())));
+    monitor.startMonitoring(division, stateMachine);
   }
 
   private static ExecutorService createExecutor(String name) {
@@ -263,8 +265,17 @@ monitor.startMonitoring(division, stateMachine);
     // With peers, the election has shown that no other quorum has these addresses.
     return peers.getRemoteIds().isEmpty()
         ? peers
-            .callPeer(peers.localId(), RaftProtocol.CONFIRM_PROCESS_ID, clientId.toString(), OWN_ADDRESS_TIMEOUT_MS)
-            .thenCompose(same -> same ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(new IOException("another controller answers there")))
+            .callPeer(
+                peers.localId(),
+                RaftProtocol.CONFIRM_PROCESS_ID,
+                clientId.toString(),
+                OWN_ADDRESS_TIMEOUT_MS)
+            .thenCompose(
+                same ->
+                    same
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(
+                            new IOException("another controller answers there")))
         : CompletableFuture.completedFuture(null);
   }
 

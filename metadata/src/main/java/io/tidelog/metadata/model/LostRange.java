@@ -37,7 +37,8 @@ public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
    * read a sealed tail to its end, and Fetch refuses the positions inside it.
    */
   public long getEpochEndOffset() {
-    return wasOpen() ? startOffset : endOffset; }
+    return wasOpen() ? startOffset : endOffset;
+  }
 
   /** Returns whether the end of the lost tail was unknown. */
   public boolean wasOpen() {

@@ -1,13 +1,12 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.model.EntrySizes;
-import java.util.HashMap;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -23,6 +22,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * thread-safe. A malformed or stale command is refused with a status and changes nothing.
  */
 public final class ClusterState {
-
 
   private Tables tables = new Tables();
 
@@ -185,7 +184,8 @@ public final class ClusterState {
   }
 
   public byte[] encodeSnapshotWithoutCredentials() {
-    return Snapshots.encodeTables(tables, tables.topics.selectEntries(key -> !isCredentialKey(key)));
+    return Snapshots.encodeTables(
+        tables, tables.topics.selectEntries(key -> !isCredentialKey(key)));
   }
 
   /** Adds the entries that the loaded snapshot has omitted. */

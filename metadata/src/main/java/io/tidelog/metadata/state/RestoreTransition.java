@@ -1,8 +1,8 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.model.LostRange;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.List;
@@ -33,7 +33,10 @@ final class RestoreTransition {
     // The lost decisions may have added partitions to any topic but an internal one.
     for (Topic topic : List.copyOf(tables.topics.getTopics())) {
       if (!topic.isInternal()) {
-        tables.topics.putTopic(topic.withFirstOffset(topic.firstOffset() + (long) LostRange.RESTORE_RANGE_COUNT * Wal.LOST_OFFSET_COUNT));
+        tables.topics.putTopic(
+            topic.withFirstOffset(
+                topic.firstOffset()
+                    + (long) LostRange.RESTORE_RANGE_COUNT * Wal.LOST_OFFSET_COUNT));
       }
     }
     tables.partitions.skipLeaderEpochs(SKIPPED_LEADER_EPOCH_COUNT);

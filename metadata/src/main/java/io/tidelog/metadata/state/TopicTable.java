@@ -1,6 +1,5 @@
 package io.tidelog.metadata.state;
 
-import java.util.function.Predicate;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.AclEntries;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +165,8 @@ final class TopicTable {
   Snapshot createSnapshot(Map<String, byte[]> storedEntries) {
     return new Snapshot(
         lastTopicNumber,
-        List.copyOf(getTopics()), storedEntries,
+        List.copyOf(getTopics()),
+        storedEntries,
         new TreeMap<>(firstLeaderEpochsByNameHash),
         new TreeSet<>(nameHashesWithoutEpochZero));
   }

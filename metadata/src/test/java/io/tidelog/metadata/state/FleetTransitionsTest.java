@@ -3,7 +3,6 @@ package io.tidelog.metadata.state;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Partition;
@@ -191,7 +190,6 @@ class FleetTransitionsTest {
 
   /** The supervisor assigns the recoverer after a failed backup too. */
   @Test
-  
   void aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas() throws IOException {
     byte[] backup = fixture.state.encodeSnapshot();
     fixture.fenceBroker(0);
