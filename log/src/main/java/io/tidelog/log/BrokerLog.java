@@ -291,6 +291,11 @@ public final class BrokerLog implements Log {
   }
 
   @Override
+  public long getSubmissionTimeNs(long commitSequence, long defaultNs) {
+    return commitTracker.getSubmissionTimeNs(commitSequence, defaultNs);
+  }
+
+  @Override
   public CommitStatus getCommitStatus(long commitSequence) {
     return commitTracker.getStatus(commitSequence);
   }

@@ -38,6 +38,11 @@ final class CommitTracker {
 
   private long lastCommitSequence;
 
+  /** A ring, indexed by commit sequence, that ends at submittedCommitSequence. */
+  private final long[] submissionTimesNs = new long[256];
+
+  private long submittedCommitSequence;
+
   /** Maps the commit sequences of one WAL, which start at 1, to those of the log. */
   final class WalCommits {
     private long confirmedWalSequence;
@@ -65,6 +70,14 @@ final class CommitTracker {
       return ++lastCommitSequence;
     }
 
+    /** Notes that the WAL has submitted its open commit. */
+    void recordSubmission(long nowNs) {
+      while (submittedCommitSequence < lastCommitSequence) {
+        submissionTimesNs[Math.floorMod(++submittedCommitSequence, submissionTimesNs.length)] =
+            nowNs;
+      }
+    }
+
     void confirmCommits(long lastWalSequence) {
       confirmedWalSequence = lastWalSequence;
       resolveCommits();
@@ -86,6 +99,14 @@ final class CommitTracker {
     return range != null && commitSequence <= range.getValue()
         ? Log.CommitStatus.FAILED
         : Log.CommitStatus.CONFIRMED;
+  }
+
+  /** See {@link Log#getSubmissionTimeNs}. */
+  long getSubmissionTimeNs(long commitSequence, long defaultNs) {
+    long laterCommitCount = submittedCommitSequence - commitSequence;
+    return laterCommitCount >= 0 && laterCommitCount < submissionTimesNs.length
+        ? submissionTimesNs[Math.floorMod(commitSequence, submissionTimesNs.length)]
+        : defaultNs;
   }
 
   /** Passes whether the commit was confirmed, at once if it is resolved. */

@@ -210,6 +210,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   @Override
   public CommitContents onCommitSubmitted() {
     context.countEvent(LogEvent.GROUP_COMMIT);
+    walCommits.recordSubmission(context.scheduler.getTimeNs());
     OwnedPartition[] partitions = appendedPartitions.toArray(new OwnedPartition[0]);
     appendedPartitions.clear();
     var endOffsets = new long[partitions.length];

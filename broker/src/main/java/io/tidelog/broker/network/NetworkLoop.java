@@ -29,6 +29,7 @@ public final class NetworkLoop {
   private final int index;
   private final EventLoop eventLoop;
   private final Scheduler scheduler;
+  private final PollTimes pollTimes;
   private final SharedBuffers sharedBuffers = new SharedBuffers();
   private final Set<Connection> connections = new LinkedHashSet<>();
   private volatile int connectionCount;
@@ -38,6 +39,11 @@ public final class NetworkLoop {
 
   /** {@code scheduler} must run its tasks on {@code eventLoop}. */
   public NetworkLoop(int index, EventLoop eventLoop, Scheduler scheduler) {
+    this(index, eventLoop, scheduler, new PollTimes());
+  }
+
+  NetworkLoop(int index, EventLoop eventLoop, Scheduler scheduler, PollTimes pollTimes) {
+    this.pollTimes = pollTimes;
     this.index = index;
     this.eventLoop = eventLoop;
     this.scheduler = scheduler;
@@ -51,6 +57,11 @@ public final class NetworkLoop {
   /** Thread-safe. */
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /** Returns the estimated time since the arrival of a request that the last poll found. */
+  public long estimateReadDelayNs(long nowNs) {
+    return pollTimes.estimateReadDelayNs(nowNs);
   }
 
   /** Thread-safe. */

@@ -14,7 +14,10 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -31,18 +34,28 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
   private final LoopBalancer balancer;
 
   public NetworkLoops(Settings settings, Pacer pacer) {
+    this(settings, pacer, new HashMap<>());
+  }
+
+  private NetworkLoops(
+      Settings settings, Pacer pacer, Map<EventExecutor, PollTimes> pollTimesByLoop) {
     super(
         Math.min(
                 settings.getValue(ListenerSettings.NETWORK_THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors()))
             + 1,
         new DefaultThreadFactory("network", true),
-        PacedIoHandler.createFactory(pacer));
+        PacedIoHandler.createFactory(pacer, pollTimesByLoop));
     threadIds = new AtomicLongArray(executorCount());
     for (EventExecutor executor : this) {
       var eventLoop = (EventLoop) executor;
       int index = loops.size();
-      loops.add(new NetworkLoop(index, eventLoop, new EventLoopScheduler(eventLoop, new Object())));
+      loops.add(
+          new NetworkLoop(
+              index,
+              eventLoop,
+              new EventLoopScheduler(eventLoop, new Object()),
+              Objects.requireNonNull(pollTimesByLoop.get(executor))));
       ((SingleThreadEventExecutor) executor)
           .addShutdownHook(loops.getLast().getSharedBuffers()::releaseBuffers);
       eventLoop.execute(() -> threadIds.set(index, Thread.currentThread().threadId()));

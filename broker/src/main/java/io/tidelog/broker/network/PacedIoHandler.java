@@ -11,6 +11,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -54,6 +55,7 @@ final class PacedIoHandler implements IoHandler {
 
   private final EventExecutor eventLoop;
   private final Pacer pacer;
+  private final PollTimes pollTimes = new PollTimes();
   private final IoHandler allChannels;
   private final IoHandler unpacedChannels;
   private final List<Connection> readableConnections = new ArrayList<>();
@@ -73,8 +75,14 @@ final class PacedIoHandler implements IoHandler {
     unpacedChannels = EpollIoHandler.newFactory().newHandler(eventLoop);
   }
 
-  static IoHandlerFactory createFactory(Pacer pacer) {
-    return eventLoop -> new PacedIoHandler((EventExecutor) eventLoop, pacer);
+  /** The factory adds an entry to {@code pollTimesByLoop} for each handler. */
+  static IoHandlerFactory createFactory(
+      Pacer pacer, Map<EventExecutor, PollTimes> pollTimesByLoop) {
+    return eventLoop -> {
+      var handler = new PacedIoHandler((EventExecutor) eventLoop, pacer);
+      pollTimesByLoop.put(handler.eventLoop, handler.pollTimes);
+      return handler;
+    };
   }
 
   @Override
@@ -83,8 +91,11 @@ final class PacedIoHandler implements IoHandler {
     long pollTimeNs = pacer.getNextPollTimeNs(lastPollNs, nowNs);
     if (pollTimeNs - nowNs <= 0) {
       lastPollNs = nowNs;
+      pollTimes.recordPollStart(nowNs);
       int eventCount = allChannels.run(context);
-      readConnections();
+      long pollEndNs = System.nanoTime();
+      pollTimes.recordPollEnd(pollEndNs);
+      readConnections(pollEndNs + LARGE_REQUESTS_TIME_NS);
       return eventCount;
     }
     if (timerExpiryNs != pollTimeNs) {
@@ -129,7 +140,7 @@ final class PacedIoHandler implements IoHandler {
     unpacedChannels.destroy();
   }
 
-  private void readConnections() {
+  private void readConnections(long largeRequestsEndNs) {
     int sum = 0;
     for (int index = 0; index < readableConnections.size(); index++) {
       sum += readableConnections.get(index).prefetchState();
@@ -137,7 +148,6 @@ final class PacedIoHandler implements IoHandler {
     prefetchResult += sum;
     // A socket that is skipped stays readable. The rotation gives each its turn.
     Collections.rotate(readableConnections, passCount++);
-    long largeRequestsEndNs = System.nanoTime() + LARGE_REQUESTS_TIME_NS;
     for (Connection connection : readableConnections) {
       if (!connection.isReceivingLargeRequest() || System.nanoTime() - largeRequestsEndNs < 0) {
         connection.readSocket();

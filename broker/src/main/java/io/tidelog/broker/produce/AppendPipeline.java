@@ -6,6 +6,7 @@ import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.broker.partition.ProduceStage;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.LeaderPartition;
@@ -129,11 +130,16 @@ final class AppendPipeline implements Log.Listener {
 
   private boolean tryAppend(ProduceOperation operation, long nowNs) {
     ProduceProcessor processor = operation.getProcessor();
+    long appendStartNs = operation.isSampled() ? scheduler.getTimeNs() : nowNs;
     // The client of a closed connection retries on another, which this request must not follow.
     if (nowNs - operation.deadlineNs >= 0 || (processor.blocked && operation.cancelled)) {
       appender.expireRequest(operation);
     } else if (nowNs - operation.earliestAppendNs < 0 || !appendSlices(operation, nowNs)) {
       return false;
+    }
+    if (operation.isSampled()) {
+      operation.endStageAt(ProduceStage.LOG_WAIT, appendStartNs);
+      operation.endStageAt(ProduceStage.APPEND, scheduler.getTimeNs());
     }
     operation.releaseBytes();
     releasedBytes += operation.getChargedBytes() - operation.duplicateBytes;
@@ -185,6 +191,11 @@ final class AppendPipeline implements Log.Listener {
       needsStoredBatches |= entry.needsStoredBatch();
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);
+    if (operation.isSampled()) {
+      operation.endStageAt(
+          ProduceStage.COMMIT_WAIT, log.getSubmissionTimeNs(operation.lastCommitSequence, nowNs));
+      operation.endStageAt(ProduceStage.VOLUME, nowNs);
+    }
     if (needsStoredBatches && request.acks != 0) {
       ProduceProcessor processor = operation.getProcessor();
       appendTimes.resolveAppendTimes(

@@ -24,6 +24,9 @@ final class ProduceLoop {
   /** The time that one pass may spend on decompression. Workers do the rest. */
   private static final long MAX_DECOMPRESSION_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** A prime, so that the samples rotate over connections that send in a fixed order. */
+  private static final int REQUESTS_PER_SAMPLE = 31;
+
   final Scheduler scheduler;
   final RequestValidator validator;
   final LeaderHints hints;
@@ -34,6 +37,7 @@ final class ProduceLoop {
   private long validatedBytes;
   private boolean passEndScheduled;
   private long decompressionNs;
+  private int requestsUntilSample;
 
   /** Confined to the log's thread. */
   private List<ProduceOperation> resolvedOperations = new ArrayList<>();
@@ -60,6 +64,15 @@ final class ProduceLoop {
         && operationPool.size() < MAX_POOLED_OPERATIONS) {
       operationPool.push(operation);
     }
+  }
+
+  /** Counts a request, and returns whether its stages are to be timed. */
+  boolean sampleRequest() {
+    if (--requestsUntilSample > 0) {
+      return false;
+    }
+    requestsUntilSample = REQUESTS_PER_SAMPLE;
+    return true;
   }
 
   boolean canDecompress() {

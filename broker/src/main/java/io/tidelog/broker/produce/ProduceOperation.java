@@ -7,8 +7,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
+import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.partition.ProduceStage;
 import io.tidelog.broker.protocol.WireReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +60,8 @@ final class ProduceOperation implements PendingResponse {
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int startIndex;
   private int sizeBytes;
+  private boolean sampled;
+  private long stageStartNs;
 
   ProduceOperation(ProduceLoop loop, ProduceProcessor processor) {
     this.loop = loop;
@@ -97,6 +101,36 @@ final class ProduceOperation implements PendingResponse {
     validation =
         processor.service.validateOnWorker(connection, this, buffer.slice(startIndex, sizeBytes));
     var _ = validation.whenComplete((_, _) -> connection.wakeUp());
+  }
+
+  /** Precedes parsing. Decides whether this request is in the sample of the stage histograms. */
+  void startStages(NetworkLoop networkLoop) {
+    sampled = loop.sampleRequest();
+    if (sampled) {
+      long nowNs = loop.scheduler.getTimeNs();
+      stageStartNs = nowNs - networkLoop.estimateReadDelayNs(nowNs);
+      endStageAt(ProduceStage.READ, nowNs);
+    }
+  }
+
+  boolean isSampled() {
+    return sampled;
+  }
+
+  /** Reads the clock only if this request is sampled. */
+  void endStage(ProduceStage stage) {
+    if (sampled) {
+      endStageAt(stage, loop.scheduler.getTimeNs());
+    }
+  }
+
+  /**
+   * Requires {@link #isSampled}. An {@code endNs} before the stage's start counts as that start.
+   */
+  void endStageAt(ProduceStage stage, long endNs) {
+    long durationNs = Math.max(0, endNs - stageStartNs);
+    stageStartNs += durationNs;
+    processor.service.metrics.recordProduceStage(stage, durationNs);
   }
 
   ProduceProcessor getProcessor() {
@@ -167,6 +201,7 @@ final class ProduceOperation implements PendingResponse {
       return false;
     }
     processor.writeResponse(request, output);
+    endStage(ProduceStage.RESPOND);
     if (!hasRecordErrors) {
       loop.recycleOperation(this);
     }
@@ -201,6 +236,7 @@ final class ProduceOperation implements PendingResponse {
     phase = Phase.SUBMITTED;
     hasRecordErrors = request.hasRecordErrors;
     processor.recordAttempts(request);
+    endStage(ProduceStage.VALIDATE);
     loop.submitOperation(this);
   }
 }

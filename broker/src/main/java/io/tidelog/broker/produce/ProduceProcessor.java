@@ -74,6 +74,7 @@ final class ProduceProcessor implements RequestProcessor {
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
     ProduceLoop loop = service.getLoop(connection);
     ProduceOperation operation = loop.acquireOperation(this);
+    operation.startStages(connection.getLoop());
     ProduceRequest request = operation.request;
     request.parseFields(version, correlationId, reader, service.directory.getTopics());
     if (connection.isClosed() && !operation.outlivesConnection()) {

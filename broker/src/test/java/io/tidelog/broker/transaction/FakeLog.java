@@ -98,6 +98,11 @@ final class FakeLog implements Log {
   }
 
   @Override
+  public long getSubmissionTimeNs(long commitSequence, long defaultNs) {
+    return defaultNs;
+  }
+
+  @Override
   public CommitStatus getCommitStatus(long commitSequence) {
     return commitSequence < pendingCommitSequence ? CommitStatus.CONFIRMED : CommitStatus.PENDING;
   }

@@ -94,6 +94,12 @@ public interface Log {
 
   CommitStatus getCommitStatus(long commitSequence);
 
+  /**
+   * Returns when a commit was submitted to the WAL, or {@code defaultNs} if it is still open or no
+   * longer recent. For metrics only: while two WALs are written, the time may be the other's.
+   */
+  long getSubmissionTimeNs(long commitSequence, long defaultNs);
+
   /** Completes with whether {@code commitSequence} was confirmed. For paths that may allocate. */
   CompletableFuture<Boolean> awaitCommit(long commitSequence);
 }
