@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.command.DirectoryOption;
 import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.settings.ConfigurationException;
@@ -79,12 +80,16 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     var pidsByName = new LinkedHashMap<String, Supplier<List<Long>>>();
+    Supplier<Map<Long, MetricSamples>> scrapeMetrics = Map::of;
     String target = bootstrap;
     if (target == null) {
       LocalCluster cluster = directoryOption.openCluster();
       cluster.getDirectory().requireStarted();
       target = cluster.getBootstrap();
       pidsByName.putAll(groupProcesses(cluster));
+      Stream.of(Role.BROKER, Role.CONTROLLER)
+          .forEach(role -> pidsByName.put(role.toString(), () -> listPids(cluster, role)));
+      scrapeMetrics = () -> scrapeNodes(cluster);
     } else if (directoryOption.isSpecified()) {
       throw new ConfigurationException(
           "--dir selects a local cluster and --bootstrap any other. Use only one of them.");
@@ -98,7 +103,8 @@ public final class BenchCommand implements Callable<Integer> {
           "Invalid --json " + jsonFile + ": expected a file in a writable directory.");
     }
     BenchResult result =
-        Benchmark.runLoad(target, options, pidsByName, new ProgressPrinter(System.err, _ -> {}));
+        Benchmark.runLoad(
+            target, options, pidsByName, scrapeMetrics, new ProgressPrinter(System.err, _ -> {}));
     System.out.print(ResultFormatter.formatResult(result));
     if (jsonFile != null) {
       try {
@@ -109,6 +115,23 @@ public final class BenchCommand implements Callable<Integer> {
       }
     }
     return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static Map<Long, MetricSamples> scrapeNodes(LocalCluster cluster) {
+    var samplesByPid = new LinkedHashMap<Long, MetricSamples>();
+    for (Role role : List.of(Role.VOLUME_SERVICE, Role.BROKER)) {
+      for (LocalNode node : cluster.getNodes(role)) {
+        Long pid = node.getPid();
+        try {
+          if (pid != null) {
+            samplesByPid.put(pid, node.scrapeMetrics());
+          }
+        } catch (IOException e) {
+          System.err.println("The result omits the metrics of " + node + ": " + e.getMessage());
+        }
+      }
+    }
+    return samplesByPid;
   }
 
   private static List<Long> listPids(LocalCluster cluster, Role... roles) {

@@ -10,12 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of a run, which is also its JSON form. MB and GB are decimal, and count record
  * values. Verification covers the whole run; the other figures exclude the warm-up.
  *
  * @param cpu by process group; per GB and per record ingested, or delivered in a replay
+ * @param stealCores the mean steal time of the generator's whole machine
+ * @param produceStageMs by stage, in order; empty unless local brokers expose the stage histograms
+ * @param volumeTraffic null without local volume services
  * @param deliveredRecordCounts by consumer group
  */
 public record BenchResult(
@@ -35,6 +39,9 @@ public record BenchResult(
     Latency endToEndMs,
     Pauses longestPauseMs,
     Map<String, CpuUsage> cpu,
+    double stealCores,
+    Map<String, StageTime> produceStageMs,
+    @Nullable VolumeTraffic volumeTraffic,
     long acknowledgedRecordCount,
     List<Long> deliveredRecordCounts,
     long redeliveredRecordCount,
@@ -91,6 +98,13 @@ public record BenchResult(
   /** The user and system time of a group of processes. */
   public record CpuUsage(double cores, double secondsPerGb, double microsecondsPerRecord) {}
 
+  /** The time in one stage of a Produce request. Percentiles are interpolated within buckets. */
+  public record StageTime(double mean, double p50, double p99, long sampleCount) {}
+
+  /** The requests that all volume services received. */
+  public record VolumeTraffic(
+      double writeMbPerSecond, double readMbPerSecond, double operationsPerSecond) {}
+
   /** The figures of the second that ended {@code second} seconds after the first send. */
   public record Sample(
       int second,
@@ -102,5 +116,6 @@ public record BenchResult(
       Latency endToEndMs,
       Pauses longestPauseMs,
       Map<String, Double> cores,
+      double stealCores,
       Map<String, Long> residentBytes) {}
 }

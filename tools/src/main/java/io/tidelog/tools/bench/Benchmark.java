@@ -2,6 +2,7 @@ package io.tidelog.tools.bench;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.tools.bench.protocol.ProtocolClientPool;
 import io.tidelog.tools.bench.traffic.Traffic;
@@ -35,16 +36,27 @@ public final class Benchmark {
 
   private Benchmark() {}
 
+  /** Runs the load without reading the servers' metrics. */
+  public static BenchResult runLoad(
+      String bootstrap,
+      BenchOptions options,
+      Map<String, Supplier<List<Long>>> pidsByName,
+      Listener listener) {
+    return runLoad(bootstrap, options, pidsByName, Map::of, listener);
+  }
+
   /**
    * Returns the result, also when verification fails.
    *
    * @param pidsByName the local processes whose CPU time is reported, in named groups
+   * @param scrapeMetrics returns the metrics of the brokers and volume services, by pid
    * @throws OperationException if the cluster does not let the run start or finish
    */
   public static BenchResult runLoad(
       String bootstrap,
       BenchOptions options,
       Map<String, Supplier<List<Long>>> pidsByName,
+      Supplier<Map<Long, MetricSamples>> scrapeMetrics,
       Listener listener) {
     options.validateOptions();
     String runId =
@@ -87,7 +99,10 @@ public final class Benchmark {
       coordinator.waitForProcesses("idle producers");
       BenchResult result =
           new LoadRun(cluster, options, traffic, share, runId, coordinator, listener)
-              .measureLoad(brokerCount, pidsByName);
+              .measureLoad(
+                  brokerCount,
+                  pidsByName,
+                  () -> new ServerMetrics.Scrape(System.nanoTime(), scrapeMetrics.get()));
       // A failed run keeps its topics for diagnosis.
       if (options.topicPrefix == null && options.processCount == 1 && result.verified()) {
         cluster.deleteTopics(layout.getTopicNames());

@@ -24,7 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -118,7 +120,10 @@ final class LoadRun {
             .toList();
   }
 
-  BenchResult measureLoad(int brokerCount, Map<String, Supplier<List<Long>>> pidsByName) {
+  BenchResult measureLoad(
+      int brokerCount,
+      Map<String, Supplier<List<Long>>> pidsByName,
+      Supplier<ServerMetrics.Scrape> scrapeServers) {
     var assignment =
         new ClientPool.Assignment(
             traffic,
@@ -127,6 +132,7 @@ final class LoadRun {
             consumersPerGroup,
             options.commitIntervalMs,
             this::mayConsume);
+    ServerMetrics serverMetrics;
     Timeline timeline;
     RecordDigests acknowledged;
     try (ClientPool clients = createClients(assignment)) {
@@ -137,12 +143,16 @@ final class LoadRun {
               + groups.size()
               + " consumer groups");
       clients.startClients();
+      // Also before a warm-up: a node's first scrape loads classes, which must not be measured.
+      ServerMetrics.Scrape initialScrape = scrapeServers.get();
       coordinator.waitForProcesses("clients");
       if (!isReplay) {
         waitForStartTime();
       }
       timeline = new Timeline(metrics, pidsByName);
-      sampleLoad(clients, timeline);
+      ServerMetrics.Scrape startScrape =
+          sampleLoad(clients, timeline, scrapeServers).orElse(initialScrape);
+      serverMetrics = ServerMetrics.subtractScrapes(startScrape, scrapeServers.get());
       listener.onStep("Verifying");
       if (!cluster.startStep("Flushing").pollUntil(clients::isLoadFinished)) {
         checker
@@ -166,7 +176,7 @@ final class LoadRun {
     } catch (OperationException e) {
       checker.getViolations().addViolation(LoadAnomaly.CLIENT_ERROR, "%s", e.getMessage());
     }
-    return createResult(brokerCount, timeline);
+    return createResult(brokerCount, timeline, serverMetrics);
   }
 
   private boolean haveGroupsReachedEnd(RecordDigests acknowledged) {
@@ -243,12 +253,15 @@ final class LoadRun {
     }
   }
 
-  private void sampleLoad(ClientPool clients, Timeline timeline) {
+  /** Returns the scrape at the end of the warm-up, if there is one. */
+  private Optional<ServerMetrics.Scrape> sampleLoad(
+      ClientPool clients, Timeline timeline, Supplier<ServerMetrics.Scrape> scrapeServers) {
     int totalSeconds = warmupSeconds + options.durationSeconds;
     var period = new LoadPeriod(Duration.ofSeconds(totalSeconds));
     long startNs = period.getStartTimeNs();
     startTimeNs = OptionalLong.of(startNs);
     clients.startLoad(period);
+    CompletableFuture<ServerMetrics.Scrape> scrape = null;
     boolean isReplayFinished = false;
     for (int second = 1; second <= totalSeconds && !isReplayFinished; second++) {
       long sampleTimeNs = startNs + second * SECOND_NS;
@@ -260,11 +273,16 @@ final class LoadRun {
         Deadline.sleepUntil(sampleTimeNs);
       }
       listener.onSample(timeline.takeSample(second <= warmupSeconds));
+      if (second == warmupSeconds) {
+        // An unresponsive node must not delay the next sample.
+        scrape = CompletableFuture.supplyAsync(scrapeServers);
+      }
       if (listener.isStopRequested()) {
         period.endNow();
-        return;
+        break;
       }
     }
+    return Optional.ofNullable(scrape).map(CompletableFuture::join);
   }
 
   private boolean mayConsume() {
@@ -276,7 +294,8 @@ final class LoadRun {
                     / 1e9);
   }
 
-  private BenchResult createResult(int brokerCount, Timeline timeline) {
+  private BenchResult createResult(
+      int brokerCount, Timeline timeline, ServerMetrics serverMetrics) {
     double seconds = timeline.measuredSeconds;
     List<Long> deliveredCounts =
         groups.stream().map(group -> group.checks().getDeliveredCount()).toList();
@@ -311,6 +330,9 @@ final class LoadRun {
         BenchResult.Latency.summarizeHistogram(timeline.deliveryTotal),
         timeline.longestPauses,
         timeline.getCpuUsage(sizeBytes, recordCount),
+        timeline.measuredStealSeconds / seconds,
+        serverMetrics.getStageTimes(),
+        serverMetrics.getVolumeTraffic(),
         checker.getAcknowledged().getTotalRecordCount(),
         deliveredCounts,
         groups.stream().mapToLong(group -> group.checks().getRedeliveredCount()).sum(),

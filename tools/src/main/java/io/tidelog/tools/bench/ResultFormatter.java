@@ -12,7 +12,7 @@ public final class ResultFormatter {
   public static String formatSample(BenchResult.Sample sample) {
     return String.format(
         Locale.ROOT,
-        "%4d s  in %7.1f MB/s  out %7.1f MB/s  ack p50 %6.1f p99 %7.1f ms  end-to-end p99 %7.1f ms  cores: %s%s",
+        "%4d s  in %7.1f MB/s  out %7.1f MB/s  ack p50 %6.1f p99 %7.1f ms  end-to-end p99 %7.1f ms  cores: %s, steal %.2f%s",
         sample.second(),
         sample.inMbPerSecond(),
         sample.outMbPerSecond(),
@@ -22,6 +22,7 @@ public final class ResultFormatter {
         sample.cores().entrySet().stream()
             .map(entry -> String.format(Locale.ROOT, "%s %.2f", entry.getKey(), entry.getValue()))
             .collect(Collectors.joining(", ")),
+        sample.stealCores(),
         sample.warmup() ? "  (warm-up)" : "");
   }
 
@@ -68,6 +69,38 @@ public final class ResultFormatter {
                     usage.cores(),
                     usage.secondsPerGb(),
                     usage.microsecondsPerRecord()));
+    appendRow(
+        text,
+        "Steal time",
+        "%.2f cores, at most %.2f in one second",
+        result.stealCores(),
+        result.timeline().stream()
+            .filter(sample -> !sample.warmup())
+            .mapToDouble(BenchResult.Sample::stealCores)
+            .max()
+            .orElse(0));
+    result
+        .produceStageMs()
+        .forEach(
+            (stage, time) ->
+                appendRow(
+                    text,
+                    "Stage " + stage,
+                    "mean %.3f ms, p50 %.3f ms, p99 %.3f ms, %d samples",
+                    time.mean(),
+                    time.p50(),
+                    time.p99(),
+                    time.sampleCount()));
+    BenchResult.VolumeTraffic volumes = result.volumeTraffic();
+    if (volumes != null) {
+      appendRow(
+          text,
+          "Volume traffic",
+          "%.1f MB/s written, %.1f MB/s read, %.0f operations/s",
+          volumes.writeMbPerSecond(),
+          volumes.readMbPerSecond(),
+          volumes.operationsPerSecond());
+    }
     appendRow(
         text,
         "Records",

@@ -7,6 +7,7 @@ import io.tidelog.tools.bench.BenchResult.Sample;
 import io.tidelog.tools.bench.measure.CpuMeter;
 import io.tidelog.tools.bench.measure.LatencyRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
+import io.tidelog.tools.bench.measure.StealMeter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.HdrHistogram.Histogram;
 final class Timeline {
   private final RunMetrics metrics;
   private final Map<String, CpuMeter> meterByName = new LinkedHashMap<>();
+  private final StealMeter stealMeter = new StealMeter();
   final List<Sample> samples = new ArrayList<>();
   final Histogram acknowledgementTotal = LatencyRecorder.createHistogram();
   final Histogram deliveryTotal = LatencyRecorder.createHistogram();
@@ -27,6 +29,7 @@ final class Timeline {
   private long sampledInBytes;
   private long sampledOutBytes;
   double measuredSeconds;
+  double measuredStealSeconds;
   long measuredInBytes;
   long measuredOutBytes;
   long measuredRecordCount;
@@ -59,7 +62,9 @@ final class Timeline {
           cores.put(name, cpuSeconds / seconds);
           residentBytes.put(name, meter.readResidentBytes());
         });
+    double stealSeconds = stealMeter.takeStealSeconds();
     if (!warmup) {
+      measuredStealSeconds += stealSeconds;
       measuredSeconds += seconds;
       measuredInBytes += inBytes;
       measuredOutBytes += outBytes;
@@ -77,6 +82,7 @@ final class Timeline {
             Latency.summarizeHistogram(deliveries),
             pauses,
             cores,
+            stealSeconds / seconds,
             residentBytes));
     return samples.getLast();
   }
