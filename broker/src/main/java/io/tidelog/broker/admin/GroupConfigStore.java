@@ -44,7 +44,7 @@ final class GroupConfigStore implements ReplicatedConfigStore {
     Map<String, String> overrides = getOverrides(view, resourceName);
     var startOffsets =
         ConfigDescription.describeDefault(
-            StartOffsetMode.CONFIG.key(),
+            StartOffsetMode.CONFIG_KEY,
             groupSettings.getStartOffsetMode().name().toLowerCase(Locale.ROOT),
             false,
             null);
@@ -79,7 +79,7 @@ final class GroupConfigStore implements ReplicatedConfigStore {
       }
     }
     Map<String, String> kafkaOverrides = new HashMap<>(overrides);
-    kafkaOverrides.remove(StartOffsetMode.CONFIG.key());
+    kafkaOverrides.remove(StartOffsetMode.CONFIG_KEY);
     try {
       var _ = StartOffsetMode.resolveMode(overrides, StartOffsetMode.NONE);
       GroupConfig.validate(

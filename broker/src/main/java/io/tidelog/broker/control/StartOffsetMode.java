@@ -12,19 +12,20 @@ public enum StartOffsetMode {
   /** All. A member that would start at the earliest offset skips the existing records. */
   LATEST;
 
-  /** The group config. */
-  public static final Setting<StartOffsetMode> CONFIG =
-      Setting.ofEnum(
-          "consumer.start.offsets",
-          NONE,
-          "For which partitions without a committed offset the coordinator commits the end offset.");
+  /** The key of the group config. */
+  public static final String CONFIG_KEY = "consumer.start.offsets";
 
   /** Throws ConfigurationException if {@code groupOverrides} has an invalid mode. */
   public static StartOffsetMode resolveMode(
       Map<String, String> groupOverrides, StartOffsetMode defaultMode) {
-    String text = groupOverrides.get(CONFIG.key());
+    String text = groupOverrides.get(CONFIG_KEY);
     return text == null
         ? defaultMode
-        : new Settings(Map.of(CONFIG.key(), text.trim())).getValue(CONFIG);
+        : new Settings(Map.of(CONFIG_KEY, text.trim()))
+            .getValue(
+                Setting.ofEnum(
+                    CONFIG_KEY,
+                    NONE,
+                    "For which partitions without a committed offset the coordinator commits the end offset."));
   }
 }

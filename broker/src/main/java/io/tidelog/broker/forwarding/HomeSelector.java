@@ -35,7 +35,7 @@ public final class HomeSelector {
     }
     Broker home =
         view.selectHome(
-            Homes.computeSlot(client.getAddress(), request.context().clientId()),
+            Homes.computeSlot(client.getAddress().getAddress(), request.context().clientId()),
             broker -> ClusterNodes.findAddress(broker, client.getListenerName()) != null);
     return home == null ? OptionalInt.empty() : OptionalInt.of(home.brokerId());
   }
@@ -62,7 +62,7 @@ public final class HomeSelector {
       RequestHeader header = client.findLastHeader();
       if (header != null
           && (client.isHomed() || (client.usesCoordinator() && needsHome(client, header)))) {
-        slots.add(Homes.computeSlot(client.getAddress(), header.clientId()));
+        slots.add(Homes.computeSlot(client.getAddress().getAddress(), header.clientId()));
       }
     }
     return slots;

@@ -1,7 +1,6 @@
 package io.tidelog.metadata.model;
 
 import io.tidelog.common.codec.RecordCodec;
-import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,9 +46,9 @@ public record Homes(
     return Map.of(ENTRY_KEY, CODEC.encodeValue(this));
   }
 
-  public static int computeSlot(InetAddress clientAddress, @Nullable String clientId) {
+  public static int computeSlot(byte[] clientAddress, @Nullable String clientId) {
     var checksum = new CRC32C();
-    checksum.update(clientAddress.getAddress());
+    checksum.update(clientAddress);
     if (clientId != null) {
       checksum.update(clientId.getBytes(StandardCharsets.UTF_8));
     }

@@ -26,7 +26,10 @@ class HomesTest {
 
     Map<Integer, Long> clientCounts =
         IntStream.range(0, 4_000)
-            .map(index -> Homes.computeSlot(InetAddress.getLoopbackAddress(), "client-" + index))
+            .map(
+                index ->
+                    Homes.computeSlot(
+                        InetAddress.getLoopbackAddress().getAddress(), "client-" + index))
             .mapToObj(slot -> selectHomeId(homes, slot))
             .collect(Collectors.groupingBy(brokerId -> brokerId, Collectors.counting()));
 

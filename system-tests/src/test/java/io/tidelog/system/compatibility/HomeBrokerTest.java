@@ -164,7 +164,8 @@ class HomeBrokerTest {
   }
 
   private static int findHomeId() {
-    int slot = Homes.computeSlot(InetAddress.getLoopbackAddress(), StreamClient.CLIENT_ID);
+    int slot =
+        Homes.computeSlot(InetAddress.getLoopbackAddress().getAddress(), StreamClient.CLIENT_ID);
     return harness.getAdmin().fetchView().selectHome(slot, _ -> true).brokerId();
   }
 }
