@@ -35,11 +35,7 @@ final class LeaderEpochs {
 
   private static int translateEpoch(
       ClusterView view, String topicName, int partitionIndex, int leaderEpoch) {
-    long partitionId = TopicLookup.findPartitionId(view, topicName, partitionIndex);
-    if (partitionId == TopicLookup.NO_PARTITION
-        || leaderEpoch < TopicLookup.getTopic(view, topicName).firstLeaderEpoch()) {
-      return leaderEpoch;
-    }
-    return Math.max(leaderEpoch, requireNonNull(view.findPartition(partitionId)).leaderEpoch());
+    PartitionRoute route = PartitionRoute.findRoute(view, TopicLookup.findPartitionId(view, topicName, partitionIndex));
+    return route == null ? leaderEpoch : route.translateLeaderEpoch(leaderEpoch);
   }
 }

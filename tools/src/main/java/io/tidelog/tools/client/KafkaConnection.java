@@ -21,10 +21,13 @@ import org.apache.kafka.common.requests.RequestUtils;
  * or a timeout is an UncheckedIOException. Not thread-safe.
  */
 public class KafkaConnection implements AutoCloseable {
+  /** Brokers give a client with this id no home. */
+  public static final String DEFAULT_CLIENT_ID = "wire-client";
+
   private final Socket socket;
   private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private int nextCorrelationId;
-  private String clientId = "wire-client";
+  private String clientId = DEFAULT_CLIENT_ID;
 
   public KafkaConnection(String host, int port, Duration timeout) {
     this(new Socket(), timeout);
@@ -45,7 +48,6 @@ public class KafkaConnection implements AutoCloseable {
     }
   }
 
-  /** Brokers recognize the default id, and then do not forward Produce or Fetch. */
   public void setClientId(String clientId) {
     this.clientId = clientId;
   }
