@@ -1,7 +1,9 @@
 # J10: @platformatic/kafka 2.12.1 fails after a move
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, for the producer only
+**State:** fixed.
+**Test:** `StaleMetadataTest.platformaticProducerFollowsTheMoveOfOnePartition`, `HomeBrokerTest`
+
+With a [home](../decisions/home-brokers.md), all partitions have one leader. The preferred read replica is deleted. The rest of this page describes 0.3.0.
 
 **Found by** the runs of other clients against 0.1.0. One move destroyed the consumer's stream, and a `send()` to several partitions failed or hung.
 

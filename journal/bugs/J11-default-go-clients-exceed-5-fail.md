@@ -1,7 +1,9 @@
 # J11: default Go clients exceed 5 s or fail
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, with a model of the client
+**State:** open. Fixed for kafka-go and Sarama. Default franz-go can still wait for over 5 s after a kill.
+**Test:** `DefaultGoProducerTest.acknowledgesARetryOfKafkaGoFiveSecondsAfterAMove`, `HomeBrokerTest` with `-Dtidelog.test.goClient`
+
+kafka-go and Sarama have a [home](../decisions/home-brokers.md), and see no move. franz-go goes to each owner, unless its listener has the routing mode `home`. The rest of this page describes 0.3.0.
 
 **Found by** the runs of other clients through a resize, kills and a restart.
 

@@ -1,7 +1,9 @@
 # J14: a renamed librdkafka acknowledges a batch that was overtaken
 
-**State:** open.
-**Expected-to-fail test:** `StalledProducerThreadTest.recognizesWrapperThatReplacesEveryName`
+**State:** fixed.
+**Test:** `StalledProducerThreadTest.storesBothBatchesOfAWrapperThatReplacesEveryName`
+
+An unrecognized wrapper has a [home](../decisions/home-brokers.md), so a move refuses no batch. The same stall during a change of its home was not tested. The rest of this page describes 0.3.0.
 
 **Found by** the analysis in [producer-sequences.md](../decisions/producer-sequences.md). The answer that prevents the loss went only to clients
 whose software name or version names librdkafka.

@@ -1,7 +1,9 @@
 # J2: KafkaJS loses records with an advertised seed address or with idempotence
 
-**State:** open.
-**Expected-to-fail test:** `KafkaJsMoveTest.storesRecordsOfIdempotentProducer`
+**State:** fixed.
+**Test:** `KafkaJsMoveTest.storesRecordsOfIdempotentProducer`, `HomeBrokerTest`
+
+With a [home](../decisions/home-brokers.md), each call is one request, so its retry skips no broker. The rest of this page describes 0.3.0.
 
 **Found by** the project's runs of KafkaJS through moves; see [kafkajs.md](../decisions/kafkajs.md). The retry of a `send()` skips each broker object that has answered.
 

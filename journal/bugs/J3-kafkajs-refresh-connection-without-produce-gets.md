@@ -1,9 +1,11 @@
 # J3: a KafkaJS refresh on a connection without Produce gets the real racks
 
-**State:** open.
-**Expected-to-fail test:** `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce`
+**State:** fixed.
+**Test:** `KafkaJsMoveTest.storesRecordsAfterRefreshOnConnectionWithoutProduce`, `HomeBrokerTest`
 
-**Open.** **Found by** reading, when the workaround was written ([kafkajs.md](../decisions/kafkajs.md)), and reproduced with [clients-7](clients-7-kafkajs-loses-records-without-key.md).
+With a [home](../decisions/home-brokers.md), each call is one request, and no rack has to change. The rest of this page describes 0.3.0.
+
+**Found by** reading, when the workaround was written ([kafkajs.md](../decisions/kafkajs.md)), and reproduced with [clients-7](clients-7-kafkajs-loses-records-without-key.md).
 
 **Cause.** KafkaJS sends Metadata to a random connected broker, or on a new connection. If that connection has sent no Produce, the response has the real
 racks and hosts. The client then keeps an object that has answered the call, or returns to its seed object, and the retry skips it.

@@ -1,7 +1,9 @@
 # adapters-1: KafkaJS and Sarama consumers skip the first records of a partition
 
-**State:** open. Tried without success.
-**Expected-to-fail test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`
+**State:** open. Fixed for moves, resizes and the failures of other brokers than the home.
+**Test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`, `HomeBrokerTest`
+
+A consumer with a [home](../decisions/home-brokers.md) sees no move, and so does not rejoin. It still does when its home exits. The rest of this page describes 0.3.0.
 
 It stays open.
 

@@ -1,9 +1,11 @@
 # interop-10: KafkaJS stores records twice when it adds topics during overlapping calls
 
-**State:** open. Tried without success: see [interop-10](interop-10-kafkajs-stores-records-twice-when-adds.md) and [libraries-5](libraries-5-kafkajs-failed-sends-when-started-hundreds.md).
-**Expected-to-fail test:** `findings/interop/kafkajs-duplicates-at-new-topics.py`
+**State:** fixed.
+**Test:** `findings/interop/kafkajs-duplicates-at-new-topics.py`
 
-**Open.** **Found by** the independent test of clients and connectors, as a lead: one producer stored 1,281 records twice without a fault.
+A client with a [home](../decisions/home-brokers.md) gets the real racks, so a refresh replaces no connection. The rest of this page describes 0.3.0.
+
+**Found by** the independent test of clients and connectors, as a lead: one producer stored 1,281 records twice without a fault.
 With a new topic every 20 or 50 ms, 6 of 8 producers stored 84 to 383 of about 34,000 records twice. With the real racks, none of 8 did, and on Kafka none of 6. No acknowledged record was lost.
 
 **Cause.** KafkaJS refreshes for each new topic, and `KafkaJsRacks` makes each refresh replace the broker objects. Calls then fail with "write after end" or "Closed connection",

@@ -1,9 +1,11 @@
 # interop-5: the workaround for KafkaJS reorders overlapping calls at a periodic refresh
 
-**State:** open. Tried without success.
-**Expected-to-fail test:** `findings/interop/kafkajs-reorders-at-refresh.py`
+**State:** fixed.
+**Test:** `findings/interop/kafkajs-reorders-at-refresh.py`
 
-**Open.** **Found by** the independent test of clients and connectors. Without a move or a fault, about one call was stored after a later one at each refresh.
+A client with a [home](../decisions/home-brokers.md) gets the real racks, so a refresh replaces no connection. The rest of this page describes 0.3.0.
+
+**Found by** the independent test of clients and connectors. Without a move or a fault, about one call was stored after a later one at each refresh.
 
 **Cause.** `KafkaJsRacks` makes each refresh replace the broker objects, so the calls that waited for it then wait for each new connection under `Broker.lock`.
 KafkaJS's `Lock.release()` takes more microtasks when another call waits, so the last waiter overtakes its predecessor.

@@ -1,9 +1,11 @@
 # interop-8: after a move, KafkaJS with `acks: 0` drops records until its periodic refresh
 
-**State:** open. Tried without success.
-**Expected-to-fail test:** `findings/interop/kafkajs-unacknowledged-sends.py`
+**State:** fixed.
+**Test:** `HomeBrokerTest.hidesMovesAndAResize`, `ForwardedTrafficTest.storesPipelinedBatchesOnceAndInOrderThroughMoves`
 
-**Open.** **Found by** the independent test of clients and connectors. Every call resolved, but nothing was stored after one move. Kafka does the same after a reassignment.
+The client's [home](../decisions/home-brokers.md) requests an acknowledgement of its own, and repeats a refused batch. The rest of this page describes 0.3.0.
+
+**Found by** the independent test of clients and connectors. Every call resolved, but nothing was stored after one move. Kafka does the same after a reassignment.
 
 **Cause.** The former owner closes the connection, which is the protocol's only signal for `acks=0`. KafkaJS refreshes its metadata when a call or a connection attempt fails,
 for a new topic, or after `metadataMaxAge`. `RequestQueue.sendSocketRequest` completes such a request as soon as it is written, so a close finds none to fail.

@@ -1,7 +1,9 @@
 # libraries-5: KafkaJS failed sends when it started on hundreds of topics
 
-**State:** open. Tried without success: see [interop-10](interop-10-kafkajs-stores-records-twice-when-adds.md) and [libraries-5](libraries-5-kafkajs-failed-sends-when-started-hundreds.md).
-**Expected-to-fail test:** `findings/interop/kafkajs-duplicates-at-new-topics.py`
+**State:** fixed.
+**Test:** `findings/libraries/kafkajs-refresh`
+
+A client with a [home](../decisions/home-brokers.md) gets the real racks without a delay. The rest of this page describes 0.3.0.
 
 **Found by** the independent check of the fix of [clients-7](clients-7-kafkajs-loses-records-without-key.md), which caused it. About 260 of 610 calls failed after 30 s.
 

@@ -3,6 +3,8 @@
 **State:** open. Partly fixed.
 **Expected-to-fail test:** `SequenceRestartTest.refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset`
 
+With a [home](../decisions/home-brokers.md), the idempotent `AsyncProducer` of 1.45.2 does not retry after a move or the failure of another broker, and `HomeBrokerTest` showed no failed send. When its home exited, about 2,000 sends failed and none was lost.
+
 **Found by** the independent test of clients and connectors. One move lost 15 to 39% of an idempotent `AsyncProducer`'s records, and the loss did not end. Kafka lost 2%.
 
 **Cause.** Those versions send the records that they buffered during a retry with sequence 0, and keep old sequences in a new epoch. The partition took them for retries.

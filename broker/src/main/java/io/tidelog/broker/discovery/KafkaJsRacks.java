@@ -44,9 +44,7 @@ final class KafkaJsRacks {
   private static final int IPV6_GROUP_DIGIT_COUNT = 4;
 
   /** The host and the rack that one Metadata response reports for each broker. */
-  record NodeFormat(UnaryOperator<String> formatHost, Function<Broker, @Nullable String> getRack) {
-    static final NodeFormat UNCHANGED = new NodeFormat(host -> host, Broker::getRack);
-  }
+  record NodeFormat(UnaryOperator<String> formatHost, Function<Broker, @Nullable String> getRack) {}
 
   private KafkaJsRacks() {}
 
@@ -73,7 +71,7 @@ final class KafkaJsRacks {
   static NodeFormat selectFormat(
       ClientState client, RequestContext context, MetadataRequest request, ClusterView view) {
     if (!client.hasTrait(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY) || request.isAllTopics()) {
-      return NodeFormat.UNCHANGED;
+      return new NodeFormat(host -> host, Broker::getRack);
     }
     // A certificate for an IPv4 address does not match its IPv6 notation. With the real hosts,
     // racks change only in a move, because each change also disconnects the seed object.

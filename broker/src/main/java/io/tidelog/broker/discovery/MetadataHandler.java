@@ -124,7 +124,8 @@ public final class MetadataHandler implements EncodingHandler {
     ClientState client = request.client();
     ClusterView view = viewSupplier.get();
     OptionalInt homeId = homeSelector.findHome(view, request);
-    if (homeId.isPresent()) {
+    // A connection with this trait produced before the upgrade, and may still know several leaders.
+    if (homeId.isPresent() && !client.hasTrait(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY)) {
       // The home holds requests through a takeover, so only its own failure matters. KafkaJS
       // retries
       // for long enough, and would wait for one probe per topic.
@@ -208,7 +209,6 @@ public final class MetadataHandler implements EncodingHandler {
     RequestContext context = request.context();
     short version = body.version();
     int homeId = homeSelector.findHome(view, request).orElse(Broker.NO_BROKER);
-    boolean hasHome = homeId != Broker.NO_BROKER;
     var format =
         new TopicMetadataCache.Format(
             version,
@@ -216,7 +216,7 @@ public final class MetadataHandler implements EncodingHandler {
                 && takeoverWindow.isOpen(view, System.nanoTime()),
             client.getProfile().hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE, context.header),
             homeId,
-            hasHome
+            homeId != Broker.NO_BROKER
                 && (request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
                     || takeoverWindow.isOpen(view, System.nanoTime())));
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
@@ -227,10 +227,7 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
-    KafkaJsRacks.NodeFormat nodeFormat =
-        hasHome
-            ? KafkaJsRacks.NodeFormat.UNCHANGED
-            : KafkaJsRacks.selectFormat(client, context, body, view);
+    KafkaJsRacks.NodeFormat nodeFormat = KafkaJsRacks.selectFormat(client, context, body, view);
     List<Broker> frozenBrokers =
         FrozenBrokerListing.listBrokers(client, context.header, body, view, detector);
     boolean rebootstrap =

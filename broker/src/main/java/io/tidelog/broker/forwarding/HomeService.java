@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchEntryBudget;
 import io.tidelog.broker.network.ApiEndpoint;
@@ -47,6 +48,11 @@ public final class HomeService {
     this.fenceCheck = fenceCheck;
     this.security = security;
     traffic = new HomeTraffic(metrics);
+    GaugeWithCallback.builder()
+        .name("tidelog_forwarded_response_bytes")
+        .help("Memory held by the responses of other brokers")
+        .callback(callback -> callback.call((double) forwarder.getResponseMemory().getUsedBytes()))
+        .register(metrics);
     fetchLimits =
         new HomeFetchProcessor.SharedLimits(
             settings.getValue(ListenerSettings.FETCH_MAX_BYTES),

@@ -1,6 +1,5 @@
 package io.tidelog.broker.forwarding;
 
-import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
@@ -35,7 +34,9 @@ final class LeaderEpochs {
 
   private static int translateEpoch(
       ClusterView view, String topicName, int partitionIndex, int leaderEpoch) {
-    PartitionRoute route = PartitionRoute.findRoute(view, TopicLookup.findPartitionId(view, topicName, partitionIndex));
+    PartitionRoute route =
+        PartitionRoute.findRoute(
+            view, TopicLookup.findPartitionId(view, topicName, partitionIndex));
     return route == null ? leaderEpoch : route.translateLeaderEpoch(leaderEpoch);
   }
 }

@@ -71,26 +71,37 @@ class HomeBrokerTest {
         .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
   }
 
-  /** A batch in flight to the killed broker has an unknown outcome, unless it is idempotent. */
+  /**
+   * A batch in flight to the killed broker has an unknown outcome, unless it is idempotent.
+   * kafka-python and Sarama do not keep the order of several batches that they retry.
+   */
   @Test
-  void hidesKillsOfOtherBrokers() throws IOException {
+  void hidesAKillAndAFreezeOfOtherBrokers() throws IOException {
     startClients("kills");
     int homeId = findHomeId();
-    for (int distance = 1; distance < BROKER_COUNT; distance++) {
-      fixture.killAndReplaceBroker((homeId + distance) % BROKER_COUNT, clients.getFirst().topic);
-      spreadPartitions(distance, BROKER_COUNT);
-    }
+    String topic = clients.getFirst().topic;
+    fixture.killAndReplaceBroker((homeId + 1) % BROKER_COUNT, topic);
+    spreadPartitions(1, BROKER_COUNT);
+    int frozenId = (homeId + 2) % BROKER_COUNT;
+    fixture.getBroker(frozenId).pauseProcess();
+    fixture.awaitTakeover(frozenId, topic);
+    // The other producers get an error, and may then ask the frozen broker for metadata.
+    waitForAcknowledgements(
+        clients.stream().filter(client -> client.variant.isIdempotent()).toList());
+    fixture.killAndReplaceBroker(frozenId, topic);
 
     stopProducers()
         .forEach(
             (variant, actual) -> {
               boolean withoutAcks = variant == Variant.KAFKAJS_WITHOUT_ACKS;
-              boolean repeatsBatches = !withoutAcks && !variant.name().endsWith("IDEMPOTENT");
+              boolean pipelinesBatches =
+                  variant == Variant.KAFKA_PYTHON || variant == Variant.SARAMA;
+              boolean repeatsBatches = !withoutAcks && !variant.isIdempotent();
               assertEquals(
                   new Anomalies(
                       0,
                       withoutAcks ? actual.lostCount() : 0,
-                      0,
+                      pipelinesBatches ? actual.reorderedCount() : 0,
                       repeatsBatches ? actual.duplicatedCount() : 0,
                       0),
                   actual,
@@ -123,7 +134,7 @@ class HomeBrokerTest {
       fixture.createTopic(topic, PARTITION_COUNT);
       clients.add(new StreamClient(variant, fixture.getBootstrap(), topic));
     }
-    waitForAcknowledgements();
+    waitForAcknowledgements(clients);
     spreadPartitions(0, BROKER_COUNT);
   }
 
@@ -134,10 +145,10 @@ class HomeBrokerTest {
             .collect(
                 Collectors.toMap(
                     id -> id, id -> (PartitionIds.getPartitionIndex(id) + round) % brokerCount)));
-    waitForAcknowledgements();
+    waitForAcknowledgements(clients);
   }
 
-  private void waitForAcknowledgements() {
+  private static void waitForAcknowledgements(List<StreamClient> clients) {
     Map<StreamClient, Integer> initialCounts =
         clients.stream()
             .collect(Collectors.toMap(client -> client, StreamClient::countAcknowledgements));
@@ -149,7 +160,7 @@ class HomeBrokerTest {
   }
 
   private Map<Variant, Anomalies> stopProducers() throws IOException {
-    waitForAcknowledgements();
+    waitForAcknowledgements(clients);
     for (StreamClient client : clients) {
       client.stopProducer();
     }

@@ -43,6 +43,10 @@ final class StreamClient implements AutoCloseable {
     SARAMA_IDEMPOTENT,
     KAFKA_GO;
 
+    boolean isIdempotent() {
+      return this == KAFKAJS_IDEMPOTENT || this == SARAMA_IDEMPOTENT;
+    }
+
     static List<Variant> listAvailableVariants() {
       return List.copyOf(EnumSet.range(KAFKAJS, GO_CLIENT.isEmpty() ? KAFKA_PYTHON : KAFKA_GO));
     }

@@ -39,10 +39,16 @@ final class ColdReadBudgetTest {
   private static final HistoryCluster HISTORY =
       new HistoryCluster(
           Map.of(
-              "balancer.enabled", "false",
-              "history.extent.bytes", "8388608",
-              "history.object.bytes", "134217728",
-              "history.poll.interval.ms", "600000"));
+              "kafka.listener.routing.map",
+              "DEFAULT:owner",
+              "balancer.enabled",
+              "false",
+              "history.extent.bytes",
+              "8388608",
+              "history.object.bytes",
+              "134217728",
+              "history.poll.interval.ms",
+              "600000"));
 
   @AutoClose
   private static final ObjectServiceAdmin SERVICE = HISTORY.cluster.createObjectServiceAdmin();

@@ -79,7 +79,8 @@ class ClosedConnectionTest {
 
   private static byte[] encodeRequest(String topic, MemoryRecords batch) {
     return WireClient.encodeRequest(
-        new RequestHeader(ApiKeys.PRODUCE, (short) PRODUCE_VERSION, WireClient.DEFAULT_CLIENT_ID, -1),
+        new RequestHeader(
+            ApiKeys.PRODUCE, (short) PRODUCE_VERSION, WireClient.DEFAULT_CLIENT_ID, -1),
         createProduceRequest(topic, batch).setAcks((short) 0));
   }
 

@@ -116,7 +116,9 @@ class ProduceProtocolTest {
   @Test
   void answersNothingForAcksZeroAndClosesTheConnectionOnError() {
     try (WireClient client = FIXTURE.createTopic("unacknowledged", 1)) {
-      var header = new RequestHeader(ApiKeys.PRODUCE, (short) PRODUCE_VERSION, WireClient.DEFAULT_CLIENT_ID, -1);
+      var header =
+          new RequestHeader(
+              ApiKeys.PRODUCE, (short) PRODUCE_VERSION, WireClient.DEFAULT_CLIENT_ID, -1);
       client.sendBytes(
           WireClient.encodeRequest(
               header,

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.pkitesting.X509Bundle;
 import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
+import io.tidelog.tools.harness.ClusterHarness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -32,6 +37,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +76,50 @@ class ForwardedTrafficTest {
 
   @AutoClose private static final Admin ADMIN = Admin.create(SECURE.getProperties("admin"));
   @AutoClose private static final ClusterAdmin CLUSTER_ADMIN = SECURE.cluster.createClusterAdmin();
+
+  @AfterEach
+  void verifyMemoryIsReleased() {
+    for (String metric :
+        List.of("tidelog_kafka_buffered_bytes", "tidelog_forwarded_response_bytes")) {
+      TestCluster.waitUntil(
+          metric + " is 0",
+          () -> ClusterHarness.sumMetric(SECURE.cluster.getBroker(0), metric) == 0);
+    }
+  }
+
+  @Test
+  void commitsAndAbortsTransactionsWhileTheirPartitionAndCoordinatorMove() {
+    createTopic("transactions", 1);
+    Map<String, Object> properties = SECURE.getProperties("admin");
+    properties.put("transactional.id", "forwarded");
+    properties.put("isolation.level", "read_committed");
+    properties.put("auto.offset.reset", "earliest");
+    String bootstrap = SECURE.cluster.getBootstrap();
+    try (var harness = new ClusterHarness(SECURE.cluster.getCluster());
+        var producer = KafkaClients.createProducer(bootstrap, properties);
+        var consumer = KafkaClients.createConsumer(bootstrap, properties)) {
+      producer.initTransactions();
+      List<Long> partitionIds =
+          harness.listPartitionIds(topic -> topic.name().contains("transaction"));
+      for (int ownerId : List.of(0, 1)) {
+        producer.beginTransaction();
+        getResult(producer.send(new ProducerRecord<>("transactions", "before" + ownerId)));
+        harness.assignPartitions(
+            partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> ownerId)));
+        getResult(producer.send(new ProducerRecord<>("transactions", "after" + ownerId)));
+        if (ownerId == 0) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+      consumer.assign(List.of(new TopicPartition("transactions", 0)));
+
+      assertEquals(
+          List.of("before1", "after1"),
+          KafkaClients.pollRecords(consumer, 2).stream().map(ConsumerRecord::value).toList());
+    }
+  }
 
   @Test
   void forwardsEveryVersion() {
