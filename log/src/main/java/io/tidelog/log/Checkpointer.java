@@ -84,15 +84,15 @@ final class Checkpointer {
   }
 
   /** Describes the batch that was just applied to {@code tail}. */
-  void describeBatch(WalTail tail, ByteBuf segment, int batchIndex, int batchSizeBytes) {
+  void describeBatch(
+      WalTail tail, ByteBuf segment, int batchIndex, int batchSizeBytes, long digest) {
+    int headerBytes = DataEntries.getHeaderSizeBytes(digest);
     int sizeBytes =
-        DataEntries.HEADER_SIZE_BYTES
+        headerBytes
             + (tail.state.needsRecords(segment, batchIndex)
                 ? batchSizeBytes
                 : RecordBatches.HEADER_SIZE_BYTES);
-    descriptors
-        .writeInt(sizeBytes)
-        .writeBytes(segment, batchIndex - DataEntries.HEADER_SIZE_BYTES, sizeBytes);
+    descriptors.writeInt(sizeBytes).writeBytes(segment, batchIndex - headerBytes, sizeBytes);
     if (descriptors.writerIndex() >= Math.min(MAX_DESCRIPTOR_RECORD_BYTES, ringSizeBytes / 32)) {
       queueDescriptors(null, this::startRotationIfDue);
     }

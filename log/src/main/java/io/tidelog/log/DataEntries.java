@@ -2,35 +2,51 @@ package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.wal.CorruptWalException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * The payload of a data frame: entries of an 8-byte partition id and a record batch, whose header
- * has its size, offsets and leader epoch.
+ * The payload of a data frame: entries of an optional 8-byte {@link BatchDigests digest}, an 8-byte
+ * partition id and a record batch, whose header has its size, offsets and leader epoch.
  */
 final class DataEntries {
   /** Receives the batch at {@code batchIndex}. */
   interface EntryVisitor {
-    void visitEntry(TailKey key, ByteBuf buffer, int batchIndex);
+    void visitEntry(TailKey key, ByteBuf buffer, int batchIndex, long digest);
   }
 
   static final int HEADER_SIZE_BYTES = Long.BYTES;
+  static final int MAX_HEADER_SIZE_BYTES = HEADER_SIZE_BYTES + Long.BYTES;
 
   private DataEntries() {}
+
+  static int getHeaderSizeBytes(long digest) {
+    return digest == BatchDigests.NONE ? HEADER_SIZE_BYTES : MAX_HEADER_SIZE_BYTES;
+  }
+
+  /** A digest is negative, and a partition id is not. */
+  static long getDigest(ByteBuf buffer, int entryIndex) {
+    return Math.min(buffer.getLong(entryIndex), BatchDigests.NONE);
+  }
 
   /** Writes an entry and returns the index of its batch. */
   static int writeEntry(
       ByteBuf target,
       int index,
+      long digest,
       long partitionId,
       ByteBuf source,
       int sourceIndex,
       int batchSizeBytes) {
+    if (digest != BatchDigests.NONE) {
+      target.setLong(index, digest);
+    }
+    int batchIndex = index + getHeaderSizeBytes(digest);
     target
-        .setLong(index, partitionId)
-        .setBytes(index + HEADER_SIZE_BYTES, source, sourceIndex, batchSizeBytes);
-    return index + HEADER_SIZE_BYTES;
+        .setLong(batchIndex - HEADER_SIZE_BYTES, partitionId)
+        .setBytes(batchIndex, source, sourceIndex, batchSizeBytes);
+    return batchIndex;
   }
 
   static TailKey getKey(ByteBuf buffer, int batchIndex) {
@@ -42,14 +58,15 @@ final class DataEntries {
   static void visitEntries(
       ByteBuf buffer, int payloadIndex, int payloadSizeBytes, EntryVisitor visitor) {
     for (int index = payloadIndex; index < payloadIndex + payloadSizeBytes; ) {
-      int batchIndex = index + HEADER_SIZE_BYTES;
+      long digest = getDigest(buffer, index);
+      int batchIndex = index + getHeaderSizeBytes(digest);
       int sizeBytes = RecordBatches.getSizeBytes(buffer, batchIndex);
       if (sizeBytes < RecordBatches.HEADER_SIZE_BYTES
           || sizeBytes > payloadIndex + payloadSizeBytes - batchIndex) {
         throw new CorruptWalException(
             "Batch of sizeBytes=%d in a frame of payloadSizeBytes=%d", sizeBytes, payloadSizeBytes);
       }
-      visitor.visitEntry(getKey(buffer, batchIndex), buffer, batchIndex);
+      visitor.visitEntry(getKey(buffer, batchIndex), buffer, batchIndex, digest);
       index = batchIndex + sizeBytes;
     }
   }

@@ -37,6 +37,7 @@ final class HandoffReceiver {
       } catch (RuntimeException e) {
         // The source may have taken the state from a corrupt WAL.
         context.countEvent(LogEvent.WAL_CORRUPT);
+        newTails.forEach(WalTail::release);
         return refuseStates(request, "the state of " + transferred.key() + " is invalid: " + e);
       } catch (OutOfMemoryError e) {
         // The producers are in direct memory. A halt would repeat on each further target.

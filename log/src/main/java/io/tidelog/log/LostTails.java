@@ -3,6 +3,7 @@ package io.tidelog.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.KeyedRecords;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.LostRange;
@@ -41,7 +42,7 @@ final class LostTails implements SegmentSource {
         entries.copy(),
         0,
         entries.writerIndex(),
-        (_, buffer, index) -> builder.addBatch(buffer, index));
+        (_, buffer, index, _) -> builder.addBatch(buffer, index));
     return CompletableFuture.completedFuture(builder.build(Map.copyOf(keysByIndex)));
   }
 
@@ -81,9 +82,15 @@ final class LostTails implements SegmentSource {
     entries.writeZero(DataEntries.HEADER_SIZE_BYTES + batch.readableBytes());
     int batchIndex =
         DataEntries.writeEntry(
-            entries, index, tail.key.partitionId(), batch, 0, batch.readableBytes());
+            entries,
+            index,
+            BatchDigests.NONE,
+            tail.key.partitionId(),
+            batch,
+            0,
+            batch.readableBytes());
     keysByIndex.put(batchIndex, tail.key);
-    tail.applyBatch(0, entries, batchIndex);
+    tail.applyBatch(0, entries, batchIndex, BatchDigests.NONE);
   }
 
   private static ByteBuf createMarker(OpenTransaction open, boolean committed, long offset) {

@@ -241,12 +241,17 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public void appendBatch(
-      ByteBuf source, int batchIndex, int batchSizeBytes, boolean oldest, AppendResult result) {
+      ByteBuf source,
+      int batchIndex,
+      int batchSizeBytes,
+      boolean oldest,
+      long digest,
+      AppendResult result) {
     if (status != Status.ACTIVE) {
       throw new IllegalStateException(
           "Append to %s, whose status is %s".formatted(tail.key, status));
     }
-    appender.appendBatch(this, source, batchIndex, batchSizeBytes, oldest, result);
+    appender.appendBatch(this, source, batchIndex, batchSizeBytes, oldest, digest, result);
   }
 
   @Override

@@ -176,7 +176,7 @@ final class SegmentLoader implements SegmentSource {
   private Load createLoad(SegmentRun run) {
     int entrySizeBytes =
         Math.clamp(
-            (long) DataEntries.HEADER_SIZE_BYTES + run.sizeBytes(),
+            (long) DataEntries.MAX_HEADER_SIZE_BYTES + run.sizeBytes(),
             0,
             GroupCommitter.getMaxEntrySizeBytes(ring));
     return new Load(
@@ -265,7 +265,7 @@ final class SegmentLoader implements SegmentSource {
                     frame,
                     payloadIndex,
                     payloadSizeBytes,
-                    (_, buffer, index) -> builder.addBatch(buffer, index)))
+                    (_, buffer, index, _) -> builder.addBatch(buffer, index)))
         .thenApply(_ -> builder.build());
   }
 

@@ -3,6 +3,7 @@ package io.tidelog.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -102,7 +103,8 @@ final class TailReplay {
   }
 
   /** Applies a batch, or its descriptor, unless its tail includes it or has been released. */
-  void replayBatch(TailKey key, long segmentNumber, ByteBuf buffer, int index, ClusterView view) {
+  void replayBatch(
+      TailKey key, long segmentNumber, ByteBuf buffer, int index, long digest, ClusterView view) {
     long baseOffset = RecordBatches.getBaseOffset(buffer, index);
     ReplayedTail replayed = tails.get(key);
     // Only a partition's first tail starts without a snapshot.
@@ -114,7 +116,7 @@ final class TailReplay {
       return;
     }
     if (baseOffset == tail.state.getEndOffset()) {
-      tail.applyBatch(segmentNumber, buffer, index);
+      tail.applyBatch(segmentNumber, buffer, index, digest);
       tail.state.confirmOffsets(tail.state.getEndOffset());
     } else if (baseOffset > tail.state.getEndOffset()) {
       throw new CorruptWalException(
@@ -160,7 +162,12 @@ final class TailReplay {
     for (int index = 0;
         index < entries.writerIndex();
         index += Integer.BYTES + entries.getInt(index)) {
-      int batchIndex = index + Integer.BYTES + DataEntries.HEADER_SIZE_BYTES;
+      int entryIndex = index + Integer.BYTES;
+      long digest =
+          entries.writerIndex() - entryIndex < Long.BYTES
+              ? BatchDigests.NONE
+              : DataEntries.getDigest(entries, entryIndex);
+      int batchIndex = entryIndex + DataEntries.getHeaderSizeBytes(digest);
       if (!hasValidSizes(entries, index, batchIndex)
           || entries.getByte(batchIndex + RecordBatches.MAGIC_OFFSET)
               != RecordBatch.MAGIC_VALUE_V2) {
@@ -173,6 +180,7 @@ final class TailReplay {
           record.value().segmentNumber(),
           entries,
           batchIndex,
+          digest,
           view);
     }
   }
@@ -183,7 +191,7 @@ final class TailReplay {
     if (remainingBytes < RecordBatches.HEADER_SIZE_BYTES) {
       return false;
     }
-    int storedBytes = entries.getInt(index) - DataEntries.HEADER_SIZE_BYTES;
+    int storedBytes = entries.getInt(index) - (batchIndex - index - Integer.BYTES);
     int batchSizeBytes = RecordBatches.getSizeBytes(entries, batchIndex);
     return batchSizeBytes >= RecordBatches.HEADER_SIZE_BYTES
         && storedBytes <= remainingBytes

@@ -3,9 +3,12 @@ package io.tidelog.log;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.ProducerBudget;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalWriter;
@@ -40,6 +43,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private long segmentNumber;
   private long firstNeededSegmentNumber;
   private boolean appendRefused;
+  private boolean digestLevelActive;
 
   @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
   private long prefetchResult;
@@ -73,7 +77,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   }
 
   static int getMaxBatchSizeBytes(Ring dataRing) {
-    return GroupCommitter.getMaxEntrySizeBytes(dataRing) - DataEntries.HEADER_SIZE_BYTES;
+    return GroupCommitter.getMaxEntrySizeBytes(dataRing) - DataEntries.MAX_HEADER_SIZE_BYTES;
   }
 
   /** Implements {@link LeaderPartition#appendBatch}. */
@@ -83,6 +87,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       int sourceIndex,
       int sizeBytes,
       boolean oldest,
+      long digest,
       AppendResult result) {
     WalTail tail = partition.getTail();
     if (sizeBytes > maxBatchSizeBytes) {
@@ -90,7 +95,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
           "Batch of sizeBytes=%d exceeds the WAL's limit of %d"
               .formatted(sizeBytes, maxBatchSizeBytes));
     }
-    tail.state.checkBatch(source, sourceIndex, oldest, producerBudget, result);
+    tail.state.checkBatch(source, sourceIndex, oldest, digest, producerBudget, result);
     if (result.getStatus() != AppendResult.Status.APPENDED) {
       if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
         context.countEvent(LogEvent.PRODUCER_STATE_FULL);
@@ -99,7 +104,8 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       result.setOutcome(result.getStatus(), result.getBaseOffset(), requestCommit());
       return;
     }
-    int entrySizeBytes = DataEntries.HEADER_SIZE_BYTES + sizeBytes;
+    long storedDigest = digest != BatchDigests.NONE && storesDigests() ? digest : BatchDigests.NONE;
+    int entrySizeBytes = DataEntries.getHeaderSizeBytes(storedDigest) + sizeBytes;
     if (!hasCapacity(entrySizeBytes, tail.state.needsRecords(source, sourceIndex))) {
       appendRefused = true;
       context.countEvent(LogEvent.WAL_FULL);
@@ -112,17 +118,23 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     ByteBuf buffer = target.getBuffer();
     int batchIndex =
         DataEntries.writeEntry(
-            buffer, entryIndex, partition.getPartitionId(), source, sourceIndex, sizeBytes);
+            buffer,
+            entryIndex,
+            storedDigest,
+            partition.getPartitionId(),
+            source,
+            sourceIndex,
+            sizeBytes);
     RecordBatches.assignOffset(buffer, batchIndex, baseOffset, partition.getLeaderEpoch());
     target.addBatch(batchIndex);
-    tail.applyBatch(segmentNumber, buffer, batchIndex);
+    tail.applyBatch(segmentNumber, buffer, batchIndex, digest);
     context.batchIndex.addEntry(
         tail.hotBatches,
         baseOffset,
         RecordBatches.getOffsetCount(buffer, batchIndex),
         BatchIndex.toLocation(target.id, batchIndex),
         sizeBytes);
-    checkpointer.describeBatch(tail, buffer, batchIndex, sizeBytes);
+    checkpointer.describeBatch(tail, buffer, batchIndex, sizeBytes, storedDigest);
     long commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
     if (partition.recordAppend(sizeBytes, commitSequence)) {
       appendedPartitions.add(partition);
@@ -243,6 +255,14 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         && (fromCoordinator || !(runListsFull || hotCache.isExhausted()))
         && committer.canAllocate(
             entrySizeBytes, fromCoordinator ? 0 : ring.segmentCount() / RESERVE_DIVISOR);
+  }
+
+  private boolean storesDigests() {
+    digestLevelActive =
+        digestLevelActive
+            || ActiveFeatureLevel.getLevel(context.getView().entries())
+                >= FeatureLevel.BATCH_DIGESTS;
+    return digestLevelActive;
   }
 
   private void releaseCapacity() {

@@ -223,9 +223,10 @@ final class WalRecovery {
               frame,
               payloadIndex,
               payloadSizeBytes,
-              (key, buffer, index) -> {
+              (key, buffer, index, digest) -> {
                 DataEntries.verifyBatch(buffer, index);
-                replay.replayBatch(key, ring.getSegmentNumber(position), buffer, index, view);
+                replay.replayBatch(
+                    key, ring.getSegmentNumber(position), buffer, index, digest, view);
               });
         };
     CompletableFuture<Long> end =

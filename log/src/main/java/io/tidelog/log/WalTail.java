@@ -180,9 +180,9 @@ final class WalTail {
   }
 
   /** Applies the next batch, or its descriptor. */
-  void applyBatch(long segmentNumber, ByteBuf buffer, int index) {
+  void applyBatch(long segmentNumber, ByteBuf buffer, int index, long digest) {
     long baseOffset = state.getEndOffset();
-    state.applyBatch(buffer, index);
+    state.applyBatch(buffer, index, digest);
     if (runs.isEmpty()) {
       firstRunListener.accept(this);
     }

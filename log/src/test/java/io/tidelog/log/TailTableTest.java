@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
@@ -82,6 +83,6 @@ class TailTableTest {
     MemoryRecords records =
         MemoryRecords.withRecords(
             tail.state.getEndOffset(), Compression.NONE, new SimpleRecord(1, new byte[1]));
-    tail.applyBatch(0, Unpooled.wrappedBuffer(records.buffer()), 0);
+    tail.applyBatch(0, Unpooled.wrappedBuffer(records.buffer()), 0, BatchDigests.NONE);
   }
 }

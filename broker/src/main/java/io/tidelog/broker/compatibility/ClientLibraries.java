@@ -95,6 +95,7 @@ final class ClientLibraries {
       traits.addAll(FRANZ_GO_TRAITS);
     } else if (OWN_CLIENT_NAMES.contains(name)) {
       traits.add(ClientTrait.ROUTES_TO_OWNER);
+      traits.add(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH);
     } else if (name.equals(SARAMA_NAME) || client.defaultClientId().equals(SARAMA_NAME)) {
       traits.add(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH);
     } else if (hasKafkaJsHandshake(client)

@@ -100,10 +100,10 @@ public final class ControlSettings {
   public static final Setting<Long> TRANSACTION_STATE_MAX_BYTES =
       Setting.ofLong(
           "transaction.state.max.bytes",
-          1 << 20,
+          32 << 20,
           1 << 10,
           1 << 30,
-          "The limit for the transactional ids of each partition of __transaction_state, at about 150 bytes each. Their transactions may double it, at 8 bytes per partition. Above it, ids that have been idle for producer.retry.window.ms expire early, and otherwise new ones get a retriable error.");
+          "The limit for the transactional ids of each partition of __transaction_state, at about 150 bytes each. A broker's ids also get at most 1/16 of its heap and 1/24 of its WAL. At a limit, new ids get a retriable error; none expires early.");
 
   private ControlSettings() {}
 }

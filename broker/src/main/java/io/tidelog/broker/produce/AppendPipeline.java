@@ -28,7 +28,6 @@ final class AppendPipeline implements Log.Listener {
   private final Log log;
   private final Scheduler scheduler;
   private final RequestAppender appender;
-  private final AppendTimeLookups appendTimes;
   private final TrafficMetrics metrics;
   private final MemoryBudget memory;
   private final LargeAppendWindow largeAppends;
@@ -56,7 +55,6 @@ final class AppendPipeline implements Log.Listener {
     largeAppends =
         new LargeAppendWindow(
             sequence -> log.getCommitStatus(sequence) == Log.CommitStatus.PENDING);
-    appendTimes = new AppendTimeLookups(log);
     appender =
         new RequestAppender(directory, verifier, metrics, pacer, this::retryBlockedOperations);
   }
@@ -142,7 +140,7 @@ final class AppendPipeline implements Log.Listener {
       operation.endStageAt(ProduceStage.APPEND, scheduler.getTimeNs());
     }
     operation.releaseBytes();
-    releasedBytes += operation.getChargedBytes() - operation.duplicateBytes;
+    releasedBytes += operation.getChargedBytes();
     if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
       returnOperation(operation);
     } else if (isPending(operation)) {
@@ -175,7 +173,6 @@ final class AppendPipeline implements Log.Listener {
     ProduceRequest request = operation.request;
     long commitSequence = ProduceEntry.NO_COMMIT;
     boolean confirmed = true;
-    boolean needsStoredBatches = false;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       if (entry.commitSequence != commitSequence) {
@@ -188,31 +185,18 @@ final class AppendPipeline implements Log.Listener {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
         entry.setError(Errors.REQUEST_TIMED_OUT);
       }
-      needsStoredBatches |= entry.needsStoredBatch();
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);
+
     if (operation.isSampled()) {
       operation.endStageAt(
           ProduceStage.COMMIT_WAIT, log.getSubmissionTimeNs(operation.lastCommitSequence, nowNs));
       operation.endStageAt(ProduceStage.VOLUME, nowNs);
     }
-    if (needsStoredBatches && request.acks != 0) {
-      ProduceProcessor processor = operation.getProcessor();
-      appendTimes.resolveAppendTimes(
-          request,
-          processor.service.getWorker(processor.connection),
-          () -> {
-            returnOperation(operation);
-            finishTask();
-          });
-    } else {
-      returnOperation(operation);
-    }
+    returnOperation(operation);
   }
 
   private void returnOperation(ProduceOperation operation) {
-    releasedBytes += operation.duplicateBytes;
-    operation.duplicateBytes = 0;
     if (operation.loop.addResolvedOperation(operation)) {
       loopsWithResults.add(operation.loop);
     }

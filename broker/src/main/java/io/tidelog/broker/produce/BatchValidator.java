@@ -6,30 +6,26 @@ import static io.tidelog.history.api.RecordBatches.HEADER_SIZE_BYTES;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.broker.produce.BatchRejectedException.RecordError;
 import io.tidelog.history.api.RecordBatches;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
+import io.tidelog.log.api.BatchDigests;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.xerial.snappy.SnappyError;
 
 /**
@@ -46,13 +42,14 @@ final class BatchValidator {
   private static final int MAX_RECORD_ERRORS_PER_REQUEST = 10_000;
 
   private final CRC32C checksum = new CRC32C();
-  private final CRC32C recordsChecksum = new CRC32C();
   private final RecordCursor cursor = new RecordCursor();
   private final Decompressor decompressor = new Decompressor();
   private final List<RecordError> recordErrors = new ArrayList<>();
   private int maxBatchBytes;
   private int recordErrorCount;
   private short version;
+  private ClientProfile client = ClientProfile.UNKNOWN;
+  private long digest;
   private long nowMs;
   private long uncertaintyMs;
   private long decompressionLimitBytes;
@@ -61,12 +58,14 @@ final class BatchValidator {
   /** Starts a request, whose batches may decompress to {@code decompressionLimitBytes} in total. */
   void beginRequest(
       short version,
+      ClientProfile client,
       long nowMs,
       long uncertaintyMs,
       int maxBatchBytes,
       long decompressionLimitBytes) {
     this.maxBatchBytes = maxBatchBytes;
     this.version = version;
+    this.client = client;
     this.nowMs = nowMs;
     this.uncertaintyMs = uncertaintyMs;
     this.decompressionLimitBytes = decompressionLimitBytes;
@@ -104,7 +103,19 @@ final class BatchValidator {
     validateEnvelope(buffer, index, sizeBytes, config);
     CompressionType compression = getCompressionType(buffer, index);
     validateHeader(buffer, index);
+    boolean needsDigest =
+        RecordBatches.getProducerId(buffer, index) >= 0
+            && SequencePolicy.mayReuseSequence(
+                client, RecordBatches.getBaseSequence(buffer, index));
+    cursor.resetHash(needsDigest);
     long maxTimestamp = validateRecords(buffer, index, sizeBytes, compression, config);
+    digest =
+        needsDigest
+            ? BatchDigests.createDigest(
+                cursor.computeHash(),
+                SequencePolicy.needsRetainedDigest(
+                    client, RecordBatches.isTransactional(buffer, index)))
+            : BatchDigests.NONE;
     short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
     if (config.messageTimestampType() == TimestampType.LOG_APPEND_TIME) {
       buffer.setShort(index + ATTRIBUTES_OFFSET, attributes | LOG_APPEND_TIME_FLAG);
@@ -114,70 +125,9 @@ final class BatchValidator {
     }
   }
 
-  /**
-   * Returns the {@link #computeRecordsChecksum} of the batch that was just validated, if it has a
-   * producer id and base sequence 0.
-   */
-  int getRecordsChecksum() {
-    return (int) recordsChecksum.getValue();
-  }
-
-  /**
-   * Returns the SHA-256 of a valid batch's offset deltas, keys, values and headers. A CRC would be
-   * equal for all values that end with their own. May block.
-   */
-  static byte[] computeDigestWithoutTimestamps(ByteBuf buffer, int index) {
-    ByteBuffer records =
-        buffer.nioBuffer(
-            index + HEADER_SIZE_BYTES,
-            RecordBatches.getSizeBytes(buffer, index) - HEADER_SIZE_BYTES);
-    byte[] chunk = new byte[COPY_BUFFER_BYTES];
-    try (var stream =
-        new DataInputStream(
-            new BufferedInputStream(
-                new Decompressor().openStream(getCompressionType(buffer, index), records)))) {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      for (int count = buffer.getInt(index + RecordBatches.RECORD_COUNT_OFFSET);
-          count > 0;
-          count--) {
-        int remainingBytes = ByteUtils.readVarint(stream) - Byte.BYTES;
-        stream.skipNBytes(Byte.BYTES); // The attributes precede the timestamp delta.
-        // A valid varlong may be longer than its value requires.
-        do {
-          remainingBytes--;
-        } while (stream.readByte() < 0);
-        for (; remainingBytes > 0; remainingBytes -= chunk.length) {
-          int sizeBytes = Math.min(remainingBytes, chunk.length);
-          stream.readFully(chunk, 0, sizeBytes);
-          digest.update(chunk, 0, sizeBytes);
-        }
-      }
-      return digest.digest();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /**
-   * Returns the CRC of a valid batch's uncompressed records, which no topic setting changes. May
-   * block.
-   */
-  static int computeRecordsChecksum(ByteBuf buffer, int index) {
-    ByteBuffer records =
-        buffer.nioBuffer(
-            index + HEADER_SIZE_BYTES,
-            RecordBatches.getSizeBytes(buffer, index) - HEADER_SIZE_BYTES);
-    try (var stream =
-        new CheckedInputStream(
-            new Decompressor().openStream(getCompressionType(buffer, index), records),
-            new CRC32C())) {
-      stream.transferTo(OutputStream.nullOutputStream());
-      return (int) stream.getChecksum().getValue();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Returns the {@link BatchDigests digest} of the batch that was just validated. */
+  long getDigest() {
+    return digest;
   }
 
   /**
@@ -306,23 +256,14 @@ final class BatchValidator {
     long baseTimestamp = buffer.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
     ByteBuffer records =
         buffer.internalNioBuffer(index + HEADER_SIZE_BYTES, sizeBytes - HEADER_SIZE_BYTES);
-    boolean firstBatch =
-        RecordBatches.getProducerId(buffer, index) >= 0
-            && RecordBatches.getBaseSequence(buffer, index) == 0;
-    recordsChecksum.reset();
     try {
       if (compression == CompressionType.NONE) {
-        if (firstBatch) {
-          int position = records.position();
-          recordsChecksum.update(records);
-          records.position(position);
-        }
         cursor.wrapBuffer(records);
         return scanRecords(recordCount, baseTimestamp, false, config);
       }
       checkDecompressionLimit(0);
       try (InputStream stream = decompressor.openStream(compression, records.slice())) {
-        cursor.wrapStream(firstBatch ? new CheckedInputStream(stream, recordsChecksum) : stream);
+        cursor.wrapStream(stream);
         return scanRecords(recordCount, baseTimestamp, true, config);
       }
     } catch (BatchRejectedException e) {
@@ -353,6 +294,8 @@ final class BatchValidator {
       cursor.skipBytes(1);
       long timestamp = baseTimestamp + cursor.readVarlong();
       maxTimestamp = Math.max(maxTimestamp, timestamp);
+      // Some clients renew the timestamps in a retry, so the hash omits them.
+      cursor.beginHashedRange();
       int offsetDelta = cursor.readVarint();
       if (offsetDelta != recordIndex) {
         throw new BatchRejectedException(
@@ -368,6 +311,7 @@ final class BatchValidator {
       }
       skipField(-1, endPosition);
       skipHeaders(endPosition);
+      cursor.endHashedRange();
     }
     if (!recordErrors.isEmpty()) {
       throw new BatchRejectedException(recordErrors);

@@ -3,21 +3,13 @@ package io.tidelog.broker.produce;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
-import io.tidelog.log.state.RetryTracker;
+import io.tidelog.log.api.AppendResult.Status;
+import io.tidelog.log.api.BatchDigests;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a Produce request and its outcome. Reused with its {@link ProduceOperation}. */
 final class ProduceEntry {
-  /** The result of comparing {@link #duplicateBatch} with the stored batch. */
-  enum ContentComparison {
-    /** None is needed, or the stored records are deleted or compacted. */
-    NONE,
-    /** In a resolved request, the read has failed or timed out. */
-    PENDING,
-    EQUAL,
-    DIFFERENT
-  }
 
   static final long NO_COMMIT = Long.MIN_VALUE;
 
@@ -53,23 +45,13 @@ final class ProduceEntry {
   /** {@code AppendResult.isResumed}, if the batch has no error. */
   boolean resumed;
 
-  /** Whether the status was REUSED_SEQUENCE, which takes precedence over a later error. */
-  boolean reusedSequence;
+  /** The outcome in the log, or null if {@link #error} is the response. */
+  @Nullable Status status;
 
   DuplicateEvidence duplicateEvidence = DuplicateEvidence.NONE;
 
-  long baseTimestamp;
-
-  /** See {@link BatchValidator#getRecordsChecksum}. */
-  int recordsChecksum;
-
-  /** Whether {@link AppendTimeLookups} has yet to compare the batch with the stored one. */
-  boolean needsRecordComparison;
-
-  /** A copy of an apparent duplicate that is compared with the stored batch without timestamps. */
-  byte @Nullable [] duplicateBatch;
-
-  ContentComparison contentComparison = ContentComparison.NONE;
+  /** See {@link BatchDigests}. */
+  long digest;
 
   boolean transactional;
 
@@ -84,9 +66,6 @@ final class ProduceEntry {
   long commitSequence;
   long baseOffset;
   long logAppendTimeMs;
-
-  /** Whether the batch is a duplicate on a LogAppendTime topic. See {@link AppendTimeLookups}. */
-  boolean needsStoredAppendTime;
 
   long logStartOffset;
 
@@ -105,7 +84,7 @@ final class ProduceEntry {
     producerId = -1;
     leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     oldest = false;
-    reusedSequence = false;
+    status = null;
     duplicateEvidence = DuplicateEvidence.NONE;
     transactional = false;
     verifiedLeaderEpoch = RetryTracker.NO_LEADER_EPOCH;
@@ -114,27 +93,17 @@ final class ProduceEntry {
     commitSequence = NO_COMMIT;
     baseOffset = -1;
     logAppendTimeMs = -1;
-    needsStoredAppendTime = false;
-    needsRecordComparison = false;
-    duplicateBatch = null;
-    contentComparison = ContentComparison.NONE;
     logStartOffset = -1;
   }
 
   void setError(Errors error) {
     this.error = error;
+    // A reused sequence takes precedence over a later retriable error.
+    status = status == Status.REUSED_SEQUENCE ? status : null;
     decided = true;
     duplicateEvidence = DuplicateEvidence.NONE;
     baseOffset = -1;
     logAppendTimeMs = -1;
-    needsStoredAppendTime = false;
-    needsRecordComparison = false;
-    duplicateBatch = null;
-    contentComparison = ContentComparison.NONE;
-  }
-
-  boolean needsStoredBatch() {
-    return needsStoredAppendTime || needsRecordComparison || duplicateBatch != null;
   }
 
   void rejectBatch(BatchRejectedException rejection) {

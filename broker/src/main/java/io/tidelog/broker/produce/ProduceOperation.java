@@ -47,9 +47,6 @@ final class ProduceOperation implements PendingResponse {
   /** The highest commit sequence of the entries. */
   long lastCommitSequence;
 
-  /** The size of the entries' duplicateBatch copies, charged until the request is resolved. */
-  long duplicateBytes;
-
   /** Whether the closed connection has dropped this operation, which is then not reused. */
   volatile boolean cancelled;
 

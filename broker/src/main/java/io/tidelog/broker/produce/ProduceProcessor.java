@@ -1,20 +1,16 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.compatibility.ClientTrait;
-import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.TrafficCounters;
-import io.tidelog.broker.produce.ProduceEntry.ContentComparison;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
-import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.ReadablePartition;
-import io.tidelog.log.state.RetryTracker;
-import io.tidelog.log.state.SequenceRestartDetector;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
@@ -47,12 +43,7 @@ final class ProduceProcessor implements RequestProcessor {
 
   private final DataRequestAuthorizer guard;
   private final TrafficCounters principalCounters;
-  private final RetryTracker retries = new RetryTracker();
-  private final SequenceRestartDetector restarts = new SequenceRestartDetector();
-  private final SaramaSequenceGuard saramaSequences = new SaramaSequenceGuard();
-
-  /** The last producer that got a sequence error for an apparent duplicate. */
-  private long reusingProducerId = -1;
+  private final RetryHistory retries = new RetryHistory();
 
   private boolean hasStartedRequest;
   private boolean hasValidatedRequest;
@@ -81,6 +72,7 @@ final class ProduceProcessor implements RequestProcessor {
       return _ -> true;
     }
     guard.beginRequest(version, reader);
+    request.client = connection.getClient().getProfile();
     // A throttled client that reconnects would otherwise escape the pause of its connection.
     int delayMs = hasStartedRequest ? 0 : guard.checkThrottleTimeMs();
     hasStartedRequest = true;
@@ -96,7 +88,7 @@ final class ProduceProcessor implements RequestProcessor {
 
   @Override
   public int prefetchState() {
-    return (guard.hasAcls() ? 1 : 0) + (retries.isTracking() ? 1 : 0);
+    return (guard.hasAcls() ? 1 : 0) + (retries.isCountingAttempts() ? 1 : 0);
   }
 
   /** Precedes the append of a validated request. */
@@ -110,70 +102,28 @@ final class ProduceProcessor implements RequestProcessor {
     if (connection.getClient().isRefreshPending()) {
       forceMetadataRefresh(request);
     }
-    for (int index = 0; retries.isTracking() && index < request.entryCount; index++) {
+    for (int index = 0; retries.isCountingAttempts() && index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
       ReadablePartition partition =
           service.directory.getLog().findReadablePartition(entry.partitionId);
       if (partition != null) {
         entry.leaderEpoch = partition.getLeaderEpoch();
       }
-      entry.oldest =
-          retries.recordAttempt(
-              entry.partitionId,
-              entry.leaderEpoch,
-              entry.producerId,
-              entry.producerEpoch,
-              entry.baseSequence);
+      retries.recordAttempt(entry);
     }
   }
 
   void writeResponse(ProduceRequest request, ResponseOutput output) {
     long sizeBytes = 0;
     long recordCount = 0;
+    ClientProfile client = request.client;
     for (int index = 0; index < request.entryCount; index++) {
       ProduceEntry entry = request.entries[index];
-      if (entry.contentComparison == ContentComparison.PENDING
-          || (entry.needsRecordComparison
-              && connection.getClient().hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO))) {
-        // The stored batch was unreadable. A sequence error would make a retry's records new ones.
-        entry.setError(Errors.REQUEST_TIMED_OUT);
-      }
-      if (connection.getClient().hasTrait(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH)
-          && saramaSequences.needsSequenceError(entry)) {
-        entry.setError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-      } else {
-        entry.error =
-            retries.recordOutcome(
-                entry.partitionId,
-                entry.leaderEpoch,
-                entry.producerId,
-                entry.producerEpoch,
-                entry.baseSequence,
-                entry.oldest,
-                entry.error);
-        if (entry.baseSequence == 0
-            || entry.duplicateEvidence != DuplicateEvidence.NONE
-            || restarts.isTracking()) {
-          detectSequenceRestart(entry);
-        }
-      }
-      if (entry.reusedSequence) {
-        // A sequence error is fatal for librdkafka. After this one, it aborts with a new epoch.
-        entry.setError(
-            connection.getClient().hasTrait(ClientTrait.STOPS_AFTER_SEQUENCE_ERROR)
-                ? Errors.UNKNOWN_PRODUCER_ID
-                : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-      }
-      if (entry.error == Errors.NONE) {
+      retries.completeBatch(entry, client);
+      if (entry.baseOffset >= 0) {
         entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);
         sizeBytes += entry.batchSizeBytes;
         recordCount += entry.recordCount;
-        // For librdkafka, NONE also acknowledges all earlier queued batches, and this error does
-        // not.
-        if (entry.resumed
-            && connection.getClient().hasTrait(ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS)) {
-          entry.error = Errors.DUPLICATE_SEQUENCE_NUMBER;
-        }
       } else {
         service.metrics.recordError(entry.error, entry.topic, principalCounters);
         // Only a closed connection makes a client that expects no response refresh its metadata.
@@ -186,62 +136,6 @@ final class ProduceProcessor implements RequestProcessor {
     if (request.acks != 0) {
       request.writeResponse(
           output, service.getLoop(connection).hints, connection.getClient().getListenerName());
-    }
-  }
-
-  /** Returns whether a duplicate at sequence 0 gets a sequence error with this evidence. */
-  boolean suspectsRestart(DuplicateEvidence evidence) {
-    ClientState client = connection.getClient();
-    return switch (evidence) {
-      case NONE, SAME_CHECKSUM, RECENT_SEQUENCE -> false;
-      case DIFFERENT_CHECKSUM ->
-          client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO)
-              || client.hasTrait(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH);
-      case OLD_SEQUENCE -> !client.hasTrait(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH);
-    };
-  }
-
-  /**
-   * Returns whether the client may send new records with a used {@code baseSequence}. Java and
-   * librdkafka restart their sequences only with a new epoch or producer id, and franz-go only at
-   * 0. Any thread may call this.
-   */
-  boolean mayReuseSequence(int baseSequence) {
-    ClientState client = connection.getClient();
-    return !client.hasTrait(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH)
-        && (baseSequence == 0 || !client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO));
-  }
-
-  private void detectSequenceRestart(ProduceEntry entry) {
-    ClientState client = connection.getClient();
-    if (!mayReuseSequence(0)) {
-      return;
-    }
-    boolean different = entry.contentComparison == ContentComparison.DIFFERENT;
-    Errors error =
-        restarts.recordOutcome(
-            entry.partitionId,
-            entry.producerId,
-            entry.producerEpoch,
-            entry.baseSequence,
-            entry.duplicateEvidence,
-            client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO) || different,
-            entry.error);
-    if (entry.duplicateEvidence != DuplicateEvidence.NONE && mayReuseSequence(entry.baseSequence)) {
-      // Once a producer has reused a sequence, an earlier sequence no longer proves a retry.
-      boolean unproven =
-          entry.producerId == reusingProducerId
-              && entry.duplicateEvidence != DuplicateEvidence.SAME_CHECKSUM
-              && entry.contentComparison != ContentComparison.EQUAL;
-      if (error == entry.error && (different || unproven)) {
-        error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-      }
-      if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
-        reusingProducerId = entry.producerId;
-      }
-    }
-    if (error != entry.error) {
-      entry.setError(error);
     }
   }
 

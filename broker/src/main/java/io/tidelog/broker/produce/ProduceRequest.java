@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.WireTopic;
@@ -33,6 +34,7 @@ final class ProduceRequest {
   boolean hasRecordErrors;
   ProduceEntry[] entries = new ProduceEntry[8];
   int entryCount;
+  ClientProfile client = ClientProfile.UNKNOWN;
   @Nullable ProduceEntry firstTransactionalEntry;
 
   void parseFields(short version, int correlationId, WireReader reader, WireTopicTable topics) {

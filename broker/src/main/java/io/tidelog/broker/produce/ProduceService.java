@@ -87,10 +87,6 @@ public final class ProduceService {
     return loops.get(connection.getLoop().getIndex());
   }
 
-  Executor getWorker(Connection connection) {
-    return getWorker.apply(connection);
-  }
-
   CompletableFuture<Void> validateOnWorker(
       Connection connection, ProduceOperation operation, ByteBuf bytes) {
     return CompletableFuture.runAsync(

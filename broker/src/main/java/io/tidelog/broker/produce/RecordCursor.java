@@ -3,6 +3,9 @@ package io.tidelog.broker.produce;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,16 @@ final class RecordCursor {
   private static final int WINDOW_BYTES = 16 << 10;
 
   private final ByteBuffer streamWindow = ByteBuffer.allocate(WINDOW_BYTES);
+
+  /** A CRC would be equal for all values that end with their own. */
+  private final MessageDigest sha256 = createSha256();
+
+  private final ByteBuffer hashBytes = ByteBuffer.allocate(sha256.getDigestLength());
+  private boolean hashEnabled;
+
+  /** The index from which the window has yet to be hashed, or -1 outside a hashed range. */
+  private int hashIndex;
+
   private ByteBuffer window = streamWindow;
   private @Nullable InputStream stream;
   private int index;
@@ -36,6 +49,34 @@ final class RecordCursor {
     index = 0;
     endIndex = 0;
     windowPosition = 0;
+  }
+
+  /** Precedes a batch. Without {@code enabled}, its hashed ranges are ignored. */
+  void resetHash(boolean enabled) {
+    hashEnabled = enabled;
+    hashIndex = -1;
+    if (enabled) {
+      sha256.reset();
+    }
+  }
+
+  void beginHashedRange() {
+    hashIndex = hashEnabled ? index : -1;
+  }
+
+  void endHashedRange() {
+    updateHash();
+    hashIndex = -1;
+  }
+
+  /** Returns 32 bits of the hash of the ranges since {@link #resetHash}. */
+  int computeHash() {
+    try {
+      sha256.digest(hashBytes.array(), 0, hashBytes.capacity());
+    } catch (DigestException e) {
+      throw new IllegalStateException(e);
+    }
+    return hashBytes.getInt(0);
   }
 
   long getPosition() {
@@ -98,9 +139,27 @@ final class RecordCursor {
     if (stream == null) {
       return false;
     }
+    updateHash();
+    hashIndex = Math.min(hashIndex, 0);
     windowPosition += endIndex;
     index = 0;
     endIndex = stream.readNBytes(streamWindow.array(), 0, WINDOW_BYTES);
     return endIndex > 0;
+  }
+
+  private void updateHash() {
+    if (hashIndex >= 0) {
+      int limit = window.limit();
+      sha256.update(window.limit(index).position(hashIndex));
+      window.limit(limit);
+    }
+  }
+
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

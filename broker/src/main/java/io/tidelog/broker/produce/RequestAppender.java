@@ -3,13 +3,11 @@ package io.tidelog.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
-import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
@@ -171,40 +169,21 @@ final class RequestAppender {
     ByteBuf buffer = recompressed == null ? operation.getBuffer() : recompressed;
     int batchIndex = recompressed == null ? operation.getStartIndex() + entry.batchPosition : 0;
     int sizeBytes = recompressed == null ? entry.batchSizeBytes : recompressed.readableBytes();
-    partition.appendBatch(buffer, batchIndex, sizeBytes, entry.oldest, result);
+    partition.appendBatch(buffer, batchIndex, sizeBytes, entry.oldest, entry.digest, result);
     if (result.getStatus() == AppendResult.Status.WAL_FULL) {
       return false;
     }
-    if (result.getStatus().getError() == Errors.NONE) {
-      entry.decided = true;
-      entry.baseOffset = result.getBaseOffset();
-      entry.resumed = result.isResumed();
-      if (entry.logAppendTimeMs >= 0) {
-        entry.needsStoredAppendTime = result.getStatus() == AppendResult.Status.DUPLICATE;
-        entry.logAppendTimeMs =
-            entry.needsStoredAppendTime ? -1 : RecordBatches.getMaxTimestamp(buffer, batchIndex);
-      }
+    entry.decided = true;
+    entry.status = result.getStatus();
+    entry.duplicateEvidence = result.getDuplicateEvidence();
+    entry.resumed = result.isResumed();
+    entry.baseOffset = result.getBaseOffset();
+    if (entry.logAppendTimeMs >= 0) {
+      entry.logAppendTimeMs = result.getAppendTimeMs();
+    }
+    if (entry.baseOffset >= 0) {
       batchCount++;
       batchBytes += entry.batchSizeBytes;
-    } else {
-      entry.reusedSequence = result.getStatus() == AppendResult.Status.REUSED_SEQUENCE;
-      entry.setError(result.getStatus().getError());
-    }
-    entry.duplicateEvidence = result.getDuplicateEvidence();
-    // The stored copy of a transactional batch may be aborted.
-    entry.needsRecordComparison =
-        entry.baseSequence == 0
-            && !entry.transactional
-            && result.getStatus() == AppendResult.Status.DUPLICATE
-            && operation.getProcessor().suspectsRestart(entry.duplicateEvidence);
-    if (result.getStatus() == AppendResult.Status.DUPLICATE
-        && !entry.needsRecordComparison
-        && entry.duplicateEvidence != AppendResult.DuplicateEvidence.SAME_CHECKSUM
-        && operation.request.acks != 0
-        && operation.getProcessor().mayReuseSequence(entry.baseSequence)) {
-      entry.duplicateBatch = ByteBufUtil.getBytes(buffer, batchIndex, sizeBytes);
-      entry.contentComparison = ProduceEntry.ContentComparison.PENDING;
-      operation.duplicateBytes += sizeBytes;
     }
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();

@@ -51,6 +51,7 @@ final class RequestValidator {
     long nowMs = clock.getTimeMs();
     batchValidator.beginRequest(
         request.version,
+        request.client,
         nowMs,
         clock.getUncertaintyMs(),
         log.getMaxBatchSizeBytes(),
@@ -120,8 +121,7 @@ final class RequestValidator {
       entry.producerId = RecordBatches.getProducerId(buffer, batchIndex);
       entry.producerEpoch = RecordBatches.getProducerEpoch(buffer, batchIndex);
       entry.baseSequence = RecordBatches.getBaseSequence(buffer, batchIndex);
-      entry.baseTimestamp = buffer.getLong(batchIndex + RecordBatches.BASE_TIMESTAMP_OFFSET);
-      entry.recordsChecksum = batchValidator.getRecordsChecksum();
+      entry.digest = batchValidator.getDigest();
       entry.transactional = RecordBatches.isTransactional(buffer, batchIndex);
       if (entry.transactional) {
         checkSameProducer(request, entry);

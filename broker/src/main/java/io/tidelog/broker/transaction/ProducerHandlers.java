@@ -163,10 +163,12 @@ final class ProducerHandlers {
    */
   private static short toEndTxnErrorCode(KafkaRequest request, @Nullable Throwable failure) {
     EndTxnRequestData data = request.getBody(EndTxnRequest.class).data();
-    if (failure != null && Errors.maybeUnwrapException(failure) instanceof TransactionCommittedException) {
-// The abort may be meant for that transaction, so no replacement may let it succeed.
-return Errors.INVALID_TXN_STATE.code(); }
-if (!data.committed() && request.hasTrait(ClientTrait.REPEATS_ABORT_AFTER_INVALID_MAPPING)) {
+    if (failure != null
+        && Errors.maybeUnwrapException(failure) instanceof TransactionCommittedException) {
+      // The abort may be meant for that transaction, so no replacement may let it succeed.
+      return Errors.INVALID_TXN_STATE.code();
+    }
+    if (!data.committed() && request.hasTrait(ClientTrait.REPEATS_ABORT_AFTER_INVALID_MAPPING)) {
       return toErrorCode(failure, request.getVersion() >= 2);
     }
     // A commit may be the retry of one that succeeded, so its error must not imply an abort.

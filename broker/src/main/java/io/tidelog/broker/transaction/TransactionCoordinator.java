@@ -5,6 +5,7 @@ import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.ShardTable;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.transaction.TransactionRpc.ProducerQuery;
 import io.tidelog.broker.transaction.TransactionRpc.ProducerQueryResponse;
 import io.tidelog.broker.transaction.TransactionRpc.VerifyRequest;
@@ -12,7 +13,6 @@ import io.tidelog.broker.transaction.TransactionRpc.VerifyResponse;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.log.LogSettings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionLosses;
@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionCoordinator {
   private static final int ALLOCATION_TIMEOUT_MS = 5000;
+
+  /** An id takes about twice its stored size in heap, so the ids get an eighth of the heap. */
+  private static final int ID_HEAP_DIVISOR = 16;
 
   private final LogAccess logAccess;
   private final ProducerIdPool producerIds;
@@ -74,7 +77,7 @@ final class TransactionCoordinator {
             producerIds,
             markerSender,
             settings.getValue(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
-            settings.getValue(LogSettings.PRODUCER_RETRY_WINDOW_MS),
+            HeapShare.getBytes(ID_HEAP_DIVISOR),
             settings.getValue(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
     shards =
         new ShardTable<>(

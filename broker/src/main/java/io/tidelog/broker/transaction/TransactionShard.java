@@ -9,11 +9,13 @@ import io.tidelog.broker.control.ShardTable;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.StateUsage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.protocol.Errors;
@@ -35,6 +37,11 @@ final class TransactionShard implements ShardTable.Shard {
   /** A producer has one request in progress at each broker. */
   private static final int MAX_WAITERS_PER_ID = 1024;
 
+  /** Bounds the partitions of open transactions, whatever the limit for the ids is. */
+  private static final long PARTITION_SHARE_BYTES = 1 << 20;
+
+  private static final long WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+
   /** A small transaction has up to 128 partitions with the default transaction.state.max.bytes. */
   private static final int SMALL_TRANSACTION_DIVISOR = 1024;
 
@@ -47,7 +54,7 @@ final class TransactionShard implements ShardTable.Shard {
       ProducerIdPool producerIds,
       MarkerSender markerSender,
       long idExpirationMs,
-      long retryWindowMs,
+      long maxBrokerIdBytes,
       long maxStateBytes) {}
 
   /** One of the {@link TransactionTransitions}, applied to a request. */
@@ -70,12 +77,14 @@ final class TransactionShard implements ShardTable.Shard {
   private final Map<String, String> connectionIdsById = new LinkedHashMap<>();
 
   private Scheduler.@Nullable Timer expiryTimer;
+  private long nextWarningTimeNs;
 
   TransactionShard(LeaderPartition partition, Context context) {
     this.partition = partition;
     this.context = context;
     logAccess = context.logAccess();
     scheduler = context.scheduler();
+    nextWarningTimeNs = scheduler.getTimeNs();
     table = new TransactionTable(partition, logAccess, context.clock()::getTimeMs);
     // Loaded records are confirmed, so a prepared transaction continues at once.
     Map<String, TransactionRecord> loaded = new LinkedHashMap<>(table.getRecords());
@@ -195,29 +204,16 @@ final class TransactionShard implements ShardTable.Shard {
   }
 
   /**
-   * Throws a retriable error if a new id or new partitions do not fit. Only ids evict ids.
-   * Partitions may double the limit, and small transactions have a reserve above that. Ending a
-   * transaction always fits.
+   * Throws a retriable error if a new id or new partitions do not fit. Partitions get up to twice
+   * their share, and small transactions have a reserve above that. Ending a transaction always
+   * fits.
    */
   private void reserveSpace(@Nullable TransactionRecord current, TransactionRecord next) {
-    long maxBytes = context.maxStateBytes();
     if (current == null) {
-      long cutoffTimeMs = context.clock().getAgreedTimeMs() - context.retryWindowMs();
-      long walLimitBytes = logAccess.getLog().getStateUsage().computeTransactionalIdLimitBytes();
-      long maxIdBytes = Math.min(maxBytes, walLimitBytes);
-      while (table.getIdBytes() >= maxIdBytes) {
-        if (!table.expireRecords(cutoffTimeMs, maxIdBytes - 1)) {
-          logAccess.getLog().recordStateRefusal();
-          throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-              "Recently used transactional ids fill "
-                  + (maxIdBytes == maxBytes
-                      ? "transaction.state.max.bytes="
-                      : "their share of wal.capacity.bytes, limitBytes=")
-                  + maxIdBytes);
-        }
-      }
+      checkIdLimit();
       return;
     }
+    long maxBytes = Math.min(PARTITION_SHARE_BYTES, context.maxStateBytes());
     long addedBytes = next.getPartitionBytes() - current.getPartitionBytes();
     long maxPartitionBytes =
         next.getPartitionBytes() <= Math.max(Long.BYTES, maxBytes / SMALL_TRANSACTION_DIVISOR)
@@ -226,8 +222,36 @@ final class TransactionShard implements ShardTable.Shard {
     if (addedBytes > 0 && table.getPartitionBytes() + addedBytes > maxPartitionBytes) {
       logAccess.getLog().recordStateRefusal();
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-          "The partitions of open transactions fill transaction.state.max.bytes=" + maxBytes);
+          "The partitions of open transactions fill limitBytes=" + maxPartitionBytes);
     }
+  }
+
+  /** No id is evicted: a stopped job needs its id to repeat its last commit. */
+  private void checkIdLimit() {
+    StateUsage usage = logAccess.getLog().getStateUsage();
+    long walLimitBytes = usage.computeTransactionalIdLimitBytes();
+    long heapLimitBytes =
+        context.maxBrokerIdBytes() / Math.max(1, usage.transactionPartitionCount());
+    if (table.getIdBytes()
+        < Math.min(context.maxStateBytes(), Math.min(walLimitBytes, heapLimitBytes))) {
+      return;
+    }
+    logAccess.getLog().recordStateRefusal();
+    String message =
+        "New transactional ids are refused until others expire: partitionId=%d has idCount=%d with sizeBytes=%d. Raise the lowest limit (transaction.state.max.bytes allows %d, wal.capacity.bytes %d, memory.bytes %d), add brokers, or lower transactional.id.expiration.ms"
+            .formatted(
+                partition.getPartitionId(),
+                table.getRecords().size(),
+                table.getIdBytes(),
+                context.maxStateBytes(),
+                walLimitBytes,
+                heapLimitBytes);
+    // The response has no message.
+    if (scheduler.getTimeNs() - nextWarningTimeNs >= 0) {
+      nextWarningTimeNs = scheduler.getTimeNs() + WARNING_INTERVAL_NS;
+      LOG.warn("{}", message);
+    }
+    throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(message);
   }
 
   @CanIgnoreReturnValue
@@ -330,7 +354,7 @@ final class TransactionShard implements ShardTable.Shard {
     boolean unfinished;
     try {
       unfinished =
-          table.expireRecords(context.clock().getAgreedTimeMs() - context.idExpirationMs(), 0);
+          table.expireRecords(context.clock().getAgreedTimeMs() - context.idExpirationMs());
     } catch (ApiException e) {
       unfinished = true;
     }

@@ -85,11 +85,9 @@ final class TransactionTable {
 
   /**
    * Removes one batch of the idle ids that were last updated before {@code cutoffTimeMs}, oldest
-   * first, while {@link #getIdBytes} exceeds {@code maxSizeBytes}. Returns whether it removed any,
-   * or throws as {@link LogAccess#appendBatch} does.
+   * first. Returns whether it removed any, or throws as {@link LogAccess#appendBatch} does.
    */
-  @CanIgnoreReturnValue
-  boolean expireRecords(long cutoffTimeMs, long maxSizeBytes) {
+  boolean expireRecords(long cutoffTimeMs) {
     List<String> expiredIds = new ArrayList<>();
     long freedBytes = 0;
     long timeMs = wallClockMs.getAsLong();
@@ -99,8 +97,7 @@ final class TransactionTable {
         continue;
       }
       if (freedBytes >= MAX_TOMBSTONE_BATCH_BYTES
-          || entry.getValue().updateTimeMs() >= cutoffTimeMs
-          || idBytes - freedBytes <= maxSizeBytes) {
+          || entry.getValue().updateTimeMs() >= cutoffTimeMs) {
         break;
       }
       if (entry.getValue().state().isIdle()) {

@@ -156,7 +156,11 @@ final class TransactionTransitions {
     return current;
   }
 
-  private static TransactionRecord verifyOutcome(TransactionRecord current, boolean commit) { if (!commit && current.state() == State.COMPLETE_COMMIT) { throw new TransactionCommittedException(); } if (current.state() != (commit ? State.COMPLETE_COMMIT : State.COMPLETE_ABORT)) {
+  private static TransactionRecord verifyOutcome(TransactionRecord current, boolean commit) {
+    if (!commit && current.state() == State.COMPLETE_COMMIT) {
+      throw new TransactionCommittedException();
+    }
+    if (current.state() != (commit ? State.COMPLETE_COMMIT : State.COMPLETE_ABORT)) {
       throw Errors.INVALID_TXN_STATE.exception();
     }
     return current;

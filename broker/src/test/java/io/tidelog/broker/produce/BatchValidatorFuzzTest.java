@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.history.api.RecordBatches;
 import java.io.IOException;
@@ -70,7 +71,8 @@ class BatchValidatorFuzzTest {
   private boolean isAccepted(ByteBuf batch, String description) {
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    validator.beginRequest(ProduceRequest.MAX_VERSION, NOW_MS, 0, 1 << 20, 64 << 20);
+    validator.beginRequest(
+        ProduceRequest.MAX_VERSION, ClientProfile.UNKNOWN, NOW_MS, 0, 1 << 20, 64 << 20);
     try {
       validator.validateBatch(batch, 0, batch.readableBytes(), CONFIG);
       return true;

@@ -26,7 +26,7 @@ class TransactionShardTest {
   private static final String TRANSACTIONAL_ID = "orders";
   private static final int TIMEOUT_MS = 1000;
   private static final long EXPIRATION_MS = 100_000;
-  private static final long RETRY_WINDOW_MS = 10_000;
+  private static final long MAX_BROKER_ID_BYTES = 1024;
 
   /** Four ids fit. */
   private static final long MAX_STATE_BYTES = 512;
@@ -139,15 +139,17 @@ class TransactionShardTest {
   }
 
   @Test
-  void refusesNewIdUntilTheOldestHasLeftTheRetryWindow() {
+  void refusesNewIdUntilTheOldestHasExpired() {
     loadShard(empty);
-    tasks.runFor(RETRY_WINDOW_MS);
+    tasks.runFor(EXPIRATION_MS);
     List.of("a", "b", "c").forEach(id -> assertFalse(initializeId(id).isCompletedExceptionally()));
     assertEquals(0, log.stateRefusalCount);
     assertRefused(initializeId("d"));
     assertEquals(1, log.stateRefusalCount);
 
-    tasks.runFor(1);
+    assertEquals(List.of(TRANSACTIONAL_ID, "a", "b", "c"), listIds());
+
+    tasks.runFor(EXPIRATION_MS);
 
     assertFalse(initializeId("d").isCompletedExceptionally());
     assertEquals(List.of("a", "b", "c", "d"), listIds());
@@ -162,6 +164,15 @@ class TransactionShardTest {
     assertRefused(initializeId("a"));
     beginTransaction();
     assertEquals(State.ONGOING, getState());
+  }
+
+  @Test
+  void dividesTheHeapLimitAmongTheBrokersPartitions() {
+    loadShard(empty);
+    log.stateUsage = new StateUsage(1 << 30, 4, 0, 0, 0, 4, 0);
+
+    assertFalse(initializeId("a").isCompletedExceptionally());
+    assertRefused(initializeId("b"));
   }
 
   @Test
@@ -182,7 +193,7 @@ class TransactionShardTest {
   void keepsIdsAndSmallTransactionsBesideALargeTransaction() {
     loadShard(empty);
     assertFalse(initializeId("idle").isCompletedExceptionally());
-    tasks.runFor(2 * RETRY_WINDOW_MS);
+    tasks.runFor(EXPIRATION_MS / 2);
     for (long partitionId = 0; partitionId < MAX_STATE_BYTES; partitionId++) {
       List<Long> added = List.of(partitionId);
       applyTransition(current -> rules.addPartitions(current, PRODUCER, added));
@@ -234,7 +245,7 @@ class TransactionShardTest {
                 createProducerIdPool(),
                 new MarkerSender(log::getView, tasks, /* transport= */ null),
                 EXPIRATION_MS,
-                RETRY_WINDOW_MS,
+                MAX_BROKER_ID_BYTES,
                 MAX_STATE_BYTES));
     tasks.runFor(0);
   }

@@ -25,6 +25,9 @@ public final class FeatureLevel {
   /** A broker may forward a client's requests to another broker. */
   public static final int REQUEST_FORWARDING = 2;
 
+  /** A WAL entry may start with its batch's digest. */
+  public static final int BATCH_DIGESTS = 2;
+
   /** A WAL may have several volumes, and a broker a second writable WAL. */
   public static final int REPLICATED_WAL = 2;
 

@@ -40,21 +40,29 @@ public final class AppendResult {
       this.error = error;
     }
 
-    /** Returns the error to pass to the connection's {@code RetryTracker}. */
+    /** Returns the error for a coordinator's batch. A producer's depends on its client. */
     public Errors getError() {
       return error;
     }
   }
 
-  /** Why a batch counts as stored earlier. The log knows a checksum only for sequence 0. */
+  /**
+   * How a batch with an earlier sequence compares with the stored one. Only sequence 0 has a
+   * checksum, which covers the base timestamp. Records are compared if both batches have a {@link
+   * BatchDigests digest}.
+   */
   public enum DuplicateEvidence {
     /** The batch is no duplicate. */
     NONE,
-    /** The stored batch of that sequence has the same checksum, or the same records. */
     SAME_CHECKSUM,
-    /** One of the producer's last five batches has the same sequences. */
+    /** The records are equal, and no checksum is known. */
+    SAME_RECORDS,
+    /** One of the producer's last five batches has equal records and another checksum. */
+    NEW_TIMESTAMPS,
+    DIFFERENT_RECORDS,
+    /** One of the producer's last five batches has the same sequences. Nothing else is known. */
     RECENT_SEQUENCE,
-    /** As RECENT_SEQUENCE, but that batch is known to have another checksum. */
+    /** As RECENT_SEQUENCE, but that batch has another checksum. */
     DIFFERENT_CHECKSUM,
     /** Its sequences precede the producer's last five batches. */
     OLD_SEQUENCE
@@ -64,6 +72,7 @@ public final class AppendResult {
   private DuplicateEvidence duplicateEvidence = DuplicateEvidence.NONE;
   private long baseOffset;
   private long commitSequence;
+  private long appendTimeMs;
   private boolean resumed;
 
   public void setOutcome(Status status, long baseOffset, long commitSequence) {
@@ -78,6 +87,16 @@ public final class AppendResult {
 
   public DuplicateEvidence getDuplicateEvidence() {
     return duplicateEvidence;
+  }
+
+  /** {@code appendTimeMs} is 0 if the batch has none. */
+  public void setAppendTimeMs(long appendTimeMs) {
+    this.appendTimeMs = appendTimeMs;
+  }
+
+  /** Returns the stored batch's LogAppendTime for APPENDED and DUPLICATE, or -1 if it has none. */
+  public long getAppendTimeMs() {
+    return appendTimeMs == 0 ? -1 : appendTimeMs;
   }
 
   public void setResumed(boolean resumed) {

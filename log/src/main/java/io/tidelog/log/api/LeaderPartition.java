@@ -29,14 +29,20 @@ public interface LeaderPartition extends ReadablePartition {
    * the LogAppendTime in {@code source}.
    *
    * @param oldest whether the batch is known to be its producer's oldest unacknowledged one
+   * @param digest see {@link BatchDigests}
    */
   void appendBatch(
-      ByteBuf source, int batchIndex, int batchSizeBytes, boolean oldest, AppendResult result);
+      ByteBuf source,
+      int batchIndex,
+      int batchSizeBytes,
+      boolean oldest,
+      long digest,
+      AppendResult result);
 
   /** Appends a batch that does not come from a client's connection. */
   default void appendBatch(
       ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
-    appendBatch(source, batchIndex, batchSizeBytes, false, result);
+    appendBatch(source, batchIndex, batchSizeBytes, false, BatchDigests.NONE, result);
   }
 
   /** Returns whether this producer epoch has appended to a transaction that has no marker yet. */

@@ -29,6 +29,11 @@ final class BatchTimestamps {
     return (buffer.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & LOG_APPEND_TIME_FLAG) != 0;
   }
 
+  /** Returns the LogAppendTime, or 0 if the batch has none. */
+  static long getAppendTimeMs(ByteBuf buffer, int index) {
+    return hasLogAppendTime(buffer, index) ? RecordBatches.getMaxTimestamp(buffer, index) : 0;
+  }
+
   /** Sets the maximum timestamp and the checksum. Needs only the batch's header. */
   static void replaceMaxTimestamp(ByteBuf buffer, int index, long timestamp) {
     buffer

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of the last batches that a partition's previous owners stored. Their responses may
@@ -12,11 +13,19 @@ import java.util.List;
  *
  * @param timeSeconds the producer table's time at the last change of owner
  * @param batches the encoded batches in offset order
+ * @param details the hash and the append time of each batch, or null if no batch has either
  */
-record HandoffBatches(int timeSeconds, byte[] batches) {
-  record Batch(long producerId, short epoch, int baseSequence, int offsetCount, long baseOffset) {}
+record HandoffBatches(int timeSeconds, byte[] batches, byte @Nullable [] details) {
+  record Batch(
+      long producerId,
+      short epoch,
+      int baseSequence,
+      int offsetCount,
+      long baseOffset,
+      int hash,
+      long appendTimeMs) {}
 
-  static final HandoffBatches EMPTY = new HandoffBatches(0, new byte[0]);
+  static final HandoffBatches EMPTY = new HandoffBatches(0, new byte[0], null);
   static final Comparator<Batch> OFFSET_ORDER = Comparator.comparingLong(Batch::baseOffset);
 
   private static final int BATCHES_PER_OWNER = 64;
@@ -27,6 +36,7 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
 
   private static final int RECENT_SECONDS = 2;
   private static final int BATCH_SIZE_BYTES = 2 * Long.BYTES + Short.BYTES + 2 * Integer.BYTES;
+  private static final int DETAIL_SIZE_BYTES = Integer.BYTES + Long.BYTES;
 
   /** Returns a copy with the newest batches of {@code producers}, at a change of owner. */
   HandoffBatches addNewestBatches(ProducerTable producers) {
@@ -43,7 +53,8 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
         added.size() > BATCHES_PER_OWNER || batchCount > MAX_BATCH_COUNT
             ? 3 * MAX_RECENT_BATCH_COUNT
             : MAX_BATCH_COUNT;
-    int keptBytes = Math.min(batchCount, maxCount - added.size()) * BATCH_SIZE_BYTES;
+    int keptCount = Math.min(batchCount, maxCount - added.size());
+    int keptBytes = keptCount * BATCH_SIZE_BYTES;
     ByteBuffer output =
         ByteBuffer.allocate(keptBytes + added.size() * BATCH_SIZE_BYTES)
             .put(batches, batches.length - keptBytes, keptBytes);
@@ -55,34 +66,59 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
           .putInt(batch.offsetCount())
           .putLong(batch.baseOffset());
     }
-    return new HandoffBatches(producers.getTimeSeconds(), output.array());
+    return new HandoffBatches(
+        producers.getTimeSeconds(), output.array(), encodeDetails(keptCount, added));
   }
 
-  /** Returns the base offset of a batch, or -1. */
-  long findBaseOffset(long producerId, short epoch, int baseSequence, int offsetCount) {
+  @Nullable Batch findBatch(long producerId, short epoch, int baseSequence, int offsetCount) {
     var input = ByteBuffer.wrap(batches);
     for (int index = getBatchCount() - 1; index >= 0; index--) {
       if (input.getLong(index * BATCH_SIZE_BYTES) != producerId) {
         continue;
       }
       Batch batch = getBatch(index);
-      if (batch.equals(
-          new Batch(producerId, epoch, baseSequence, offsetCount, batch.baseOffset()))) {
-        return batch.baseOffset();
+      if (batch.epoch() == epoch
+          && batch.baseSequence() == baseSequence
+          && batch.offsetCount() == offsetCount) {
+        return batch;
       }
     }
-    return -1;
+    return null;
+  }
+
+  int getSizeBytes() {
+    return batches.length + (details == null ? 0 : details.length);
   }
 
   /** Returns the size that {@link #removeExcessBatches} frees. */
   int getExcessBytes() {
-    return Math.max(0, getBatchCount() - MAX_BATCH_COUNT) * BATCH_SIZE_BYTES;
+    return Math.max(0, getBatchCount() - MAX_BATCH_COUNT)
+        * (BATCH_SIZE_BYTES + (details == null ? 0 : DETAIL_SIZE_BYTES));
   }
 
   /** Returns a copy with only the newest MAX_BATCH_COUNT batches. */
   HandoffBatches removeExcessBatches() {
+    int keptCount = Math.min(getBatchCount(), MAX_BATCH_COUNT);
     return new HandoffBatches(
-        timeSeconds, Arrays.copyOfRange(batches, getExcessBytes(), batches.length));
+        timeSeconds,
+        Arrays.copyOfRange(batches, batches.length - keptCount * BATCH_SIZE_BYTES, batches.length),
+        encodeDetails(keptCount, List.of()));
+  }
+
+  /** Returns the details of the newest {@code keptCount} batches and of {@code added}. */
+  private byte @Nullable [] encodeDetails(int keptCount, List<Batch> added) {
+    if (details == null
+        && added.stream().allMatch(batch -> batch.hash() == 0 && batch.appendTimeMs() == 0)) {
+      return null;
+    }
+    int keptBytes = keptCount * DETAIL_SIZE_BYTES;
+    ByteBuffer output =
+        ByteBuffer.allocate(keptBytes + added.size() * DETAIL_SIZE_BYTES).position(keptBytes);
+    if (details != null) {
+      output.put(0, details, details.length - keptBytes, keptBytes);
+    }
+    added.forEach(batch -> output.putInt(batch.hash()).putLong(batch.appendTimeMs()));
+    return output.array();
   }
 
   private int getBatchCount() {
@@ -91,7 +127,17 @@ record HandoffBatches(int timeSeconds, byte[] batches) {
 
   private Batch getBatch(int index) {
     var input = ByteBuffer.wrap(batches, index * BATCH_SIZE_BYTES, BATCH_SIZE_BYTES);
+    ByteBuffer detail =
+        details == null
+            ? ByteBuffer.allocate(DETAIL_SIZE_BYTES)
+            : ByteBuffer.wrap(details, index * DETAIL_SIZE_BYTES, DETAIL_SIZE_BYTES);
     return new Batch(
-        input.getLong(), input.getShort(), input.getInt(), input.getInt(), input.getLong());
+        input.getLong(),
+        input.getShort(),
+        input.getInt(),
+        input.getInt(),
+        input.getLong(),
+        detail.getInt(),
+        detail.getLong());
   }
 }

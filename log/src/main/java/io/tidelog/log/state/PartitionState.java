@@ -7,6 +7,7 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.AppendResult.Status;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.metadata.model.AbortedTransaction;
@@ -15,6 +16,7 @@ import io.tidelog.metadata.model.Topic;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
+import org.agrona.collections.Hashing;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +135,7 @@ public final class PartitionState {
   public long getSizeBytes() {
     return FIXED_SIZE_BYTES
         + getProducerSizeBytes()
-        + handoffBatches.batches().length
+        + handoffBatches.getSizeBytes()
         + getKeyedSizeBytes();
   }
 
@@ -147,7 +149,7 @@ public final class PartitionState {
     return FIXED_MEMORY_BYTES
         + getTransactionSizeBytes() * ProducerBudget.MAX_MEMORY_FACTOR
         + producers.getMemoryBytes()
-        + handoffBatches.batches().length
+        + handoffBatches.getSizeBytes()
         + (keyedRecords == null ? 0 : keyedRecords.getMemoryBytes());
   }
 
@@ -173,24 +175,31 @@ public final class PartitionState {
    * its LogAppendTime is below an earlier batch's, this raises it and updates the header's
    * checksum.
    *
-   * @param oldest whether {@link RetryTracker} found it to be its producer's oldest pending batch
+   * @param oldest whether it is known to be its producer's oldest unacknowledged batch
+   * @param digest see {@link BatchDigests}
    */
   public void checkBatch(
-      ByteBuf buffer, int index, boolean oldest, ProducerBudget budget, AppendResult result) {
+      ByteBuf buffer,
+      int index,
+      boolean oldest,
+      long digest,
+      ProducerBudget budget,
+      AppendResult result) {
     result.setOutcome(Status.APPENDED, -1, 0);
     result.setResumed(false);
     result.setDuplicateEvidence(DuplicateEvidence.NONE);
-    if (RecordBatches.getProducerId(buffer, index) >= 0) {
-      checkProducer(buffer, index, oldest, budget, result);
-    }
     if (BatchTimestamps.hasLogAppendTime(buffer, index)
         && RecordBatches.getMaxTimestamp(buffer, index) < lastAppendTimeMs) {
       BatchTimestamps.replaceMaxTimestamp(buffer, index, lastAppendTimeMs);
     }
+    result.setAppendTimeMs(BatchTimestamps.getAppendTimeMs(buffer, index));
+    if (RecordBatches.getProducerId(buffer, index) >= 0) {
+      checkProducer(buffer, index, oldest, digest, budget, result);
+    }
   }
 
   /** Applies the batch whose base offset is {@link #getEndOffset}. Its leader epoch must be set. */
-  public void applyBatch(ByteBuf buffer, int index) {
+  public void applyBatch(ByteBuf buffer, int index, long digest) {
     long baseOffset = endOffset;
     int offsetCount = RecordBatches.getOffsetCount(buffer, index);
     endOffset += offsetCount;
@@ -225,8 +234,12 @@ public final class PartitionState {
         baseSequence,
         baseOffset,
         offsetCount);
+    producers.recordDetails(
+        producerId,
+        BatchDigests.isRetained(digest) ? BatchDigests.getHash(digest) : 0,
+        BatchTimestamps.getAppendTimeMs(buffer, index));
     if (baseSequence == 0) {
-      producers.recordFirstChecksum(producerId, computeContentChecksum(buffer, index));
+      producers.recordFirstChecksum(producerId, computeContentChecksum(buffer, index, digest));
     }
     if (RecordBatches.isTransactional(buffer, index)) {
       if (transactions == null) {
@@ -389,7 +402,12 @@ public final class PartitionState {
   }
 
   private void checkProducer(
-      ByteBuf buffer, int index, boolean oldest, ProducerBudget budget, AppendResult result) {
+      ByteBuf buffer,
+      int index,
+      boolean oldest,
+      long digest,
+      ProducerBudget budget,
+      AppendResult result) {
     long producerId = RecordBatches.getProducerId(buffer, index);
     int entry = producers.findEntry(producerId);
     if (RecordBatches.getProducerEpoch(buffer, index) < producers.getEpoch(entry)) {
@@ -400,21 +418,25 @@ public final class PartitionState {
         result.setOutcome(Status.COORDINATOR_FENCED, -1, 0);
       }
     } else if (keyedRecords == null) { // A coordinator's batches carry no sequence of their own.
-      checkSequence(buffer, index, entry, oldest, result);
+      checkSequence(buffer, index, entry, oldest, digest, result);
       if (result.getStatus() == Status.APPENDED) {
         boolean transactional = RecordBatches.isTransactional(buffer, index);
-        result.setOutcome(admitBatch(producerId, entry, transactional, budget), -1, 0);
+        boolean needsDetails =
+            BatchDigests.isRetained(digest) || BatchTimestamps.hasLogAppendTime(buffer, index);
+        result.setOutcome(
+            admitBatch(producerId, entry, transactional, needsDetails, budget), -1, 0);
       }
     }
   }
 
   private void checkSequence(
-      ByteBuf buffer, int index, int entry, boolean oldest, AppendResult result) {
+      ByteBuf buffer, int index, int entry, boolean oldest, long digest, AppendResult result) {
     long producerId = RecordBatches.getProducerId(buffer, index);
     short epoch = RecordBatches.getProducerEpoch(buffer, index);
     int baseSequence = RecordBatches.getBaseSequence(buffer, index);
     int offsetCount = RecordBatches.getOffsetCount(buffer, index);
-    producers.checkSequence(entry, producerId, epoch, baseSequence, offsetCount, result);
+    int hash = BatchDigests.getHash(digest);
+    producers.checkSequence(entry, producerId, epoch, baseSequence, offsetCount, hash, result);
     Status status = result.getStatus();
     if (status == Status.UNKNOWN_SEQUENCE && oldest) {
       result.setOutcome(Status.APPENDED, -1, 0);
@@ -424,11 +446,16 @@ public final class PartitionState {
       // Sequence 0 may be in flight to the leader of a deleted topic of the same name.
       result.setOutcome(Status.UNKNOWN_SEQUENCE, -1, 0);
     } else if (status == Status.OLD_DUPLICATE || status == Status.OUT_OF_ORDER_SEQUENCE) {
-      long baseOffset = handoffBatches.findBaseOffset(producerId, epoch, baseSequence, offsetCount);
+      HandoffBatches.Batch stored =
+          handoffBatches.findBatch(producerId, epoch, baseSequence, offsetCount);
       // After more offsets, the producer may be about to reach the same sequence again.
-      if (baseOffset >= 0 && endOffset - baseOffset < ProducerTable.MAX_SEQUENCE_DISTANCE) {
-        result.setOutcome(Status.DUPLICATE, baseOffset, 0);
-        result.setDuplicateEvidence(DuplicateEvidence.OLD_SEQUENCE);
+      if (stored != null && endOffset - stored.baseOffset() < ProducerTable.MAX_SEQUENCE_DISTANCE) {
+        result.setOutcome(Status.DUPLICATE, stored.baseOffset(), 0);
+        result.setAppendTimeMs(stored.appendTimeMs());
+        // So long after sequence 0, equal records may be a restart, and only the checksum counts.
+        result.setDuplicateEvidence(
+            ProducerTable.compareHashes(
+                baseSequence == 0 ? 0 : stored.hash(), hash, DuplicateEvidence.OLD_SEQUENCE));
       }
     }
     if (RecordBatches.isTransactional(buffer, index)
@@ -440,7 +467,10 @@ public final class PartitionState {
     if (baseSequence == 0 && result.getDuplicateEvidence() != DuplicateEvidence.NONE) {
       result.setDuplicateEvidence(
           producers.compareFirstChecksum(
-              entry, computeContentChecksum(buffer, index), result.getDuplicateEvidence()));
+              entry,
+              computeContentChecksum(buffer, index, digest),
+              computeContentChecksum(buffer, index, BatchDigests.NONE),
+              result.getDuplicateEvidence()));
     }
   }
 
@@ -457,7 +487,11 @@ public final class PartitionState {
 
   /** Checks a batch that has the right sequence against the transaction and the budget. */
   private Status admitBatch(
-      long producerId, int entry, boolean transactional, ProducerBudget budget) {
+      long producerId,
+      int entry,
+      boolean transactional,
+      boolean needsDetails,
+      ProducerBudget budget) {
     boolean inTransaction = getTransactionStartOffset(producerId) >= 0;
     if (inTransaction && !transactional) {
       return Status.INVALID_TRANSACTION_STATE;
@@ -465,6 +499,9 @@ public final class PartitionState {
     boolean newProducer = entry == ProducerEntries.NO_ENTRY;
     int addedBytes =
         (newProducer ? ProducerEntries.ENTRY_SIZE_BYTES : 0)
+            + (needsDetails && !producers.hasDetails(producerId)
+                ? ProducerEntries.ENTRY_SIZE_BYTES
+                : 0)
             + (transactional && !inTransaction ? TransactionIndex.TRANSACTION_SIZE_BYTES : 0);
     return addedBytes == 0 || budget.tryReserve(getProducerSizeBytes(), addedBytes, newProducer)
         ? Status.APPENDED
@@ -488,9 +525,15 @@ public final class PartitionState {
     undoRecords.add(undoRecord);
   }
 
-  /** Returns a checksum that does not depend on the batch's LogAppendTime. */
-  private static int computeContentChecksum(ByteBuf buffer, int index) {
-    return BatchTimestamps.computeChecksum(buffer, index, 0);
+  /**
+   * Returns a checksum that does not depend on the batch's LogAppendTime. With a {@code digest}, it
+   * does not depend on the topic's compression or timestamp type either.
+   */
+  private static int computeContentChecksum(ByteBuf buffer, int index, long digest) {
+    return digest == BatchDigests.NONE
+        ? BatchTimestamps.computeChecksum(buffer, index, 0)
+        : BatchDigests.getHash(digest)
+            ^ Hashing.hash(buffer.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET));
   }
 
   /** Returns the first offset of the producer's open transaction, or -1. */

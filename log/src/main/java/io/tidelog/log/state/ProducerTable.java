@@ -9,6 +9,7 @@ import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.ProducerDescription;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /// The epoch and the last five batches of each producer of one partition. An entry has this
 /// little-endian layout, which a snapshot stores as {@link PackedEntries}:
@@ -34,12 +36,17 @@ import java.util.function.LongUnaryOperator;
 /// Before the first marker, `coordinatorEpoch` is -1 or describes the epoch's start in its low 31
 /// bits. With RESUMED_FLAG that is the first stored sequence. Without it, that is a 5-bit tag of
 /// the epoch above 26 bits of the checksum of the batch at sequence 0, until WRAPPED replaces it.
-/// The previous release keeps the field in a new epoch, which the tag reveals.
+/// Release 0.2.0 kept the field in a new epoch, which the tag reveals.
 ///
 /// Time is the seconds for which the partition has had an owner, so a wrong clock expires nothing.
 final class ProducerTable {
   /** The stored form. */
-  record Snapshot(int timeSeconds, long maxExpiredProducerId, int entryCount, byte[] entries) {}
+  record Snapshot(
+      int timeSeconds,
+      long maxExpiredProducerId,
+      int entryCount,
+      byte[] entries,
+      BatchDetails.@Nullable Snapshot details) {}
 
   private static final int NEXT_SEQUENCE = 8;
   private static final int UPDATE_TIME = 12;
@@ -70,6 +77,10 @@ final class ProducerTable {
   private static final int EPOCH_TAG_COUNT = 30;
 
   private final ProducerEntries entries;
+
+  /** Null until a batch has a retained digest or a LogAppendTime. */
+  private @Nullable BatchDetails details;
+
   private int timeSeconds;
 
   /** A producer with a higher id and no entry has never written to this partition's name. */
@@ -89,28 +100,39 @@ final class ProducerTable {
   }
 
   static ProducerTable fromSnapshot(Snapshot snapshot) {
-    return new ProducerTable(
-        ProducerEntries.decodeEntries(snapshot.entryCount(), snapshot.entries()),
-        snapshot.timeSeconds(),
-        snapshot.maxExpiredProducerId());
+    var table =
+        new ProducerTable(
+            ProducerEntries.decodeEntries(snapshot.entryCount(), snapshot.entries()),
+            snapshot.timeSeconds(),
+            snapshot.maxExpiredProducerId());
+    if (snapshot.details() != null) {
+      table.details = new BatchDetails(snapshot.details());
+    }
+    return table;
   }
 
   Snapshot toSnapshot() {
     return new Snapshot(
-        timeSeconds, maxExpiredProducerId, entries.getEntryCount(), entries.encodeEntries());
+        timeSeconds,
+        maxExpiredProducerId,
+        entries.getEntryCount(),
+        entries.encodeEntries(),
+        details == null ? null : details.toSnapshot());
   }
 
   /** Returns the size of the entries without empty slots or packing. */
   long getSizeBytes() {
-    return (long) entries.getEntryCount() * ENTRY_SIZE_BYTES;
+    long detailCount = details == null ? 0 : details.getEntries().getEntryCount();
+    return (entries.getEntryCount() + detailCount) * ENTRY_SIZE_BYTES;
   }
 
   int getMemoryBytes() {
-    return entries.getMemoryBytes();
+    return entries.getMemoryBytes() + (details == null ? 0 : details.getEntries().getMemoryBytes());
   }
 
   long prefetchEntry(long producerId) {
-    return entries.prefetchEntry(producerId);
+    return entries.prefetchEntry(producerId)
+        + (details == null ? 0 : details.getEntries().prefetchEntry(producerId));
   }
 
   /** See {@link ProducerEntries#findEntry}. */
@@ -135,6 +157,7 @@ final class ProducerTable {
       short epoch,
       int baseSequence,
       int offsetCount,
+      int hash,
       AppendResult result) {
     ByteBuffer buffer = entries.getBuffer();
     boolean sameEpoch = epoch == getEpoch(entry) && entry != NO_ENTRY;
@@ -169,7 +192,9 @@ final class ProducerTable {
       sequence = addToSequence(sequence, -getOffsetCount(batch));
       if (sequence == baseSequence && getOffsetCount(batch) == offsetCount) {
         result.setOutcome(Status.DUPLICATE, offset, 0);
-        result.setDuplicateEvidence(DuplicateEvidence.RECENT_SEQUENCE);
+        result.setDuplicateEvidence(
+            compareHashes(getHash(entry, field), hash, DuplicateEvidence.RECENT_SEQUENCE));
+        result.setAppendTimeMs(getAppendTimeMs(entry, field));
         return;
       }
     }
@@ -211,19 +236,51 @@ final class ProducerTable {
     return offset - addToSequence(sequence, -oldSequence);
   }
 
-  /** Refines the {@code evidence} for a duplicate at sequence 0 by its {@code checksum}. */
-  DuplicateEvidence compareFirstChecksum(int entry, int checksum, DuplicateEvidence evidence) {
+  /** Returns {@code unknown} if either hash is 0. */
+  static DuplicateEvidence compareHashes(int storedHash, int hash, DuplicateEvidence unknown) {
+    if (storedHash == 0 || hash == 0) {
+      return unknown;
+    }
+    return storedHash == hash
+        ? DuplicateEvidence.SAME_RECORDS
+        : DuplicateEvidence.DIFFERENT_RECORDS;
+  }
+
+  /**
+   * Refines the {@code evidence} for a duplicate at sequence 0 by its {@code checksum}. The stored
+   * batch may have had no digest.
+   */
+  DuplicateEvidence compareFirstChecksum(
+      int entry, int checksum, int checksumWithoutDigest, DuplicateEvidence evidence) {
     int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
-    if ((field & ~CHECKSUM_MASK) != encodeEpochTag(entry)
+    if (evidence == DuplicateEvidence.DIFFERENT_RECORDS
+        || (field & ~CHECKSUM_MASK) != encodeEpochTag(entry)
         || entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
       return evidence;
     }
-    if (field == encodeChecksum(entry, checksum)) {
+    if (field == encodeChecksum(entry, checksum)
+        || field == encodeChecksum(entry, checksumWithoutDigest)) {
       return DuplicateEvidence.SAME_CHECKSUM;
     }
-    return evidence == DuplicateEvidence.RECENT_SEQUENCE
-        ? DuplicateEvidence.DIFFERENT_CHECKSUM
-        : evidence;
+    return switch (evidence) {
+      case RECENT_SEQUENCE -> DuplicateEvidence.DIFFERENT_CHECKSUM;
+      case SAME_RECORDS -> DuplicateEvidence.NEW_TIMESTAMPS;
+      default -> evidence;
+    };
+  }
+
+  boolean hasDetails(long producerId) {
+    return details != null && details.getEntries().findEntry(producerId) != NO_ENTRY;
+  }
+
+  /** Follows every {@link #recordBatch}. Either value is 0 if the batch has none. */
+  void recordDetails(long producerId, int hash, long appendTimeMs) {
+    if (details == null && (hash != 0 || appendTimeMs != 0)) {
+      details = new BatchDetails();
+    }
+    if (details != null) {
+      details.addBatch(producerId, hash, appendTimeMs);
+    }
   }
 
   /** Follows {@link #recordBatch} for sequence 0. */
@@ -242,8 +299,11 @@ final class ProducerTable {
   }
 
   byte[] copyEntry(int entry) {
-    var copy = new byte[ENTRY_SIZE_BYTES];
-    entries.getBuffer().get(entry, copy);
+    var copy = new byte[(details == null ? 1 : 2) * ENTRY_SIZE_BYTES];
+    entries.getBuffer().get(entry, copy, 0, ENTRY_SIZE_BYTES);
+    if (details != null) {
+      details.copyEntry(entries.getProducerId(entry), copy, ENTRY_SIZE_BYTES);
+    }
     return copy;
   }
 
@@ -285,7 +345,14 @@ final class ProducerTable {
   void restoreEntry(long producerId, byte[] previousEntry) {
     int entry = findEntry(producerId);
     if (entry != NO_ENTRY) {
-      entries.getBuffer().put(entry, previousEntry).putInt(entry + UPDATE_TIME, timeSeconds);
+      entries
+          .getBuffer()
+          .put(entry, previousEntry, 0, ENTRY_SIZE_BYTES)
+          .putInt(entry + UPDATE_TIME, timeSeconds);
+    }
+    if (details != null) {
+      details.restoreEntry(
+          producerId, Arrays.copyOf(previousEntry, 2 * ENTRY_SIZE_BYTES), ENTRY_SIZE_BYTES);
     }
   }
 
@@ -325,7 +392,9 @@ final class ProducerTable {
                     getEpoch(entry),
                     sequence,
                     getOffsetCount(batch),
-                    offset));
+                    offset,
+                    getHash(entry, field),
+                    getAppendTimeMs(entry, field)));
           }
         });
     return newest.stream().sorted(HandoffBatches.OFFSET_ORDER).toList();
@@ -390,6 +459,11 @@ final class ProducerTable {
           maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
           return true;
         });
+    if (details != null) {
+      ProducerEntries detailEntries = details.getEntries();
+      detailEntries.removeEntries(
+          entry -> findEntry(detailEntries.getProducerId(entry)) == NO_ENTRY);
+    }
   }
 
   /** Returns the producers in the order of their ids. */
@@ -416,6 +490,22 @@ final class ProducerTable {
 
   void releaseEntries() {
     entries.close();
+    if (details != null) {
+      details.getEntries().close();
+    }
+  }
+
+  private int getHash(int entry, int batchField) {
+    return details == null
+        ? 0
+        : details.getHash(entries.getProducerId(entry), (batchField - BATCHES) / Long.BYTES);
+  }
+
+  private long getAppendTimeMs(int entry, int batchField) {
+    return details == null
+        ? 0
+        : details.getAppendTimeMs(
+            entries.getProducerId(entry), (batchField - BATCHES) / Long.BYTES);
   }
 
   /** Returns how many consecutive sequences before {@code sequence} are known to be stored. */
@@ -461,6 +551,9 @@ final class ProducerTable {
   }
 
   private void removeNewestBatch(int entry) {
+    if (details != null) {
+      details.removeNewestBatch(entries.getProducerId(entry));
+    }
     ByteBuffer buffer = entries.getBuffer();
     int sequenceField = buffer.getInt(entry + NEXT_SEQUENCE);
     int sequence = addToSequence(sequenceField, -getOffsetCount(buffer.getLong(entry + BATCHES)));

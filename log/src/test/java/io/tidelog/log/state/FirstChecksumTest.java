@@ -68,7 +68,8 @@ class FirstChecksumTest {
   }
 
   private DuplicateEvidence compareChecksum(int checksum) {
-    return table.compareFirstChecksum(table.findEntry(PRODUCER_ID), checksum, RECENT_SEQUENCE);
+    return table.compareFirstChecksum(
+        table.findEntry(PRODUCER_ID), checksum, checksum, RECENT_SEQUENCE);
   }
 
   /** Stores sequence 0 of {@code epoch} without changing the coordinatorEpoch field. */

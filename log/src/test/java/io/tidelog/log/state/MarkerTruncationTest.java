@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.BatchDigests;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -37,6 +38,7 @@ class MarkerTruncationTest {
         Unpooled.wrappedBuffer(createData(1).buffer()),
         0,
         false,
+        BatchDigests.NONE,
         StateFixture.createLargeBudget(),
         result);
     assertEquals(AppendResult.Status.DUPLICATE, result.getStatus());
@@ -58,7 +60,7 @@ class MarkerTruncationTest {
   }
 
   private void applyBatch(MemoryRecords records) {
-    state.applyBatch(Unpooled.wrappedBuffer(records.buffer()), 0);
+    state.applyBatch(Unpooled.wrappedBuffer(records.buffer()), 0, BatchDigests.NONE);
   }
 
   private static MemoryRecords createData(int epoch) {

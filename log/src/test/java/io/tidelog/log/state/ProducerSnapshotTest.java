@@ -59,7 +59,7 @@ class ProducerSnapshotTest {
 
   @Test
   void rejectsAnEntryCountBeforeAllocatingForIt() {
-    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12]);
+    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], null);
 
     assertThrows(CorruptWalException.class, () -> ProducerTable.fromSnapshot(snapshot));
   }
@@ -72,6 +72,7 @@ class ProducerSnapshotTest {
         batch.epoch(),
         batch.baseSequence(),
         batch.offsetCount(),
+        /* hash= */ 0,
         result);
     if (result.getStatus() == AppendResult.Status.DUPLICATE) {
       assertEquals(batch.baseOffset(), result.getBaseOffset());

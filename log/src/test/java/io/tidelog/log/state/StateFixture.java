@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.api.ProducerDescription;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -19,6 +20,10 @@ final class StateFixture {
   final AppendResult result = new AppendResult();
   PartitionState state;
   boolean confirmsAppends = true;
+
+  /** The digest of the next batches. */
+  long digest = BatchDigests.NONE;
+
   private final ProducerBudget budget;
   private int leaderEpoch;
 
@@ -60,10 +65,10 @@ final class StateFixture {
 
   AppendResult.Status appendBatch(MemoryRecords records, boolean oldest) {
     ByteBuf batch = Unpooled.wrappedBuffer(records.buffer());
-    state.checkBatch(batch, 0, oldest, budget, result);
+    state.checkBatch(batch, 0, oldest, digest, budget, result);
     if (result.getStatus() == AppendResult.Status.APPENDED) {
       RecordBatches.assignOffset(batch, 0, state.getEndOffset(), leaderEpoch);
-      state.applyBatch(batch, 0);
+      state.applyBatch(batch, 0, digest);
       if (confirmsAppends) {
         state.confirmOffsets(state.getEndOffset());
       }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
@@ -33,13 +32,13 @@ class DuplicateTimestampTest {
       Polling.sleepFor(Duration.ofMillis(100));
 
       assertTrue(firstTimeMs > 0 && secondTimeMs > firstTimeMs, firstTimeMs + ", " + secondTimeMs);
-      assertEquals(firstTimeMs, retryUntilTimed(client, 0));
-      assertEquals(secondTimeMs, retryUntilTimed(client, 1));
+      assertEquals(firstTimeMs, sendBatch(client, "timed", 0));
+      assertEquals(secondTimeMs, sendBatch(client, "timed", 1));
     }
   }
 
   @Test
-  void answersARetryAfterAMoveWithoutATimeUntilTheBatchIsReadable() {
+  void answersAJavaClientsRetryAfterAMoveDuringAnOutage() {
     long storedTimeMs;
     try (var client = FIXTURE.createTopic("moved", 1, CONFIGS)) {
       storedTimeMs = sendBatch(client, "moved", 0);
@@ -47,17 +46,12 @@ class DuplicateTimestampTest {
     waitForUpload("moved");
     FIXTURE.failover.setObjectStoreAvailable(false);
     try (var client = FIXTURE.moveTopic("moved", 1)) {
-      // An unknown client's retry with new timestamps needs the stored batch for its comparison.
       client.callBroker(
           new ApiVersionsRequestData()
               .setClientSoftwareName("apache-kafka-java")
               .setClientSoftwareVersion("1"),
           3);
-      assertEquals(-1, sendBatch(client, "moved", 0));
-
-      FIXTURE.failover.setObjectStoreAvailable(true);
-      TestCluster.waitUntil(
-          "a retry gets the stored time", () -> sendBatch(client, "moved", 0) == storedTimeMs);
+      assertEquals(storedTimeMs, sendBatch(client, "moved", 0));
     } finally {
       FIXTURE.failover.setObjectStoreAvailable(true);
     }
@@ -77,15 +71,15 @@ class DuplicateTimestampTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "comparison-4", deterministic = false)
   void answersAnUnknownClientsRetryAfterAMoveDuringAnOutage() {
+    long storedTimeMs;
     try (var client = FIXTURE.createTopic("unknown", 1, CONFIGS)) {
-      var _ = sendBatch(client, "unknown", 0);
+      storedTimeMs = sendBatch(client, "unknown", 0);
     }
     waitForUpload("unknown");
     FIXTURE.failover.setObjectStoreAvailable(false);
     try (var client = FIXTURE.moveTopic("unknown", 1)) {
-      assertEquals(-1, sendBatch(client, "unknown", 0));
+      assertEquals(storedTimeMs, sendBatch(client, "unknown", 0));
     } finally {
       FIXTURE.failover.setObjectStoreAvailable(true);
     }
@@ -102,18 +96,6 @@ class DuplicateTimestampTest {
                     partition ->
                         view.findTopic(partition.partitionId()).name().equals(topicName)
                             && partition.tails().getFirst().startOffset() > 0));
-  }
-
-  /** A lookup that takes over 1 s yields no time. */
-  private static long retryUntilTimed(WireClient client, int sequence) {
-    for (int attempt = 0; attempt < 30; attempt++) {
-      long startNanos = System.nanoTime();
-      long timeMs = sendBatch(client, "timed", sequence);
-      if (timeMs != -1 || Duration.ofNanos(System.nanoTime() - startNanos).toMillis() < 1000) {
-        return timeMs;
-      }
-    }
-    return -1;
   }
 
   /** Returns the append time in the response. */

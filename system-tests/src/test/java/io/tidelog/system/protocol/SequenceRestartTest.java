@@ -166,7 +166,6 @@ class SequenceRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "invariants-3")
   void refusesReusedSequenceAfterTheStoredBatchIsDeleted() {
     storeBatches("other", 2, "CreateTime");
     deleteFirstBatch();
@@ -371,13 +370,19 @@ class SequenceRestartTest {
 
   @ParameterizedTest
   @CsvSource({"librdkafka, INVALID_PRODUCER_ID_MAPPING", "other, INVALID_TXN_STATE"})
-  void directsLibrdkafkaToANewEpochAfterAnAbortWithoutPartitions(
+  void directsLibrdkafkaToANewEpochAfterAnAbortWithoutPartitionsUnlessACommitPrecedesIt(
       String softwareName, Errors expected) {
     InitProducerIdResponseData producer = endThreeBatches(true);
     client.close();
     client = FIXTURE.moveTopic(Topic.TRANSACTION_STATE, 0);
-    sendSoftwareName(softwareName);
+    sendSoftwareVersion(client, softwareName, "2.14.1");
 
+    // The client may have missed the commit's response, and would repeat the transaction.
+    assertError(Errors.INVALID_TXN_STATE, endTransaction(client, producer, false));
+
+    var request =
+        new InitProducerIdRequestData().setTransactionalId(topic).setTransactionTimeoutMs(600_000);
+    producer = callWithRetries(client, request, InitProducerIdResponseData::errorCode);
     assertError(expected, endTransaction(client, producer, false));
   }
 
@@ -467,7 +472,7 @@ class SequenceRestartTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"kgo", "other"})
-  void timesOutUntilTheStoredBatchIsReadable(String softwareName) {
+  void distinguishesRetryFromRestartWhileTheStoredBatchIsUnreadable(String softwareName) {
     MemoryRecords batch = createIdempotentBatch(1, 0, 0, "old");
     client = FIXTURE.createTopic(topic, 1, Map.of("compression.type", "gzip"));
     assertAppended(0, produceBatch(client, topic, batch));
@@ -488,14 +493,11 @@ class SequenceRestartTest {
       sendSoftwareName(softwareName);
       changeTopicSetting("compression.type", "lz4");
 
-      assertAnswer(Errors.REQUEST_TIMED_OUT, batch);
+      assertAppended(0, produceBatch(client, topic, batch));
+      assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 0, "new"));
     } finally {
       FIXTURE.failover.setObjectStoreAvailable(true);
     }
-    TestCluster.waitUntil(
-        "the retry gets another answer than REQUEST_TIMED_OUT",
-        () -> produceBatch(client, topic, batch).errorCode() != Errors.REQUEST_TIMED_OUT.code());
-    assertAppended(0, produceBatch(client, topic, batch));
   }
 
   @Test
@@ -507,7 +509,6 @@ class SequenceRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "interop-7")
   void acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted() {
     storeBatches("kgo", 2, "CreateTime");
     deleteFirstBatch();

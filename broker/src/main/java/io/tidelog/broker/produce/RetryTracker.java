@@ -1,8 +1,6 @@
-package io.tidelog.log.state;
+package io.tidelog.broker.produce;
 
 import java.util.LinkedHashMap;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.protocol.Errors;
 
 /// Finds out whether a batch of one connection is its producer's oldest unacknowledged one.
 ///
@@ -13,11 +11,11 @@ import org.apache.kafka.common.protocol.Errors;
 /// batch. `model/sequences.pml` checks the rule, and `journal/decisions/producer-sequences.md`
 /// derives it.
 ///
-/// Call [#recordAttempt] for every batch in the order of arrival, also if it is then refused, and
-/// [#recordOutcome] in the order of the responses. Confined to the connection's thread.
-public final class RetryTracker {
+/// Call [#recordAttempt] for every batch in the order of arrival, also if it is then refused.
+/// Confined to the connection's thread.
+final class RetryTracker {
   /** The leader epoch of a partition that this broker does not own. */
-  public static final int NO_LEADER_EPOCH = -1;
+  static final int NO_LEADER_EPOCH = -1;
 
   /** librdkafka can overtake in two rounds, and Sarama by default makes only four attempts. */
   private static final int REQUIRED_ROUND_COUNT = 3;
@@ -37,11 +35,11 @@ public final class RetryTracker {
     int lastSequence;
     int roundCount;
 
-    void restartCount(int newLeaderEpoch, short newProducerEpoch, int sequence) {
-      leaderEpoch = newLeaderEpoch;
-      producerEpoch = newProducerEpoch;
-      firstSequence = sequence;
-      lastSequence = sequence;
+    void restartCount(ProduceEntry batch) {
+      leaderEpoch = batch.leaderEpoch;
+      producerEpoch = batch.producerEpoch;
+      firstSequence = batch.baseSequence;
+      lastSequence = batch.baseSequence;
       roundCount = 1;
     }
   }
@@ -51,19 +49,19 @@ public final class RetryTracker {
   private boolean hasRefusedBatch;
 
   /** If this is false, {@link #recordAttempt} has no effect and returns false. */
-  public boolean isTracking() {
+  boolean isTracking() {
     return !roundsByKey.isEmpty();
   }
 
-  /** Returns whether the batch is the producer's oldest, for {@link PartitionState#checkBatch}. */
-  public boolean recordAttempt(
-      long partitionId, int leaderEpoch, long producerId, short producerEpoch, int baseSequence) {
-    Rounds rounds =
-        roundsByKey.isEmpty() ? null : roundsByKey.get(new Key(partitionId, producerId));
+  /** Returns whether the batch is the producer's oldest. */
+  boolean recordAttempt(ProduceEntry batch) {
+    Rounds rounds = roundsByKey.isEmpty() ? null : roundsByKey.get(createKey(batch));
     if (rounds == null) {
       return false;
     }
-    boolean sameEpochs = rounds.leaderEpoch == leaderEpoch && rounds.producerEpoch == producerEpoch;
+    int baseSequence = batch.baseSequence;
+    boolean sameEpochs =
+        rounds.leaderEpoch == batch.leaderEpoch && rounds.producerEpoch == batch.producerEpoch;
     // Sequences have 31 bits and wrap; the shift makes their difference signed.
     boolean ascending = (baseSequence - rounds.lastSequence) << 1 > 0;
     rounds.lastSequence = baseSequence;
@@ -72,41 +70,20 @@ public final class RetryTracker {
       return rounds.roundCount == REQUIRED_ROUND_COUNT;
     }
     if (!sameEpochs || !ascending) {
-      rounds.restartCount(leaderEpoch, producerEpoch, baseSequence);
+      rounds.restartCount(batch);
     }
     return false;
   }
 
-  /**
-   * Returns the error to send instead of {@code error}.
-   *
-   * @param oldest the result of {@link #recordAttempt} for this batch
-   */
-  public Errors recordOutcome(
-      long partitionId,
-      int leaderEpoch,
-      long producerId,
-      short producerEpoch,
-      int baseSequence,
-      boolean oldest,
-      Errors error) {
-    // Without a former leader or a refusal, there is no batch to overtake.
-    boolean mayHaveOvertaken = !oldest && (leaderEpoch != 0 || hasRefusedBatch);
-    if (error == Errors.UNKNOWN_PRODUCER_ID
-        || (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && mayHaveOvertaken)) {
-      hasRefusedBatch = true;
-      startTracking(new Key(partitionId, producerId), leaderEpoch, producerEpoch, baseSequence);
-      return Errors.NOT_ENOUGH_REPLICAS;
+  void stopTracking(ProduceEntry batch) {
+    if (!roundsByKey.isEmpty()) {
+      roundsByKey.remove(createKey(batch));
     }
-    if (error.exception() instanceof RetriableException) {
-      hasRefusedBatch = true;
-    } else if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && !roundsByKey.isEmpty()) {
-      roundsByKey.remove(new Key(partitionId, producerId));
-    }
-    return error;
   }
 
-  private void startTracking(Key key, int leaderEpoch, short producerEpoch, int baseSequence) {
+  /** Counts the batch's refusal as the first round, unless its producer's rounds are counted. */
+  void startTracking(ProduceEntry batch) {
+    Key key = createKey(batch);
     if (roundsByKey.containsKey(key)) {
       return;
     }
@@ -117,7 +94,11 @@ public final class RetryTracker {
       roundsByKey.pollFirstEntry();
     }
     var rounds = new Rounds();
-    rounds.restartCount(leaderEpoch, producerEpoch, baseSequence);
+    rounds.restartCount(batch);
     roundsByKey.put(key, rounds);
+  }
+
+  private static Key createKey(ProduceEntry batch) {
+    return new Key(batch.partitionId, batch.producerId);
   }
 }

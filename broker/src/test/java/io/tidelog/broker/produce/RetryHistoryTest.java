@@ -1,4 +1,4 @@
-package io.tidelog.log.state;
+package io.tidelog.broker.produce;
 
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
@@ -6,18 +6,30 @@ import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.BatchDigests;
+import io.tidelog.log.state.PartitionState;
+import io.tidelog.log.state.ProducerBudget;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
-class RetryTrackerTest {
+class RetryHistoryTest {
   private static final long PARTITION_ID = 3;
 
-  private final RetryTracker tracker = new RetryTracker();
-  private final StateFixture partition =
-      new StateFixture(StateFixture.createLargeBudget(), Long.MAX_VALUE);
+  private final RetryHistory history = new RetryHistory();
+  private final PartitionState state = PartitionState.createAfterLoss(0, null, List.of());
+  private final ProducerBudget budget =
+      new ProducerBudget(1L << 40, Integer.MAX_VALUE, Integer.MAX_VALUE);
   private long producerId = 7;
   private int leaderEpoch = 1;
 
@@ -78,7 +90,7 @@ class RetryTrackerTest {
         sendBatch(5);
       }
     }
-    assertEquals(producerCount, partition.state.getEndOffset());
+    assertEquals(producerCount, state.getEndOffset());
   }
 
   /** As @platformatic/kafka does with concurrent calls: 10 new batches per fixed retry delay. */
@@ -107,23 +119,41 @@ class RetryTrackerTest {
   }
 
   private Errors sendBatch(int sequence) {
-    boolean oldest = recordAttempt(sequence);
-    return recordOutcome(
-        sequence, oldest, partition.appendIdempotent(producerId, sequence, oldest).getError());
+    ProduceEntry entry = recordAttempt(sequence);
+    ByteBuf batch =
+        Unpooled.wrappedBuffer(
+            MemoryRecords.withIdempotentRecords(
+                    Compression.NONE,
+                    producerId,
+                    (short) 0,
+                    sequence,
+                    new SimpleRecord(new byte[1]))
+                .buffer());
+    var result = new AppendResult();
+    state.checkBatch(batch, 0, entry.oldest, BatchDigests.NONE, budget, result);
+    if (result.getStatus() == AppendResult.Status.APPENDED) {
+      state.applyBatch(batch, 0, BatchDigests.NONE);
+      state.confirmOffsets(state.getEndOffset());
+    }
+    entry.status = result.getStatus();
+    history.completeBatch(entry, ClientProfile.UNKNOWN);
+    return entry.error;
   }
 
   private void refuseBatch(int sequence) {
-    assertEquals(
-        NOT_LEADER_OR_FOLLOWER,
-        recordOutcome(sequence, recordAttempt(sequence), NOT_LEADER_OR_FOLLOWER));
+    ProduceEntry entry = recordAttempt(sequence);
+    entry.setError(NOT_LEADER_OR_FOLLOWER);
+    history.completeBatch(entry, ClientProfile.UNKNOWN);
+    assertEquals(NOT_LEADER_OR_FOLLOWER, entry.error);
   }
 
-  private boolean recordAttempt(int sequence) {
-    return tracker.recordAttempt(PARTITION_ID, leaderEpoch, producerId, (short) 0, sequence);
-  }
-
-  private Errors recordOutcome(int sequence, boolean oldest, Errors error) {
-    return tracker.recordOutcome(
-        PARTITION_ID, leaderEpoch, producerId, (short) 0, sequence, oldest, error);
+  private ProduceEntry recordAttempt(int sequence) {
+    var entry = new ProduceEntry(null);
+    entry.partitionId = PARTITION_ID;
+    entry.leaderEpoch = leaderEpoch;
+    entry.producerId = producerId;
+    entry.baseSequence = sequence;
+    history.recordAttempt(entry);
+    return entry;
   }
 }
