@@ -99,7 +99,7 @@ public final class AgedWorkload {
     return partitions;
   }
 
-  /** An id that is evicted must be found absent between the retry window and its expiry. */
+  /** An id must outlast the retry window, also while its state partition is full. */
   static Duration getTransactionalIdExpiry(Duration maxOutage) {
     return maxOutage.plus(TRANSACTIONAL_ID_EXPIRY_MARGIN);
   }

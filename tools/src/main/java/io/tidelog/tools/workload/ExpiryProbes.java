@@ -3,6 +3,7 @@ package io.tidelog.tools.workload;
 import io.tidelog.tools.workload.AgedWorkload.Limit;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,13 @@ final class ExpiryProbes {
 
   private static final int STATE_PARTITION_COUNT = 50;
 
+  /** During a clock fault, the cluster's time may gain a tenth of the expiry on the clients'. */
+private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(15);
+
   private final WorkloadContext context;
   private final AdminOperations admin;
   private final List<TopicPartition> partitions;
+  private final Set<String> idsWithFilledPartition = new HashSet<>();
   private final Queue<String> idleGroups = new ArrayDeque<>();
   private final Map<String, Long> creationTimesNsByTransactionalId = new LinkedHashMap<>();
   private final Map<TopicPartition, Set<Long>> producerIdsByPartition = new HashMap<>();
@@ -74,19 +79,24 @@ final class ExpiryProbes {
     for (var entries = creationTimesNsByTransactionalId.entrySet().iterator();
         entries.hasNext(); ) {
       Map.Entry<String, Long> entry = entries.next();
-      // Half of the ids are evicted once their retry window has passed. The others expire.
-      if (entry.getKey().hashCode() % 2 == 0
-          && context.getTimeNs() - entry.getValue() > context.getClients().maxOutage().toNanos()) {
-        fillStatePartition(entry.getKey());
-      }
       if (admin.isTransactionalIdAbsent(entry.getKey())) {
-        boolean expired =
-            context.getTimeNs() - entry.getValue()
-                >= AgedWorkload.getTransactionalIdExpiry(context.getClients().maxOutage())
-                    .toNanos();
-        context.reportLimit(
-            expired ? Limit.TRANSACTIONAL_ID_EXPIRY : Limit.TRANSACTIONAL_ID_BUDGET);
+        Duration age = Duration.ofNanos(context.getTimeNs() - entry.getValue());
+        Duration expiry = AgedWorkload.getTransactionalIdExpiry(context.getClients().maxOutage());
+        if (age.plus(CLOCK_TOLERANCE).compareTo(expiry) < 0) {
+          context
+              .getTrace()
+              .addFailure(
+                  Anomaly.CLIENT_ERROR,
+                  "transactionalId=%s is absent at age=%s, before expiry=%s"
+                      .formatted(entry.getKey(), age, expiry));
+        }
+        context.reportLimit(Limit.TRANSACTIONAL_ID_EXPIRY);
+        idsWithFilledPartition.remove(entry.getKey());
         entries.remove();
+      } else if (entry.getKey().hashCode() % 2 == 0
+          && context.getTimeNs() - entry.getValue() > context.getClients().maxOutage().toNanos()
+          && idsWithFilledPartition.add(entry.getKey())) {
+        fillStatePartition(entry.getKey());
       }
     }
   }
@@ -94,14 +104,17 @@ final class ExpiryProbes {
   /** Creates large ids in the partition of __transaction_state that has {@code idleId}. */
   private void fillStatePartition(String idleId) throws InterruptedException {
     String prefix = idleId + "x".repeat(LARGE_ID_LENGTH);
-    // The coordinator refuses the last id, after it has evicted what it can.
-    var _ =
-        admin.createTransactionalIds(
-            IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> prefix + index)
-                .filter(id -> getStatePartition(id) == getStatePartition(idleId))
-                .limit(LARGE_ID_COUNT)
-                .toList());
+    List<String> largeIds =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> prefix + index)
+            .filter(id -> getStatePartition(id) == getStatePartition(idleId))
+            .limit(LARGE_ID_COUNT)
+            .toList();
+    if (admin.createTransactionalIds(largeIds.subList(0, 1))
+        && !admin.createTransactionalIds(largeIds)) {
+      // The coordinator is available, so it has refused the last id for its size.
+      context.reportLimit(Limit.TRANSACTIONAL_ID_BUDGET);
+    }
   }
 
   private static int getStatePartition(String transactionalId) {
