@@ -60,14 +60,14 @@ public final class LogSettings {
           900_000,
           1_000,
           Integer.MAX_VALUE,
-          "The idle time for which a producer is never evicted to make room for others. It must exceed the clients' delivery timeouts.");
+          "The idle time for which a producer is never evicted to make room for others. An evicted producer's retry is still recognized, but gets no offset.");
   public static final Setting<Long> PRODUCER_STATE_MAX_BYTES =
       Setting.ofLong(
           "producer.state.max.bytes",
           1L << 30,
           1 << 10,
           1L << 40,
-          "The limit for a broker's producer state, at 64 bytes per producer and partition, and at most 1/16 of the WAL. Near it the longest idle producers are evicted; at it new ones get a retriable error.");
+          "The limit for a broker's producer state, at 64 or 128 bytes per producer and partition, and at most 1/16 of the WAL. Near it the longest idle producers are evicted, and keep about 8 bytes; at it new ones get a retriable error.");
 
   private LogSettings() {}
 }

@@ -401,6 +401,15 @@ public final class PartitionState {
         idleSeconds, producerId -> getTransactionStartOffset(producerId) >= 0);
   }
 
+  /** As {@link #expireProducers}, but keeps what recognizes their retries. */
+  void evictProducers(int idleSeconds) {
+    producers.evictProducers(idleSeconds, producerId -> getTransactionStartOffset(producerId) >= 0);
+  }
+
+  void expireEvictedProducers(int idleSeconds) {
+    producers.expireEvictedProducers(idleSeconds);
+  }
+
   private void checkProducer(
       ByteBuf buffer,
       int index,
@@ -410,6 +419,14 @@ public final class PartitionState {
       AppendResult result) {
     long producerId = RecordBatches.getProducerId(buffer, index);
     int entry = producers.findEntry(producerId);
+    if (entry == ProducerEntries.NO_ENTRY && producers.isEvicted(producerId)) {
+      if (!needsRecords(buffer, index)
+          && !budget.tryReserve(getProducerSizeBytes(), ProducerEntries.ENTRY_SIZE_BYTES, true)) {
+        result.setOutcome(Status.PRODUCER_STATE_FULL, -1, 0);
+        return;
+      }
+      entry = producers.findOrReadmitEntry(producerId);
+    }
     if (RecordBatches.getProducerEpoch(buffer, index) < producers.getEpoch(entry)) {
       result.setOutcome(Status.INVALID_PRODUCER_EPOCH, -1, 0);
     } else if (RecordBatches.isControl(buffer, index)) {

@@ -6,8 +6,9 @@ import java.util.PriorityQueue;
 
 /**
  * Bounds the producer and transaction state of one WAL's partitions in age and in bytes. Near a
- * limit it evicts the producers that have been idle longest, but none within the retry window. At
- * the limit, {@link PartitionState#checkBatch} refuses new producers and transactions.
+ * limit it evicts the producers that have been idle longest, but none within the retry window. They
+ * remain {@link EvictedProducers} until they expire. At the limit, {@link
+ * PartitionState#checkBatch} refuses new producers and transactions.
  *
  * <p>Sizes are those of {@link PartitionState#getProducerSizeBytes}. Not thread-safe.
  */
@@ -59,8 +60,10 @@ public final class ProducerBudget {
     for (PartitionState state : states) {
       state.advanceTime(1, retryWindowSeconds);
       if (state.getMaxProducerIdleSeconds() >= scanSeconds && remainingScanBytes > 0) {
-        var _ = removeProducers(state, expirationSeconds);
+        remainingScanBytes -= state.getProducerSizeBytes();
+        state.expireProducers(expirationSeconds);
       }
+      state.expireEvictedProducers(expirationSeconds);
       while (isNearLimit(state.getProducerSizeBytes(), MAX_PARTITION_BYTES) && canEvict(state)) {
         evicted |= evictOldestProducers(state) > 0;
       }
@@ -114,18 +117,16 @@ public final class ProducerBudget {
     return remainingScanBytes > 0 && state.getMaxProducerIdleSeconds() >= retryWindowSeconds;
   }
 
-  /** Evicts the producers whose idle time is within an eighth of the longest. */
+  /**
+   * Evicts the producers whose idle time is within an eighth of the longest. Returns the freed
+   * bytes.
+   */
   private long evictOldestProducers(PartitionState state) {
     int maxIdleSeconds = state.getMaxProducerIdleSeconds();
-    return removeProducers(
-        state, Math.max(retryWindowSeconds, maxIdleSeconds - maxIdleSeconds / 8));
-  }
 
-  /** Returns the freed bytes. */
-  private long removeProducers(PartitionState state, int idleSeconds) {
     long previousBytes = state.getProducerSizeBytes();
     remainingScanBytes -= previousBytes;
-    state.expireProducers(idleSeconds);
+    state.evictProducers(Math.max(retryWindowSeconds, maxIdleSeconds - maxIdleSeconds / 8));
     return previousBytes - state.getProducerSizeBytes();
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /// The epoch and the last five batches of each producer of one partition. An entry has this
@@ -46,7 +47,8 @@ final class ProducerTable {
       long maxExpiredProducerId,
       int entryCount,
       byte[] entries,
-      BatchDetails.@Nullable Snapshot details) {}
+      BatchDetails.@Nullable Snapshot details,
+      List<EvictedProducers.Chunk> evicted) {}
 
   private static final int NEXT_SEQUENCE = 8;
   private static final int UPDATE_TIME = 12;
@@ -81,6 +83,9 @@ final class ProducerTable {
   /** Null until a batch has a retained digest or a LogAppendTime. */
   private @Nullable BatchDetails details;
 
+  /** Null until the first eviction. */
+  private @Nullable EvictedProducers evicted;
+
   private int timeSeconds;
 
   /** A producer with a higher id and no entry has never written to this partition's name. */
@@ -108,6 +113,9 @@ final class ProducerTable {
     if (snapshot.details() != null) {
       table.details = new BatchDetails(snapshot.details());
     }
+    if (!snapshot.evicted().isEmpty()) {
+      table.evicted = new EvictedProducers(snapshot.evicted());
+    }
     return table;
   }
 
@@ -117,17 +125,20 @@ final class ProducerTable {
         maxExpiredProducerId,
         entries.getEntryCount(),
         entries.encodeEntries(),
-        details == null ? null : details.toSnapshot());
+        details == null ? null : details.toSnapshot(),
+        evicted == null ? List.of() : evicted.listChunks());
   }
 
   /** Returns the size of the entries without empty slots or packing. */
   long getSizeBytes() {
     long detailCount = details == null ? 0 : details.getEntries().getEntryCount();
-    return (entries.getEntryCount() + detailCount) * ENTRY_SIZE_BYTES;
+    return (entries.getEntryCount() + detailCount) * ENTRY_SIZE_BYTES + getEvictedBytes();
   }
 
-  int getMemoryBytes() {
-    return entries.getMemoryBytes() + (details == null ? 0 : details.getEntries().getMemoryBytes());
+  long getMemoryBytes() {
+    return entries.getMemoryBytes()
+        + ProducerBudget.MAX_MEMORY_FACTOR * getEvictedBytes()
+        + (details == null ? 0 : details.getEntries().getMemoryBytes());
   }
 
   long prefetchEntry(long producerId) {
@@ -177,7 +188,7 @@ final class ProducerTable {
             : Status.OUT_OF_ORDER_SEQUENCE,
         -1,
         0);
-    if (!sameEpoch || (sequence == 0 && buffer.getLong(entry + BATCHES) == 0)) {
+    if (!sameEpoch || !hasSequence(entry)) {
       return;
     }
     // A producer that retries is not idle.
@@ -207,11 +218,9 @@ final class ProducerTable {
     }
   }
 
-  /** Returns whether the entry has batches of {@code epoch} and expects a later sequence. */
+  /** Returns whether the partition has batches of {@code epoch} and expects a later sequence. */
   boolean isEarlierSequence(int entry, short epoch, int sequence) {
-    if (entry == NO_ENTRY
-        || epoch != getEpoch(entry)
-        || entries.getBuffer().getLong(entry + BATCHES) == 0) {
+    if (entry == NO_ENTRY || epoch != getEpoch(entry) || !hasSequence(entry)) {
       return false;
     }
     int distance = addToSequence(entries.getBuffer().getInt(entry + NEXT_SEQUENCE), -sequence);
@@ -332,7 +341,7 @@ final class ProducerTable {
 
   /** Returns the producer's previous entry, with which {@link #restoreEntry} reverts the change. */
   byte[] recordMarker(long producerId, short epoch, int coordinatorEpoch) {
-    int existing = findEntry(producerId);
+    int existing = findOrReadmitEntry(producerId);
     int entry = existing == NO_ENTRY ? updateEntry(producerId, epoch) : existing;
     byte[] previous = copyEntry(entry);
     entries
@@ -466,6 +475,61 @@ final class ProducerTable {
     }
   }
 
+  /** As {@link #expireProducers}, but keeps each producer's epoch and sequence. */
+  void evictProducers(int idleSeconds, LongPredicate hasOpenTransaction) {
+    LongStream.Builder ids = LongStream.builder();
+    entries.forEachEntry(
+        entry -> {
+          if (timeSeconds - getUpdateTimeSeconds(entry) >= idleSeconds
+              && !hasOpenTransaction.test(entries.getProducerId(entry))) {
+            ids.add(entries.getProducerId(entry));
+          }
+        });
+    if (evicted == null) {
+      evicted = new EvictedProducers(List.of());
+    }
+    ByteBuffer buffer = entries.getBuffer();
+    evicted.addEntries(
+        ids.build().sorted().toArray(),
+        timeSeconds - idleSeconds,
+        producerId -> {
+          int entry = findEntry(producerId);
+          return new EvictedProducers.Entry(
+              producerId,
+              getEpoch(entry),
+              buffer.getInt(entry + NEXT_SEQUENCE),
+              buffer.getInt(entry + COORDINATOR_EPOCH));
+        });
+    expireProducers(idleSeconds, hasOpenTransaction);
+  }
+
+  void expireEvictedProducers(int idleSeconds) {
+    if (evicted != null) {
+      evicted.expireEntries(timeSeconds - idleSeconds);
+    }
+  }
+
+  boolean isEvicted(long producerId) {
+    return evicted != null && evicted.containsProducer(producerId);
+  }
+
+  /** As {@link #findEntry}, but gives an evicted producer an entry without batches. */
+  int findOrReadmitEntry(long producerId) {
+    int entry = findEntry(producerId);
+    EvictedProducers.Entry previous =
+        entry != NO_ENTRY || evicted == null ? null : evicted.removeEntry(producerId);
+    if (previous != null) {
+      entry = entries.addEntry(producerId);
+      entries
+          .getBuffer()
+          .putShort(entry + EPOCH, previous.epoch())
+          .putInt(entry + NEXT_SEQUENCE, previous.sequenceField())
+          .putInt(entry + COORDINATOR_EPOCH, previous.coordinatorEpochField())
+          .putInt(entry + UPDATE_TIME, timeSeconds);
+    }
+    return entry;
+  }
+
   /** Returns the producers in the order of their ids. */
   List<ProducerDescription> describeProducers(
       long wallTimeMs, LongUnaryOperator getTransactionStartOffset) {
@@ -474,12 +538,12 @@ final class ProducerTable {
     entries.forEachEntry(
         entry -> {
           int nextSequence = addToSequence(buffer.getInt(entry + NEXT_SEQUENCE), 0);
-          boolean hasSequence = nextSequence > 0 || buffer.getLong(entry + BATCHES) != 0;
+
           descriptions.add(
               new ProducerDescription(
                   entries.getProducerId(entry),
                   getEpoch(entry),
-                  hasSequence ? addToSequence(nextSequence, -1) : -1,
+                  hasSequence(entry) ? addToSequence(nextSequence, -1) : -1,
                   wallTimeMs - TimeUnit.SECONDS.toMillis(timeSeconds - getUpdateTimeSeconds(entry)),
                   getCoordinatorEpoch(entry),
                   getTransactionStartOffset.applyAsLong(entries.getProducerId(entry))));
@@ -493,6 +557,16 @@ final class ProducerTable {
     if (details != null) {
       details.getEntries().close();
     }
+  }
+
+  private long getEvictedBytes() {
+    return evicted == null ? 0 : evicted.getSizeBytes();
+  }
+
+  /** Returns whether the partition has stored a batch of the entry's epoch. */
+  private boolean hasSequence(int entry) {
+    return addToSequence(entries.getBuffer().getInt(entry + NEXT_SEQUENCE), 0) > 0
+        || entries.getBuffer().getLong(entry + BATCHES) != 0;
   }
 
   private int getHash(int entry, int batchField) {
@@ -532,7 +606,7 @@ final class ProducerTable {
   }
 
   private int updateEntry(long producerId, short epoch) {
-    int existing = findEntry(producerId);
+    int existing = findOrReadmitEntry(producerId);
     int entry = existing == NO_ENTRY ? entries.addEntry(producerId) : existing;
     ByteBuffer buffer = entries.getBuffer();
     if (existing == NO_ENTRY || (epoch > getEpoch(entry) && getCoordinatorEpoch(entry) < 0)) {

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
+import io.tidelog.log.api.AppendResult.Status;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -62,6 +64,29 @@ class ProducerBudgetTest {
 
     assertEquals(APPENDED, second.appendIdempotent(200, 0));
     assertEquals(listIds(0, 3), first.listProducerIds());
+  }
+
+  @Test
+  void recognizesTheRetriesOfEvictedProducersUntilTheyExpire() {
+    addProducers(first, 0, 120);
+    assertEquals(APPENDED, first.appendIdempotent(1, 1));
+    assertEquals(APPENDED, first.appendTransactional(2, 1));
+    assertEquals(APPENDED, first.appendMarker(2, ControlRecordType.COMMIT));
+    advanceSeconds(EXPIRATION_SECONDS);
+    first.changeOwner();
+    assertEquals(List.of(), first.listProducerIds());
+    assertTrue(first.state.getProducerSizeBytes() < 120 * 8);
+
+    assertEquals(Status.OLD_DUPLICATE, first.appendIdempotent(0, 0, true));
+    assertEquals(DuplicateEvidence.SAME_CHECKSUM, first.result.getDuplicateEvidence());
+    assertEquals(Status.OLD_DUPLICATE, first.appendIdempotent(1, 1, true));
+    assertEquals(Status.REUSED_SEQUENCE, first.appendTransactional(2, 1));
+    assertEquals(APPENDED, first.appendIdempotent(119, 1));
+    assertEquals(DUPLICATE, first.appendIdempotent(119, 1));
+
+    advanceSeconds(1);
+    assertEquals(4 * ProducerEntries.ENTRY_SIZE_BYTES, first.state.getProducerSizeBytes());
+    assertEquals(Status.UNKNOWN_SEQUENCE, first.appendIdempotent(3, 1));
   }
 
   @Test
@@ -122,6 +147,9 @@ class ProducerBudgetTest {
     assertTrue(first.state.encodeState().length < ProducerBudget.MAX_PARTITION_BYTES);
     advanceSeconds(RETRY_WINDOW_SECONDS + 1);
     assertEquals(APPENDED, first.appendIdempotent(producerCount, 0));
+    for (long producerId = 0; producerId < producerCount; producerId += 127) {
+      assertEquals(Status.OLD_DUPLICATE, first.appendIdempotent(producerId, 0));
+    }
   }
 
   private void advanceSeconds(int secondCount) {

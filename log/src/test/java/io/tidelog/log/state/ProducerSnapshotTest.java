@@ -59,7 +59,7 @@ class ProducerSnapshotTest {
 
   @Test
   void rejectsAnEntryCountBeforeAllocatingForIt() {
-    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], null);
+    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], null, List.of());
 
     assertThrows(CorruptWalException.class, () -> ProducerTable.fromSnapshot(snapshot));
   }

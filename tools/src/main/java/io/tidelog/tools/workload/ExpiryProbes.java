@@ -1,6 +1,8 @@
 package io.tidelog.tools.workload;
 
+import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.workload.AgedWorkload.Limit;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +26,7 @@ final class ExpiryProbes {
   private static final int STATE_PARTITION_COUNT = 50;
 
   /** During a clock fault, the cluster's time may gain a tenth of the expiry on the clients'. */
-private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(15);
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(15);
 
   private final WorkloadContext context;
   private final AdminOperations admin;
