@@ -1,5 +1,5 @@
 /* The rule for answering that a batch is a duplicate: ProducerTable.checkSequence and
-   SequenceRestartDetector, with sequences that wrap or restart. sequences.pml has the rule for gaps,
+   SequencePolicy, with sequences that wrap or restart. sequences.pml has the rule for gaps,
    which are simply retriable here.
 
    One epoch of a producer has `first_index` batches stored and acknowledged, and sends BATCH_COUNT

@@ -1,5 +1,5 @@
-/* The rule for a batch that is not known to have its producer's next sequence: RetryTracker and
-   ProducerTable.checkSequence, against the retry logic of each kind of client.
+/* The rules for a batch that is not known to have its producer's next sequence: SequencePolicy,
+   RetryTracker and ProducerTable.checkSequence, against the retry logic of each kind of client.
 
    One producer sends BATCH_COUNT batches to a partition that moves from broker 0 to broker 1. The
    partition either knows the next sequence (0 for a new producer), or the producer has expired. A
@@ -14,6 +14,8 @@
                  it returns a batch to the queue. That lasts at most two rounds of attempts.
      STALLED     Like LIBRDKAFKA without that bound. The overtaken batch may fail, but is never
                  acknowledged without being stored, nor stored out of order.
+     REUSING     KafkaJS. Like DRAINING, but may once replace a failed batch with new records that
+                 have its sequence.
 
    Each WITHOUT_* macro removes one guard. */
 
@@ -24,10 +26,10 @@
 #endif
 #define NONE 15
 
-mtype = { JAVA, DRAINING, LIBRDKAFKA, STALLED };
+mtype = { JAVA, DRAINING, LIBRDKAFKA, STALLED, REUSING };
 mtype = { UNSENT, IN_FLIGHT, REQUEUING, QUEUED, FINISHED };
 /* RESUMED is DUPLICATE_SEQUENCE_NUMBER with an offset: a success of that batch alone. */
-mtype = { SUCCESS, RESUMED, RETRIABLE, OUT_OF_ORDER, UNKNOWN };
+mtype = { SUCCESS, RESUMED, RETRIABLE, OUT_OF_ORDER, UNKNOWN, REUSED };
 
 /* A request is a sequence, and a response adds the outcome. The index is the broker. */
 chan requests[2] = [BATCH_COUNT] of { byte };
@@ -41,11 +43,15 @@ bit draining;
 byte in_flight_count;
 byte overtaking_round_count;
 byte dropped = NONE;
+byte replaced = NONE;
+
+#define DIGEST(s) (s == replaced)
 
 /* The partition. Its leader epoch equals its owner. */
 bit owner;
 byte next_sequence;
 bit stored[BATCH_COUNT];
+bit stored_digest[BATCH_COUNT];
 bit resumed;
 
 /* The tracker of each connection. A round_count of 0 means that it has no entry. */
@@ -125,10 +131,18 @@ inline record_attempt(b) {
 #define MAY_RESUME (is_oldest && next_sequence == NONE)
 #endif
 
+#define IS_KNOWN_DUPLICATE (stored[sequence] && next_sequence != NONE)
+
 inline check_sequence() {
   if
-  :: stored[sequence] -> outcome = SUCCESS
-  :: !stored[sequence] && (sequence == next_sequence || MAY_RESUME) ->
+  :: IS_KNOWN_DUPLICATE ->
+#ifdef WITHOUT_DIGEST
+     outcome = SUCCESS
+#else
+     outcome = (stored_digest[sequence] == DIGEST(sequence) -> SUCCESS : REUSED)
+#endif
+  :: !IS_KNOWN_DUPLICATE && (sequence == next_sequence || MAY_RESUME) ->
+     assert(!stored[sequence]);
      resumed = resumed || (next_sequence == NONE && sequence > 0);
      /* No record is reordered, and only a stalled client's can be skipped. */
      for (cursor : 0 .. BATCH_COUNT - 1) {
@@ -136,6 +150,7 @@ inline check_sequence() {
        assert(cursor >= sequence || stored[cursor] || cursor == dropped || (client == STALLED && resumed))
      };
      stored[sequence] = true;
+     stored_digest[sequence] = DIGEST(sequence);
      next_sequence = sequence + 1;
      outcome = SUCCESS
   :: else -> outcome = (next_sequence == NONE || (next_sequence == 0 && !is_oldest) -> UNKNOWN : OUT_OF_ORDER)
@@ -165,6 +180,7 @@ inline record_outcome(b) {
      outcome = (resumed -> RESUMED : SUCCESS);
 #endif
      remove_entry(b); refusal_count = 0
+  :: outcome == REUSED -> assert(sequence == replaced)
   :: else ->
      /* A sequence error reports a real gap. */
      assert(dropped < sequence || client == STALLED)
@@ -201,6 +217,7 @@ proctype run_connection(bit b) {
        responses[b]?sequence, outcome;
        if
        :: outcome == SUCCESS || outcome == RESUMED ->
+          assert(stored[sequence] && stored_digest[sequence] == DIGEST(sequence));
           /* With SUCCESS, librdkafka also acknowledges the earlier batches in its queue. */
           for (cursor : 0 .. BATCH_COUNT - 1) {
             assert(outcome == RESUMED || cursor >= sequence || phase[cursor] != QUEUED || stored[cursor])
@@ -226,13 +243,14 @@ proctype run_batch(byte s) {
   do
   :: d_step { phase[s] == REQUEUING -> phase[s] = QUEUED; refusal_count = 0 }
   :: d_step { phase[s] == UNSENT && dropped == NONE -> phase[s] = FINISHED; dropped = s }
+  :: d_step { client == REUSING && phase[s] == QUEUED && replaced == NONE -> replaced = s }
   od
 }
 
 init {
   byte index;
   atomic {
-    if :: client = JAVA :: client = DRAINING :: client = LIBRDKAFKA :: client = STALLED fi;
+    if :: client = JAVA :: client = DRAINING :: client = LIBRDKAFKA :: client = STALLED :: client = REUSING fi;
     if :: next_sequence = 0 :: next_sequence = NONE fi;
     run run_connection(0);
     run run_connection(1);
@@ -241,6 +259,10 @@ init {
   do
   :: d_step { send_batch() }
   :: d_step { owner == 0 -> owner = 1; refusal_count = 0 }
+#ifdef WITHOUT_EVICTED_SEQUENCE
+  /* An eviction. It also drops the digests, but then reports no offset, which this model omits. */
+  :: d_step { stored[0] && !stored[1] && client == JAVA -> next_sequence = NONE }
+#endif
   :: d_step { target != owner -> target = owner; draining = true }
   od
 }

@@ -46,7 +46,7 @@ final class RetryTracker {
 
   private final LinkedHashMap<Key, Rounds> roundsByKey = new LinkedHashMap<>();
   private int overflowCount;
-  private boolean hasRefusedBatch;
+  
 
   /** If this is false, {@link #recordAttempt} has no effect and returns false. */
   boolean isTracking() {

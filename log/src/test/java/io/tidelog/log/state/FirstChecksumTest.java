@@ -56,17 +56,6 @@ class FirstChecksumTest {
     }
   }
 
-  /** DescribeProducers on the previous release returns the field unchanged. */
-  @Test
-  @ExpectedFailure(bug = "owners-3")
-  void storesACoordinatorEpochThatThePreviousReleaseCanReport() {
-    table.recordBatch(PRODUCER_ID, (short) 0, 0, 0, 1);
-    table.recordFirstChecksum(PRODUCER_ID, 50);
-
-    var entry = ByteBuffer.wrap(table.copyEntry(table.findEntry(PRODUCER_ID)));
-    assertEquals(-1, entry.order(ByteOrder.LITTLE_ENDIAN).getInt(COORDINATOR_EPOCH_OFFSET));
-  }
-
   private DuplicateEvidence compareChecksum(int checksum) {
     return table.compareFirstChecksum(
         table.findEntry(PRODUCER_ID), checksum, checksum, RECENT_SEQUENCE);

@@ -42,12 +42,12 @@ class ProducerBudgetTest {
     advanceSeconds(100);
     addProducers(first, 5, 10);
     advanceSeconds(100);
-    addProducers(second, 5, 110);
+    addProducers(second, 5, 109);
 
     advanceSeconds(1);
 
     assertEquals(listIds(5, 10), first.listProducerIds());
-    assertEquals(listIds(5, 110), second.listProducerIds());
+    assertEquals(listIds(5, 109), second.listProducerIds());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidelog.system.protocol;
 
+import org.apache.kafka.common.protocol.Errors;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -85,7 +86,18 @@ class DuplicateTimestampTest {
     }
   }
 
-  private static void waitForUpload(String topicName) {
+  @Test void keepsTheAppendTimeAndTheDigestThroughATakeover() {
+try (var fixture = new ProtocolFixture(2, Map.of())) {
+long storedTimeMs;
+try (var client = fixture.createTopic("killed", 1, CONFIGS)) { var _ = sendBatch(client, "killed", 0); storedTimeMs = sendBatch(client, "killed", 1); }
+fixture.failover.getBroker(0).killProcess();
+
+try (var client = fixture.awaitOwner("killed", 1)) {
+assertEquals(storedTimeMs, sendBatch(client, "killed", 1));
+MemoryRecords reused = Batches.createIdempotentBatch(1, 0, 1, "other");
+ProtocolFixture.assertError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, produceBatch(client, "killed", reused).errorCode()); } } }
+
+private static void waitForUpload(String topicName) {
     var view = FIXTURE.failover.admin.fetchView();
     long walEpoch = FIXTURE.failover.getWal(0).wal().walEpoch();
     TestCluster.waitUntil(
