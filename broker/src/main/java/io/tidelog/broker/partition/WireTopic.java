@@ -74,6 +74,11 @@ public final class WireTopic {
     return topic != null;
   }
 
+  /** Returns whether {@code leaderEpoch} is the first of a topic that replaced none of its name. */
+  public boolean isInitialLeaderEpoch(int leaderEpoch) {
+    return topic != null && leaderEpoch == topic.firstLeaderEpoch() && leaderEpoch <= 1;
+  }
+
   public int getTopicNumber() {
     return topicNumber;
   }

@@ -39,6 +39,9 @@ final class ProduceEntry {
   int baseSequence;
   int leaderEpoch;
 
+  /** Whether the partition has had no other leader, for OUT_OF_ORDER_SEQUENCE. */
+  boolean atFirstLeader;
+
   /** The result of {@link RetryTracker#recordAttempt}. */
   boolean oldest;
 

@@ -175,6 +175,9 @@ final class RequestAppender {
     }
     entry.decided = true;
     entry.status = result.getStatus();
+    entry.atFirstLeader =
+        entry.status == AppendResult.Status.OUT_OF_ORDER_SEQUENCE
+            && entry.topic.isInitialLeaderEpoch(entry.leaderEpoch);
     entry.duplicateEvidence = result.getDuplicateEvidence();
     entry.resumed = result.isResumed();
     entry.baseOffset = result.getBaseOffset();

@@ -54,7 +54,7 @@ final class RetryHistory {
 
   /** Without a former leader or a refusal, there is no batch to overtake. */
   boolean mayHaveOvertaken(ProduceEntry batch) {
-    return !batch.oldest && (batch.leaderEpoch != 0 || hasRefusedBatch);
+    return !batch.oldest && (!batch.atFirstLeader || hasRefusedBatch);
   }
 
   boolean hasReusedSequence(ProduceEntry batch) {

@@ -46,7 +46,6 @@ final class RetryTracker {
 
   private final LinkedHashMap<Key, Rounds> roundsByKey = new LinkedHashMap<>();
   private int overflowCount;
-  
 
   /** If this is false, {@link #recordAttempt} has no effect and returns false. */
   boolean isTracking() {

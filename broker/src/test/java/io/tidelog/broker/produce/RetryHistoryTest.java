@@ -151,6 +151,7 @@ class RetryHistoryTest {
     var entry = new ProduceEntry(null);
     entry.partitionId = PARTITION_ID;
     entry.leaderEpoch = leaderEpoch;
+    entry.atFirstLeader = leaderEpoch == 0;
     entry.producerId = producerId;
     entry.baseSequence = sequence;
     history.recordAttempt(entry);

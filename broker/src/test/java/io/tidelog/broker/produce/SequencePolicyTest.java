@@ -119,6 +119,7 @@ class SequencePolicyTest {
   private static ProduceEntry createBatch(Status status, DuplicateEvidence evidence, int sequence) {
     var batch = new ProduceEntry(null);
     batch.status = status;
+    batch.atFirstLeader = true;
     batch.duplicateEvidence = evidence;
     batch.baseSequence = sequence;
     return batch;

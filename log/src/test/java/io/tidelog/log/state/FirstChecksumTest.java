@@ -5,19 +5,16 @@ import static io.tidelog.log.api.AppendResult.DuplicateEvidence.RECENT_SEQUENCE;
 import static io.tidelog.log.api.AppendResult.DuplicateEvidence.SAME_CHECKSUM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checksum of the batch at sequence 0 is evidence only in the epoch that recorded it. */
 class FirstChecksumTest {
   private static final long PRODUCER_ID = 10;
-  private static final int COORDINATOR_EPOCH_OFFSET = 16;
   private static final int PRODUCER_EPOCH_OFFSET = 20;
 
   private final ProducerTable table = new ProducerTable(-1);

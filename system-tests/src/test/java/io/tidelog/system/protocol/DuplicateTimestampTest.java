@@ -1,6 +1,5 @@
 package io.tidelog.system.protocol;
 
-import org.apache.kafka.common.protocol.Errors;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -12,6 +11,7 @@ import io.tidelog.system.compatibility.WireClient;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -86,18 +86,27 @@ class DuplicateTimestampTest {
     }
   }
 
-  @Test void keepsTheAppendTimeAndTheDigestThroughATakeover() {
-try (var fixture = new ProtocolFixture(2, Map.of())) {
-long storedTimeMs;
-try (var client = fixture.createTopic("killed", 1, CONFIGS)) { var _ = sendBatch(client, "killed", 0); storedTimeMs = sendBatch(client, "killed", 1); }
-fixture.failover.getBroker(0).killProcess();
+  @Test
+  void keepsTheAppendTimeAndTheDigestThroughATakeover() {
+    try (var fixture = new ProtocolFixture(2, Map.of())) {
+      long storedTimeMs;
+      try (var client = fixture.createTopic("killed", 1, CONFIGS)) {
+        var _ = sendBatch(client, "killed", 0);
+        storedTimeMs = sendBatch(client, "killed", 1);
+      }
+      fixture.failover.getBroker(0).killProcess();
 
-try (var client = fixture.awaitOwner("killed", 1)) {
-assertEquals(storedTimeMs, sendBatch(client, "killed", 1));
-MemoryRecords reused = Batches.createIdempotentBatch(1, 0, 1, "other");
-ProtocolFixture.assertError(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, produceBatch(client, "killed", reused).errorCode()); } } }
+      try (var client = fixture.awaitOwner("killed", 1)) {
+        assertEquals(storedTimeMs, sendBatch(client, "killed", 1));
+        MemoryRecords reused = Batches.createIdempotentBatch(1, 0, 1, "other");
+        ProtocolFixture.assertError(
+            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+            produceBatch(client, "killed", reused).errorCode());
+      }
+    }
+  }
 
-private static void waitForUpload(String topicName) {
+  private static void waitForUpload(String topicName) {
     var view = FIXTURE.failover.admin.fetchView();
     long walEpoch = FIXTURE.failover.getWal(0).wal().walEpoch();
     TestCluster.waitUntil(
