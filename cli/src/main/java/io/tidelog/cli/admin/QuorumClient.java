@@ -8,10 +8,12 @@ import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls each controller directly. */
@@ -54,6 +56,21 @@ public final class QuorumClient implements AutoCloseable {
 
   public Member openGate(int nodeId) {
     return callMember(nodeId, true).join();
+  }
+
+  /** Returns once a leader serves whose mirror would survive the failure of a volume service. */
+  public void waitForMirrorRedundancy(Duration timeout) {
+    Polling.waitUntil(
+        "the controllers' mirror has all its replicas",
+        timeout,
+        () ->
+            describeMembers().stream()
+                .flatMap(member -> Stream.ofNullable(member.status()))
+                .anyMatch(
+                    status ->
+                        status.leader()
+                            && !status.mirror().starting()
+                            && status.mirror().redundancyProblem().isEmpty()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidelog.cli.command;
 
 import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -97,9 +98,11 @@ public final class RestartCommand implements Runnable {
             status.wal().getVolumeIds().size() > 1
                 && status.listWorkingVolumeIds().stream()
                     .anyMatch(volumeId -> RemoteVolumeManager.isOnNode(volumeId, id));
-    try (var admin = new ClusterAdmin(cluster.getClientSettings())) {
+    try (var admin = new ClusterAdmin(cluster.getClientSettings());
+        var quorum = new QuorumClient(cluster.getClientSettings())) {
       admin.waitForWalReplacement(
           hasReplica.and(status -> status.missingReplicaCount() > 0), timeout, System.err::println);
+      quorum.waitForMirrorRedundancy(timeout);
       // Their writers drop the replica, but may not have reported that when the service is ready.
       Set<Long> walEpochs =
           admin.describeCluster().wals().stream()
@@ -109,6 +112,7 @@ public final class RestartCommand implements Runnable {
       cluster.restartNode(role, id, timeout);
       admin.waitForWalReplacement(
           status -> walEpochs.contains(status.wal().walEpoch()), timeout, System.err::println);
+      quorum.waitForMirrorRedundancy(timeout);
     }
   }
 

@@ -136,7 +136,7 @@ final class FailureDetector {
                 + SupervisorSettings.SESSION_TIMEOUT_MS.key()
                 + "="
                 + sessionTimeoutMs);
-      } else if (isSuspected(session) && nowMs >= session.nextProbeMs) {
+      } else if (needsProbe(session) && nowMs >= session.nextProbeMs) {
         probeBroker(broker, session);
       }
     }
@@ -159,6 +159,13 @@ final class FailureDetector {
         && nowMs - suspensionStartMs < (MAX_SUSPENSION_TIMEOUT_COUNT - 1) * sessionTimeoutMs) {
       suspensionEndMs = nowMs + sessionTimeoutMs;
     }
+  }
+
+  /** A broker that ended together with the previous leader closes no connection to this one. */
+  private boolean needsProbe(Session session) {
+    return isSuspected(session)
+        || (session.contactCount == 0
+            && context.getTimeMs() - session.lastContactMs > suspicionTimeoutMs / 2);
   }
 
   private boolean isSuspected(Session session) {
@@ -263,7 +270,7 @@ final class FailureDetector {
         .allMatch(this::isResponsive);
   }
 
-  /** A session starts when this leader first sees the broker, so a new leader waits one timeout. */
+  /** A session starts when this leader first sees the broker. */
   private Session getSession(Broker broker) {
     return sessionsByBrokerEpoch.computeIfAbsent(
         broker.brokerEpoch(),

@@ -9,6 +9,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,11 +88,12 @@ final class MoveQueue {
   }
 
   /** Queues a move for each partition of a WAL that is being replaced, unless some are queued. */
-  void queueSuccessorMoves(long walEpoch, long successorWalEpoch) {
+  void queueSuccessorMoves(long walEpoch, long successorWalEpoch, Comparator<Long> partitionOrder) {
     successorMovesBySource.computeIfAbsent(
         walEpoch,
         _ ->
             context.getPartitions().getOwnedIds(walEpoch).stream()
+                .sorted(partitionOrder)
                 .map(partitionId -> new Move(partitionId, walEpoch, successorWalEpoch))
                 .collect(Collectors.toCollection(ArrayDeque::new)));
   }
@@ -151,8 +153,13 @@ final class MoveQueue {
       return movesPerBroker;
     }
     int partitionCount = context.getPartitions().getOwnedIds(sourceWalEpoch).size();
-    return Math.min(
-        movesPerBroker, Math.max(ROUND_MOVE_COUNT, partitionCount / ROUND_SHARE_DIVISOR));
+    int moveLimit =
+        Math.min(movesPerBroker, Math.max(ROUND_MOVE_COUNT, partitionCount / ROUND_SHARE_DIVISOR));
+    // The rounds to a successor double from one move: a process's first handoffs are its slowest.
+    Wal successor = context.getFleet().findSuccessor(source);
+    return successor == null
+        ? moveLimit
+        : Math.clamp(context.getOwnedCount(successor), 1, moveLimit);
   }
 
   private void delayRetry(Move move) {

@@ -106,7 +106,7 @@ public final class Supervisor implements AutoCloseable {
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     replicas = new ReplicaPlacement(context, volumeManager, slowServices);
-    replacer = new WalReplacer(context, replicas, moveQueue, stalls);
+    replacer = new WalReplacer(context, replicas, moveQueue, stalls, loads);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices, replacer);
     var spares = new ReplicaSpares(context, replicas, volumeDriver);
     wals =

@@ -4,6 +4,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.state.FleetTable;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,12 +40,19 @@ final class WalReplacer {
   private final ReplicaPlacement placement;
   private final MoveQueue moveQueue;
   private final StallReports stalls;
+  private final Comparator<Long> leastLoadedFirst;
   private final Map<Long, Backoff> backoffByBrokerEpoch = new HashMap<>();
   private final Map<Long, Progress> progressByWalEpoch = new HashMap<>();
   private List<String> availableServiceIds = List.of();
 
   WalReplacer(
-      LeaderContext context, ReplicaPlacement placement, MoveQueue moveQueue, StallReports stalls) {
+      LeaderContext context,
+      ReplicaPlacement placement,
+      MoveQueue moveQueue,
+      StallReports stalls,
+      LoadTracker loads) {
+    leastLoadedFirst =
+        Comparator.comparingDouble(partitionId -> loads.getPartitionLoad(partitionId).bytesIn());
     this.context = context;
     this.placement = placement;
     this.moveQueue = moveQueue;
@@ -114,7 +122,7 @@ final class WalReplacer {
       if (empty || isStuck(wal) || stalls.hasRecentReport(walEpoch)) {
         context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
       } else {
-        moveQueue.queueSuccessorMoves(walEpoch, successor.walEpoch());
+        moveQueue.queueSuccessorMoves(walEpoch, successor.walEpoch(), leastLoadedFirst);
       }
     }
     progressByWalEpoch.keySet().retainAll(predecessorEpochs);

@@ -70,7 +70,7 @@ final class SimulatedFleet {
   long committedMoveCount;
   int fencedCount;
 
-  private final Settings settings;
+  private Settings settings;
   private final IntFunction<String> zoneByBrokerId;
   private final boolean zonalVolumes;
   private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
@@ -132,6 +132,11 @@ final class SimulatedFleet {
   void replaceLeader() {
     supervisor.close();
     supervisor = startSupervisor();
+  }
+
+  void replaceLeader(Map<String, String> newSettings) {
+    settings = new Settings(newSettings);
+    replaceLeader();
   }
 
   void startBroker(int brokerId) {

@@ -43,6 +43,15 @@ class WalRedundancyTest {
   }
 
   @Test
+  void followsChangesOfTheSetting() {
+    SimulatedFleet fleet = createReplicatedFleet(4, "a,b,c");
+    fleet.replaceLeader(Map.of("wal.replicas", "1"));
+    fleet.runUntil(() -> listWals(fleet).stream().allMatch(wal -> wal.getVolumeIds().size() == 1));
+    fleet.replaceLeader(Map.of());
+    awaitRedundancy(fleet);
+  }
+
+  @Test
   void keepsOneReplicaIfConfigured() {
     SimulatedFleet fleet = createFleet(3, "a,b,c", 1);
     List<Long> walEpochs = listWalEpochs(fleet);

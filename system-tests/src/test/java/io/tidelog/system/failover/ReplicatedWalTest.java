@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
@@ -136,6 +137,9 @@ class ReplicatedWalTest {
     runCommand(1, "declare-lost", 2, "--confirm").assertErrorContains("answers");
     LocalZones.killNodes(CLUSTER.getCluster().getNodes(Role.BROKER));
     getService(0).restartProcess();
+    try (var quorum = new QuorumClient(CLUSTER.getCluster().getClientSettings())) {
+      quorum.waitForMirrorRedundancy(TestCluster.TIMEOUT);
+    }
     new VolumeDisk(getService(2)).emptyDisk();
     harness.setObjectStoreAvailable(true);
     CLUSTER.getCluster().getNodes(Role.BROKER).forEach(LocalNode::startProcess);

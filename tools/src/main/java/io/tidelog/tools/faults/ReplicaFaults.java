@@ -2,6 +2,7 @@ package io.tidelog.tools.faults;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.volume.VolumeSettings;
@@ -65,7 +66,9 @@ final class ReplicaFaults {
   /** Throws OperationException if redundancy does not return. All nodes must be ready. */
   void startRound() {
     if (isReplicated()) {
-      try (var admin = new ClusterAdmin(cluster.getCluster().getClientSettings())) {
+      try (var admin = new ClusterAdmin(cluster.getCluster().getClientSettings());
+          var quorum = new QuorumClient(cluster.getCluster().getClientSettings())) {
+        quorum.waitForMirrorRedundancy(Workload.PROGRESS_TIMEOUT);
         admin.waitForWalReplacement(
             status -> status.missingReplicaCount() > 0 || !status.wal().isWritable(),
             Workload.PROGRESS_TIMEOUT,
