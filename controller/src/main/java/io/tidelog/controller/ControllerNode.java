@@ -103,7 +103,7 @@ final class ControllerNode implements Node {
     registerGauge(
         registry,
         "mirror_reachable",
-        "1 while a volume of the mirror answers this controller",
+        "1 while enough volumes of the mirror answer this controller",
         status -> status.mirror().reachable() ? 1 : 0);
   }
 

@@ -32,8 +32,8 @@ record FrameClaim(long position, long hash, long confirmedIndex) {
     /** The first frame of a leader that no majority has verified. */
     TAKEOVER;
 
-    long getPosition(MirrorPair pair) {
-      return (pair.capacityBytes() / BlockVolume.BLOCK_SIZE_BYTES - 1 - (this == WRITE ? 0 : 1))
+    long getPosition(VolumeSet volumeSet) {
+      return (volumeSet.capacityBytes() / BlockVolume.BLOCK_SIZE_BYTES - 1 - (this == WRITE ? 0 : 1))
           * BlockVolume.BLOCK_SIZE_BYTES;
     }
   }

@@ -36,13 +36,13 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
   @Tag(2)
   record AssignClusterId(UUID clusterId) implements Action {}
 
-  /** Starts a mirror on {@code pair}. Every earlier entry takes effect without a confirmation. */
+  /** Starts a mirror on {@code set}. Every earlier entry takes effect without a confirmation. */
   @Tag(3)
-  record StartGeneration(long number, MirrorPair pair) implements Action {}
+  record StartGeneration(long number, VolumeSet volumeSet) implements Action {}
 
-  /** Names the next pair, and is the last frame of the current one. */
+  /** Names the next set, and is the last frame of the current one. */
   @Tag(4)
-  record SwitchMirror(MirrorPair pair) implements Action {}
+  record SwitchMirror(VolumeSet volumeSet) implements Action {}
 
   /** Removes retired volumes that have been deleted. */
   @Tag(5)

@@ -41,19 +41,19 @@ final class MirrorAuditor {
   }
 
   /**
-   * A later pair uses only tokens above those of the current one. The result therefore holds even
+   * A later set uses only tokens above those of the current one. The result therefore holds even
    * if this leader has been replaced and its state is out of date.
    */
   private boolean isLeaked(VolumeDescription volume) {
     String prefix =
         MirrorContext.getClientTokenPrefix(
             state.getClusterId(), requireNonNull(state.getGeneration()).number());
-    MirrorPair pair = state.getAppliedCursor().pair();
+    VolumeSet volumeSet = state.getAppliedCursor().volumeSet();
     return volume.clientToken().matches(Pattern.quote(prefix) + "\\d{1,18}")
         && Long.parseLong(volume.clientToken().substring(prefix.length()))
-                / MirrorPair.TOKENS_PER_NUMBER
-            <= pair.number()
-        && !pair.volumeIds().contains(volume.volumeId())
+                / VolumeSet.TOKENS_PER_NUMBER
+            <= volumeSet.number()
+        && !volumeSet.volumeIds().contains(volume.volumeId())
         && !state.getRetiredVolumeIds().contains(volume.volumeId());
   }
 

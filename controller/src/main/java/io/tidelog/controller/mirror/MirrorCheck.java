@@ -10,8 +10,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks, for a leader whose disks may be old or copied, that no other leader uses the current pair
- * and that the log has every frame on it, and then takes the pair over with a {@link FrameClaim}.
+ * Checks, for a leader whose disks may be old or copied, that no other leader uses the current set
+ * and that the log has every frame on it, and then takes the set over with a {@link FrameClaim}.
  * Confined to the scheduler.
  */
 final class MirrorCheck implements AutoCloseable {
@@ -60,9 +60,9 @@ final class MirrorCheck implements AutoCloseable {
   /** Claims a frame that no other log has, and then repeats the comparison. */
   private CompletableFuture<Void> claimVolumes(List<MirrorVolume> volumes) {
     MirrorCursor end = state.getCommittedCursor();
-    // After a committed switch the next pair is claimed, and a full pair accepts only a switch.
-    if (!end.pair().equals(state.getAppliedCursor().pair())
-        || end.position() + 2L * BlockVolume.BLOCK_SIZE_BYTES > end.pair().getFrameLimit()) {
+    // After a committed switch the next set is claimed, and a full set accepts only a switch.
+    if (!end.volumeSet().equals(state.getAppliedCursor().volumeSet())
+        || end.position() + 2L * BlockVolume.BLOCK_SIZE_BYTES > end.volumeSet().getFrameLimit()) {
       return CompletableFuture.completedFuture(null);
     }
     var _ = proposer.submitAction(new LogEntry.PublishConfirmedIndex());
@@ -91,7 +91,7 @@ final class MirrorCheck implements AutoCloseable {
 
   private void skipMissingVolume(List<MirrorVolume> volumes, List<CompletableFuture<Void>> checks) {
     List<MirrorVolume> missing = volumes.stream().filter(MirrorVolume::isMissing).toList();
-    if (volumes.size() - missing.size() >= MirrorPair.READ_QUORUM) {
+    if (volumes.size() - missing.size() >= VolumeSet.READ_QUORUM) {
       missing.forEach(volume -> checks.get(volumes.indexOf(volume)).complete(null));
     }
     if (!checks.stream().allMatch(CompletableFuture::isDone)) {
@@ -162,7 +162,7 @@ final class MirrorCheck implements AutoCloseable {
       checks.add(compareFrame(volume, frame.start(), frame));
     }
     MirrorCursor end = state.getCommittedCursor();
-    if (end.pair().equals(state.getAppliedCursor().pair())) {
+    if (end.volumeSet().equals(state.getAppliedCursor().volumeSet())) {
       checks.add(compareFrame(volume, end, null));
     }
     checks.add(compareClaim(volume, FrameClaim.Slot.WRITE));

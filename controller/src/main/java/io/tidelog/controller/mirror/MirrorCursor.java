@@ -1,4 +1,4 @@
 package io.tidelog.controller.mirror;
 
-/** The position of a frame on {@code pair}, and the hash of the frame before it. */
-record MirrorCursor(MirrorPair pair, long position, long previousHash) {}
+/** The position of a frame on {@code set}, and the hash of the frame before it. */
+record MirrorCursor(VolumeSet volumeSet, long position, long previousHash) {}

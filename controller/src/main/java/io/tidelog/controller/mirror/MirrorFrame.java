@@ -45,7 +45,7 @@ record MirrorFrame(MirrorCursor start, long index, byte[] entry, long hash) {
         header.getLong(PREVIOUS_HASH_OFFSET) == start.previousHash()
             && entrySizeBytes > 0
             && entrySizeBytes <= ConsensusLog.MAX_ENTRY_SIZE_BYTES
-            && start.position() + computeSizeBytes(entrySizeBytes) <= start.pair().capacityBytes();
+            && start.position() + computeSizeBytes(entrySizeBytes) <= start.volumeSet().capacityBytes();
     return plausible ? computeSizeBytes(entrySizeBytes) : 0;
   }
 
@@ -68,7 +68,7 @@ record MirrorFrame(MirrorCursor start, long index, byte[] entry, long hash) {
   }
 
   MirrorCursor getEnd() {
-    return new MirrorCursor(start.pair(), start.position() + getSizeBytes(), hash);
+    return new MirrorCursor(start.volumeSet(), start.position() + getSizeBytes(), hash);
   }
 
   byte[] encodeFrame() {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /// One term as the Raft leader, from the mirror's side. Confined to the scheduler. The controller
 /// serves only after these steps, and never again in this term once one reports a conflict.
 ///
-/// 1. Without a generation: check the bucket, create a pair and start a generation.
+/// 1. Without a generation: check the bucket, create a set and start a generation.
 /// 2. If the last entry starts a generation: store that generation with a conditional put, and mark
 ///    the bucket.
 /// 3. Unless a majority has a verified log: run a [MirrorCheck].
@@ -42,7 +42,7 @@ public final class MirrorLeader implements AutoCloseable {
 
   private final MirrorContext context;
   private final MirroredState state;
-  private final CurrentPair pair;
+  private final CurrentSet volumeSet;
   private final ConsensusLog consensus;
   private final long leaderTerm;
   private final Listener listener;
@@ -60,20 +60,20 @@ public final class MirrorLeader implements AutoCloseable {
   private @Nullable MirrorCheck check;
   private int heartbeatParity;
   private boolean verified;
-  private boolean creatingPair;
+  private boolean creatingSet;
   private long rollbackCount;
   private String conflict = "";
 
   MirrorLeader(
       MirrorContext context,
       MirroredState state,
-      CurrentPair pair,
+      CurrentSet volumeSet,
       ConsensusLog consensus,
       long leaderTerm,
       Listener listener) {
     this.context = context;
     this.state = state;
-    this.pair = pair;
+    this.volumeSet = volumeSet;
     this.consensus = consensus;
     this.leaderTerm = leaderTerm;
     this.listener = listener;
@@ -100,9 +100,9 @@ public final class MirrorLeader implements AutoCloseable {
   MirrorLeader replaceMirror() {
     LOG.warn(
         "An operator replaced the mirror, whose volumeIds={} are missing",
-        pair.getMissingVolumeIds());
+        volumeSet.getMissingVolumeIds());
     close();
-    var successor = new MirrorLeader(context, state, pair, consensus, leaderTerm, listener);
+    var successor = new MirrorLeader(context, state, volumeSet, consensus, leaderTerm, listener);
     successor.startGeneration();
     return successor;
   }
@@ -135,27 +135,27 @@ public final class MirrorLeader implements AutoCloseable {
     if (scope.isClosed()) {
       return;
     }
-    if (!pair.getMissingVolumeIds().isEmpty()) {
+    if (!volumeSet.getMissingVolumeIds().isEmpty()) {
       storageCheck.listVolumesIfDue(state.getClusterId());
       // A restarted volume counts once the third is known to be missing.
       confirmEntries();
     }
-    if (pair.isFenced()) {
+    if (volumeSet.isFenced()) {
       reportConflict(MirrorConflictException.reportFence());
-    } else if (pair.isUnreachable()) {
+    } else if (volumeSet.isUnreachable()) {
       consensus.requestStepDown();
     } else if (rotation != null) {
       sendHeartbeats();
       addressCheck.recordAddresses(proposer);
-      rotation.reconcilePairs();
+      rotation.reconcileSets();
     }
   }
 
   /** Each volume gets a heartbeat in every second interval. */
   private void sendHeartbeats() {
     heartbeatParity ^= 1;
-    for (int index = heartbeatParity; index < pair.getVolumes().size(); index += 2) {
-      pair.getVolumes().get(index).sendLeaderHeartbeat();
+    for (int index = heartbeatParity; index < volumeSet.getVolumes().size(); index += 2) {
+      volumeSet.getVolumes().get(index).sendLeaderHeartbeat();
       if (!writers.isEmpty()) {
         writers.get(index).checkForTakeover();
       }
@@ -163,9 +163,9 @@ public final class MirrorLeader implements AutoCloseable {
   }
 
   MirrorStatus getStatus() {
-    if (!conflict.isEmpty() || (rotation != null && !pair.isUnreachable())) {
+    if (!conflict.isEmpty() || (rotation != null && !volumeSet.isUnreachable())) {
       return new MirrorStatus(
-          pair.isReachable(),
+          volumeSet.isReachable(),
           false,
           conflict,
           bucketMonitor.getProblem(),
@@ -177,7 +177,7 @@ public final class MirrorLeader implements AutoCloseable {
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
-        !creatingPair && !otherLeaderActive && storageCheck.hasResult() && pair.isIncomplete();
+        !creatingSet && !otherLeaderActive && storageCheck.hasResult() && volumeSet.isIncomplete();
     String addressProblem = verified ? "" : addressCheck.getProblem();
     String problem;
     if (otherLeaderActive) {
@@ -187,12 +187,12 @@ public final class MirrorLeader implements AutoCloseable {
     } else if (volumeMissing) {
       problem =
           "The mirror's volumes %s do not exist. First check that the volume.* settings name this cluster's storage. If they do and the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
-              .formatted(pair.getMissingVolumeIds());
+              .formatted(volumeSet.getMissingVolumeIds());
     } else {
-      problem = scope.getLastFailure().isEmpty() ? pair.describeFailures() : scope.getLastFailure();
+      problem = scope.getLastFailure().isEmpty() ? volumeSet.describeFailures() : scope.getLastFailure();
     }
     return new MirrorStatus(
-        pair.isReachable(),
+        volumeSet.isReachable(),
         volumeMissing,
         problem,
         bucketMonitor.getProblem(),
@@ -216,20 +216,20 @@ public final class MirrorLeader implements AutoCloseable {
 
   private void startGeneration() {
     long number = state.getNextGenerationNumber();
-    creatingPair = true;
+    creatingSet = true;
     awaitStep(
         generations
             .verifyNoNewerState(state)
             .thenCompose(_ -> activateLevelOfVersion1State())
             .thenCompose(_ -> assignClusterId())
             .thenCompose(
-                _ -> new PairCreation(context, scope, state, number).createPair(0, Set.of()))
+                _ -> new SetCreation(context, scope, state, number).createSet(0, Set.of()))
             .thenCompose(
-                newPair -> proposer.submitAction(new LogEntry.StartGeneration(number, newPair))),
+                newSet -> proposer.submitAction(new LogEntry.StartGeneration(number, newSet))),
         () -> {
-          // Only the winner of the conditional put writes to the new pair.
+          // Only the winner of the conditional put writes to the new set.
           verified = true;
-          creatingPair = false;
+          creatingSet = false;
           storeGeneration();
         });
   }
@@ -252,7 +252,7 @@ public final class MirrorLeader implements AutoCloseable {
   }
 
   /**
-   * Precedes the creation of the pair, so that the next leader would use the same client tokens.
+   * Precedes the creation of the set, so that the next leader would use the same client tokens.
    */
   private CompletableFuture<Void> assignClusterId() {
     return state.getClusterId().isEmpty()
@@ -294,7 +294,7 @@ public final class MirrorLeader implements AutoCloseable {
     var newCheck = new MirrorCheck(scope, state, consensus, proposer, leaderTerm);
     check = newCheck;
     scope.onCompletion(
-        newCheck.checkVolumes(pair.getVolumes(), addressCheck),
+        newCheck.checkVolumes(volumeSet.getVolumes(), addressCheck),
         first::complete,
         first::completeExceptionally);
     awaitStep(first.thenRun(newCheck::close), this::startWriters);
@@ -303,7 +303,7 @@ public final class MirrorLeader implements AutoCloseable {
   private void startWriters() {
 
     writers =
-        pair.getVolumes().stream()
+        volumeSet.getVolumes().stream()
             .map(
                 volume ->
                     new MirrorWriter(
@@ -321,7 +321,7 @@ public final class MirrorLeader implements AutoCloseable {
     if (writers.isEmpty()) {
       return;
     }
-    MirrorPair writtenPair = state.getAppliedCursor().pair();
+    VolumeSet writtenSet = state.getAppliedCursor().volumeSet();
     long index =
         WriteQuorum.computeConfirmedIndex(writers.stream().map(MirrorWriter::getProgress).toList());
     if (index <= state.getAppliedIndex()) {
@@ -329,7 +329,7 @@ public final class MirrorLeader implements AutoCloseable {
     }
     state.confirmEntries(index);
     writers.forEach(writer -> writer.trimQueue(index));
-    if (state.getAppliedCursor().pair().equals(writtenPair)) {
+    if (state.getAppliedCursor().volumeSet().equals(writtenSet)) {
       serveIfConfirmed();
     } else {
       verifyLog();
@@ -349,7 +349,7 @@ public final class MirrorLeader implements AutoCloseable {
     addressCheck.recordAddresses(proposer);
     bucketMonitor.monitorBucket(state.getClusterId());
     new MirrorAuditor(context.volumeManager(), scope, state).scheduleAudit();
-    rotation = new MirrorRotation(context, scope, state, pair, proposer);
+    rotation = new MirrorRotation(context, scope, state, volumeSet, proposer);
     notifyServingStarted(rotation);
   }
 

@@ -20,7 +20,7 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
         context.volumeManager(),
         state.getClusterState().getFeatureLevel() >= FeatureLevel.THREE_VOLUME_MIRROR
             ? context.maxVolumeCount()
-            : MirrorPair.READ_QUORUM);
+            : VolumeSet.READ_QUORUM);
   }
 
   /**
@@ -44,8 +44,8 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
     return Math.clamp(getDomains().countDomains(getServiceIds()), 1, maxVolumeCount);
   }
 
-  int countDomains(MirrorPair pair) {
-    return getDomains().countDomains(pair.volumeIds().stream().map(manager::getServiceId).toList());
+  int countDomains(VolumeSet volumeSet) {
+    return getDomains().countDomains(volumeSet.volumeIds().stream().map(manager::getServiceId).toList());
   }
 
   private FailureDomains getDomains() {

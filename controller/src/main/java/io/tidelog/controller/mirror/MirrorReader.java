@@ -12,10 +12,10 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replays the mirror onto a state from the bucket, and follows each switch to the next pair. */
+/** Replays the mirror onto a state from the bucket, and follows each switch to the next set. */
 final class MirrorReader {
   enum Mode {
-    /** Writes nothing, and observes the last pair for heartbeats. */
+    /** Writes nothing, and observes the last set for heartbeats. */
     INSPECT,
     /** Also rewrites a block in each poll, because a stall of writes hides the heartbeats. */
     PROBE,
@@ -69,14 +69,14 @@ final class MirrorReader {
   private final TaskScope scope;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
-  /** The missing volumes of each pair that has fewer than two left. */
+  /** The missing volumes of each set that has fewer than two left. */
   private final Set<String> missingVolumeIds = new HashSet<>();
 
   private final List<String> skippedMissingVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
   private long lockedDurationMs;
 
-  /** Whether the current pair is read without a volume that does not answer. */
+  /** Whether the current set is read without a volume that does not answer. */
   private boolean volumeSkipped;
 
   private boolean waitReported;
@@ -97,14 +97,14 @@ final class MirrorReader {
       return CompletableFuture.completedFuture(Outcome.VOLUME_MISSING);
     }
     var reader = new MirrorReader(context, state, mode, trustsRestartedVolumes);
-    reader.openPair();
+    reader.openSet();
     reader.checkMissingVolumes();
     return reader.outcome;
   }
 
-  private void openPair() {
+  private void openSet() {
     volumes.forEach(MirrorVolume::close);
-    volumes = MirrorVolume.openPair(context, state.getAppliedCursor().pair());
+    volumes = MirrorVolume.openSet(context, state.getAppliedCursor().volumeSet());
     volumeSkipped = false;
     skippedMissingVolumeIds.clear();
     for (MirrorVolume volume : volumes) {
@@ -148,11 +148,11 @@ final class MirrorReader {
   private void applyFrame(MirrorFrame frame) {
     state.addEntry(frame.index(), LogEntry.decodeEntry(frame.entry()), frame.entry());
     state.confirmEntries(frame.index());
-    if (state.getAppliedCursor().pair().equals(frame.start().pair())) {
+    if (state.getAppliedCursor().volumeSet().equals(frame.start().volumeSet())) {
       replayNextFrame();
     } else {
-      // A former leader has nothing to confirm on this pair after its switch.
-      openPair();
+      
+      openSet();
     }
   }
 
@@ -167,18 +167,18 @@ final class MirrorReader {
       return;
     }
     if (volumeSkipped && volumes.stream().anyMatch(MirrorVolume::isMissing)) {
-      openPair();
+      openSet();
     } else if (volumes.stream().anyMatch(MirrorVolume::isMissing)) {
       for (MirrorVolume volume : volumes.stream().filter(MirrorVolume::isMissing).toList()) {
         skippedMissingVolumeIds.add(volume.getVolumeId());
         volume.close();
       }
       volumes = volumes.stream().filter(volume -> !volume.isMissing()).toList();
-      if (volumes.size() < MirrorPair.READ_QUORUM) {
+      if (volumes.size() < VolumeSet.READ_QUORUM) {
         missingVolumeIds.addAll(skippedMissingVolumeIds);
       }
       startReplay();
-    } else if (volumes.size() > MirrorPair.READ_QUORUM) {
+    } else if (volumes.size() > VolumeSet.READ_QUORUM) {
       skipStalledVolume();
     }
     scope.scheduleMs(MISSING_CHECK_INTERVAL_MS, this::checkMissingVolumes);
@@ -187,7 +187,7 @@ final class MirrorReader {
   /** Two volumes suffice, unless one of them may have an old disk. */
   private void skipStalledVolume() {
     List<MirrorVolume> answering = volumes.stream().filter(volume -> !volume.isStalled()).toList();
-    if (answering.size() != MirrorPair.READ_QUORUM) {
+    if (answering.size() != VolumeSet.READ_QUORUM) {
       return;
     }
     if (trustsRestartedVolumes || answering.stream().noneMatch(MirrorVolume::hasRestarted)) {
@@ -210,7 +210,7 @@ final class MirrorReader {
           readEachVolume(MirrorVolume::checkForRestart),
           restarts -> {
             if (restarts.contains(true)) {
-              openPair();
+              openSet();
             } else {
               classifyEnd();
             }
@@ -281,7 +281,7 @@ final class MirrorReader {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** A new frame may be a switch, after which the heartbeats go to another pair. */
+  /** A new frame may be a switch, after which the heartbeats go to another set. */
   private CompletableFuture<Boolean> detectWrites(List<Long> earlierHeartbeats) {
     return readEachVolume(MirrorVolume::readHeartbeat)
         .thenCombine(

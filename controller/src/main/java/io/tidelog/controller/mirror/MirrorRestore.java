@@ -133,7 +133,7 @@ public final class MirrorRestore {
     if (attempt.replay().inUse()) {
       throw new MirrorConflictException(
           "A controller of cluster %s is running: it writes to the mirror's volumes %s. Nothing was changed. Stop all controllers first."
-              .formatted(state.getClusterId(), state.getAppliedCursor().pair().volumeIds()));
+              .formatted(state.getClusterId(), state.getAppliedCursor().volumeSet().volumeIds()));
     }
     if (!attempt.replay().lossless() && !acceptsDataLoss) {
       throw new MirrorConflictException(
@@ -149,13 +149,13 @@ public final class MirrorRestore {
     MirrorCursor end = attempt.state().getAppliedCursor();
     if (attempt.outcome() == MirrorReader.Outcome.REVERTED) {
       return "The mirror's volumes %s end before the last decision that the bucket names, so they may be a former copy. First check that the volume.* settings name this cluster's storage."
-          .formatted(end.pair().volumeIds());
+          .formatted(end.volumeSet().volumeIds());
     }
     return attempt.outcome() == MirrorReader.Outcome.DAMAGED
         ? "The mirror's volumes %s lack a confirmed entry at position=%d."
-            .formatted(end.pair().volumeIds(), end.position())
+            .formatted(end.volumeSet().volumeIds(), end.position())
         : "Fewer than two of the mirror's volumes %s exist. First check that the volume.* settings name this cluster's storage."
-            .formatted(end.pair().volumeIds());
+            .formatted(end.volumeSet().volumeIds());
   }
 
   private CompletableFuture<Boolean> startGeneration(MirroredState state) {
@@ -164,16 +164,16 @@ public final class MirrorRestore {
             .filter(candidate -> !skippedGenerationNumbers.contains(candidate))
             .findFirst()
             .orElseThrow();
-    return new PairCreation(context, scope, state, number)
-        .createPair(0, Set.of())
+    return new SetCreation(context, scope, state, number)
+        .createSet(0, Set.of())
         .thenCompose(
-            pair -> {
+            volumeSet -> {
               var entry =
                   new LogEntry(
                       0,
                       context.random().nextLong(),
                       0,
-                      new LogEntry.StartGeneration(number, pair));
+                      new LogEntry.StartGeneration(number, volumeSet));
               state.addEntry(
                   state.getAppliedIndex() + SKIPPED_INDEX_COUNT, entry, entry.encodeEntry());
               return generations.storeGeneration(state, context.cipher());
@@ -238,7 +238,7 @@ public final class MirrorRestore {
               if (!outcome.isIncomplete()) {
                 return CompletableFuture.completedFuture(source.createAttempt(outcome));
               }
-              // A leader deletes a pair only after it has stored a newer backup.
+              // A leader deletes a set only after it has stored a newer backup.
               return findNewestSnapshot()
                   .thenCompose(
                       newest ->

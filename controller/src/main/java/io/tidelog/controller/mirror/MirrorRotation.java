@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a pair that is half full, has a failed volume or lacks an available failure domain, and
- * deletes the retired volumes once a stored backup names the current pair. Runs while the leader
+ * Replaces a set that is half full, has a failed volume or lacks an available failure domain, and
+ * deletes the retired volumes once a stored backup names the current set. Runs while the leader
  * serves. Confined to the scheduler.
  */
 final class MirrorRotation implements BackupSource {
@@ -29,7 +29,7 @@ final class MirrorRotation implements BackupSource {
   private final MirrorContext context;
   private final TaskScope scope;
   private final MirroredState state;
-  private final CurrentPair pair;
+  private final CurrentSet volumeSet;
   private final Proposer proposer;
   private long backupIndex;
   private boolean switching;
@@ -38,7 +38,7 @@ final class MirrorRotation implements BackupSource {
   /** The retired volumes whose deletion has started. */
   private final Set<String> deletingVolumeIds = new HashSet<>();
 
-  // The pairStartIndex for which PublishConfirmedIndex was last submitted, and last applied.
+  // The setStartIndex for which PublishConfirmedIndex was last submitted, and last applied.
   private long publishingIndex;
   private long publishedIndex;
 
@@ -46,20 +46,20 @@ final class MirrorRotation implements BackupSource {
       MirrorContext context,
       TaskScope scope,
       MirroredState state,
-      CurrentPair pair,
+      CurrentSet volumeSet,
       Proposer proposer) {
     this.context = context;
     this.scope = scope;
     this.state = state;
-    this.pair = pair;
+    this.volumeSet = volumeSet;
     this.proposer = proposer;
   }
 
-  void reconcilePairs() {
+  void reconcileSets() {
     refreshAvailability();
-    if (!switching && pair.isReachable() && (isSwitchDue() || canSpanMoreDomains())) {
+    if (!switching && volumeSet.isReachable() && (isSwitchDue() || canSpanMoreDomains())) {
       switching = true;
-      scope.onSuccess(switchPair(), _ -> switching = false);
+      scope.onSuccess(switchSet(), _ -> switching = false);
     }
     deletingVolumeIds.retainAll(state.getRetiredVolumeIds());
     if (deletingVolumeIds.size() < state.getRetiredVolumeIds().size() && !isBackupRequired()) {
@@ -85,7 +85,7 @@ final class MirrorRotation implements BackupSource {
 
   @Override
   public boolean isBackupRequired() {
-    return backupIndex < state.getPairStartIndex();
+    return backupIndex < state.getSetStartIndex();
   }
 
   @Override
@@ -95,9 +95,9 @@ final class MirrorRotation implements BackupSource {
 
   private boolean isSwitchDue() {
     MirrorCursor cursor = state.getAppliedCursor();
-    return cursor.position() >= cursor.pair().getUsableBytes() / 2
+    return cursor.position() >= cursor.volumeSet().getUsableBytes() / 2
         || needsSecondService()
-        || pair.getVolumes().stream()
+        || volumeSet.getVolumes().stream()
             .anyMatch(
                 volume ->
                     volume.isMissing()
@@ -105,19 +105,19 @@ final class MirrorRotation implements BackupSource {
                         || volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT);
   }
 
-  private CompletableFuture<Void> switchPair() {
+  private CompletableFuture<Void> switchSet() {
     MirrorCursor cursor = state.getAppliedCursor();
     LOG.info(
         "Replacing the mirror's volumeIds={} at position={}",
-        cursor.pair().volumeIds(),
+        cursor.volumeSet().volumeIds(),
         cursor.position());
     Set<String> avoidedServiceIds =
-        pair.getVolumes().stream()
+        volumeSet.getVolumes().stream()
             .filter(volume -> volume.getMissedHeartbeatCount() >= FAILED_HEARTBEAT_COUNT)
             .map(volume -> context.volumeManager().getServiceId(volume.getVolumeId()))
             .collect(Collectors.toSet());
-    return new PairCreation(context, scope, state, requireNonNull(state.getGeneration()).number())
-        .createPair(cursor.pair().number() + 1, avoidedServiceIds)
+    return new SetCreation(context, scope, state, requireNonNull(state.getGeneration()).number())
+        .createSet(cursor.volumeSet().number() + 1, avoidedServiceIds)
         .thenCompose(
             next ->
                 // Otherwise the next attempt uses the same tokens, and so the same volumes.
@@ -133,10 +133,10 @@ final class MirrorRotation implements BackupSource {
       return "The controllers' mirror spans %d of %d failure domains. It is replaced once the other volume services answer the controller leader."
           .formatted(countCurrentDomains(), targetCount);
     }
-    return targetCount == 1 || pair.getDegradedVolumeIds().isEmpty()
+    return targetCount == 1 || volumeSet.getDegradedVolumeIds().isEmpty()
         ? ""
         : "The controllers' mirror lacks redundancy until it is replaced: the services of its volumes %s have restarted or do not answer."
-            .formatted(pair.getDegradedVolumeIds());
+            .formatted(volumeSet.getDegradedVolumeIds());
   }
 
   /** Only a listing reveals that the service of another domain has returned. */
@@ -154,7 +154,7 @@ final class MirrorRotation implements BackupSource {
   }
 
   private int countCurrentDomains() {
-    return getPlacement().countDomains(state.getAppliedCursor().pair());
+    return getPlacement().countDomains(state.getAppliedCursor().volumeSet());
   }
 
   private MirrorPlacement getPlacement() {
@@ -173,7 +173,7 @@ final class MirrorRotation implements BackupSource {
   String getSharedServiceId() {
     VolumeManager manager = context.volumeManager();
     List<String> serviceIds =
-        state.getAppliedCursor().pair().volumeIds().stream()
+        state.getAppliedCursor().volumeSet().volumeIds().stream()
             .map(manager::getServiceId)
             .distinct()
             .toList();
@@ -182,17 +182,17 @@ final class MirrorRotation implements BackupSource {
         : "";
   }
 
-  /** Until an entry states that the switch is confirmed, the next leader needs the old pair. */
+  /** Until an entry states that the switch is confirmed, the next leader needs the old set. */
   private boolean isSwitchPublished() {
-    // A full pair accepts no such entry, but has one: earlier proposals fill at most half of a
-    // pair.
+    // A full set accepts no such entry, but has one: earlier proposals fill at most half of a
+    // set.
     MirrorCursor cursor = state.getAppliedCursor();
-    return publishedIndex == state.getPairStartIndex()
-        || cursor.position() > cursor.pair().getUsableBytes() / 4 * 3;
+    return publishedIndex == state.getSetStartIndex()
+        || cursor.position() > cursor.volumeSet().getUsableBytes() / 4 * 3;
   }
 
   private void publishSwitch() {
-    long index = state.getPairStartIndex();
+    long index = state.getSetStartIndex();
     if (publishingIndex < index) {
       publishingIndex = index;
       scope.onSuccess(

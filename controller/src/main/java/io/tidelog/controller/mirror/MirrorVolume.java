@@ -54,7 +54,7 @@ final class MirrorVolume implements AutoCloseable {
 
   private final MirrorContext context;
   private final TaskScope scope;
-  private final MirrorPair pair;
+  private final VolumeSet volumeSet;
   private final String volumeId;
   private final FenceBlock fence;
   private final SequencedSet<PendingOperation> pendingOperations = new LinkedHashSet<>();
@@ -70,17 +70,17 @@ final class MirrorVolume implements AutoCloseable {
   private boolean everAnswered;
   private int missedHeartbeatCount;
 
-  private MirrorVolume(MirrorContext context, MirrorPair pair, String volumeId) {
+  private MirrorVolume(MirrorContext context, VolumeSet volumeSet, String volumeId) {
     this.context = context;
-    this.pair = pair;
+    this.volumeSet = volumeSet;
     this.volumeId = volumeId;
     scope = new TaskScope(context.scheduler());
     fence = new FenceBlock(volumeId, FENCE_POSITION, 1);
   }
 
-  static List<MirrorVolume> openPair(MirrorContext context, MirrorPair pair) {
-    return pair.volumeIds().stream()
-        .map(volumeId -> new MirrorVolume(context, pair, volumeId))
+  static List<MirrorVolume> openSet(MirrorContext context, VolumeSet volumeSet) {
+    return volumeSet.volumeIds().stream()
+        .map(volumeId -> new MirrorVolume(context, volumeSet, volumeId))
         .toList();
   }
 
@@ -97,7 +97,7 @@ final class MirrorVolume implements AutoCloseable {
                     .thenCompose(
                         _ ->
                             volume.writeBlocks(HEARTBEAT_POSITION, Unpooled.wrappedBuffer(block))));
-    // Stalled I/O must not keep the volume's lock, which the next attempt or CurrentPair needs.
+    // Stalled I/O must not keep the volume's lock, which the next attempt or CurrentSet needs.
     context
         .scheduler()
         .scheduleMs(
@@ -147,7 +147,7 @@ final class MirrorVolume implements AutoCloseable {
    * volumes cannot outvote an old one, so they are not checked.
    */
   CompletableFuture<Boolean> checkForRestart() {
-    return restarted || !pair.isRedundant()
+    return restarted || !volumeSet.isRedundant()
         ? CompletableFuture.completedFuture(restarted)
         : runOperation(BlockVolume::mayHaveReverted).thenApply(found -> restarted |= found);
   }
@@ -222,9 +222,9 @@ final class MirrorVolume implements AutoCloseable {
       return CompletableFuture.completedFuture(true);
     }
     CompletableFuture<Boolean> frame = hasDataBefore(cursor.position());
-    return pair.isRedundant()
+    return volumeSet.isRedundant()
         ? frame.thenCombine(
-            hasDataBefore(pair.getFrameLimit() + cursor.position()), Boolean::logicalOr)
+            hasDataBefore(volumeSet.getFrameLimit() + cursor.position()), Boolean::logicalOr)
         : frame;
   }
 
@@ -247,11 +247,11 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   CompletableFuture<Void> writeClaim(FrameClaim.Slot slot, FrameClaim claim) {
-    return writeBytes(slot.getPosition(pair), claim.encodeClaim(volumeId));
+    return writeBytes(slot.getPosition(volumeSet), claim.encodeClaim(volumeId));
   }
 
   CompletableFuture<Optional<FrameClaim>> readClaim(FrameClaim.Slot slot) {
-    return readBytes(slot.getPosition(pair), BlockVolume.BLOCK_SIZE_BYTES)
+    return readBytes(slot.getPosition(volumeSet), BlockVolume.BLOCK_SIZE_BYTES)
         .thenApply(block -> FrameClaim.decodeClaim(volumeId, block));
   }
 
@@ -260,8 +260,8 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   CompletableFuture<Void> writeFrameCopies(long position, byte[] frames) {
-    return pair.isRedundant()
-        ? writeBytes(pair.getFrameLimit() + position, frames)
+    return volumeSet.isRedundant()
+        ? writeBytes(volumeSet.getFrameLimit() + position, frames)
         : CompletableFuture.completedFuture(null);
   }
 
@@ -291,8 +291,8 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   CompletableFuture<Optional<MirrorFrame>> readFrameCopy(MirrorCursor start) {
-    return pair.isRedundant()
-        ? readFrameAt(start, pair.getFrameLimit() + start.position())
+    return volumeSet.isRedundant()
+        ? readFrameAt(start, volumeSet.getFrameLimit() + start.position())
         : CompletableFuture.completedFuture(Optional.empty());
   }
 
@@ -313,7 +313,7 @@ final class MirrorVolume implements AutoCloseable {
         .thenCompose(
             block -> {
               int sizeBytes = MirrorFrame.decodeSizeBytes(start, block);
-              return sizeBytes > block.length && position + sizeBytes <= pair.capacityBytes()
+              return sizeBytes > block.length && position + sizeBytes <= volumeSet.capacityBytes()
                   ? readBytes(position, sizeBytes)
                   : CompletableFuture.completedFuture(block);
             })

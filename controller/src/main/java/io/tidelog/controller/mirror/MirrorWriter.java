@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Writes committed frames to one volume, with one write in flight, and confirms them once a later
  * read finds no fence. A {@link FrameClaim} precedes each write. The leader runs one writer for
- * each volume of the pair, and {@link WriteQuorum} combines their confirmations. Confined to the
+ * each volume of the set, and {@link WriteQuorum} combines their confirmations. Confined to the
  * scheduler.
  */
 final class MirrorWriter {
@@ -17,7 +17,7 @@ final class MirrorWriter {
   private final TaskScope scope;
   private final MirrorVolume volume;
   private final MirroredState state;
-  private final MirrorPair pair;
+  private final VolumeSet volumeSet;
   private final Runnable onProgress;
   private final Runnable onTakeover;
   private final ArrayDeque<MirrorFrame> queuedFrames = new ArrayDeque<>();
@@ -36,7 +36,7 @@ final class MirrorWriter {
     this.scope = scope;
     this.volume = volume;
     this.state = state;
-    pair = state.getAppliedCursor().pair();
+    volumeSet = state.getAppliedCursor().volumeSet();
     this.onProgress = onProgress;
     this.onTakeover = onTakeover;
   }
@@ -71,14 +71,14 @@ final class MirrorWriter {
     scope.onSuccess(
         volume.readClaim(FrameClaim.Slot.TAKEOVER),
         claim -> {
-          if (pair.equals(state.getAppliedCursor().pair())) {
+          if (volumeSet.equals(state.getAppliedCursor().volumeSet())) {
             (claim.isPresent() && claim.get().conflictsWith(state) ? onTakeover : nextStep).run();
           }
         });
   }
 
   private void writeQueuedFrames() {
-    if (writeInFlight || queuedFrames.isEmpty() || !pair.equals(state.getAppliedCursor().pair())) {
+    if (writeInFlight || queuedFrames.isEmpty() || !volumeSet.equals(state.getAppliedCursor().volumeSet())) {
       return;
     }
     long position = queuedFrames.getFirst().start().position();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One controller's replicated state, in which no committed entry takes effect before it is on the
- * mirror: a pair of volumes from which {@link MirrorRestore} rebuilds the state after the loss of
+ * mirror: a set of volumes from which {@link MirrorRestore} rebuilds the state after the loss of
  * all controller disks. journal/decisions/controller-mirror.md explains the rules. Confined to the
  * scheduler.
  */
@@ -20,17 +20,17 @@ public final class MirroredLog implements AutoCloseable {
   private final MirrorContext context;
   private final TaskScope scope;
   private final MirroredState state = new MirroredState(this::onEntryApplied);
-  private final CurrentPair pair;
+  private final CurrentSet volumeSet;
   private @Nullable MirrorLeader leader;
   private volatile MirrorStatus status = MirrorStatus.UNKNOWN;
 
   public MirroredLog(MirrorContext context) {
     this.context = context;
     scope = new TaskScope(context.scheduler());
-    pair = new CurrentPair(context, state);
+    volumeSet = new CurrentSet(context, state);
   }
 
-  /** Starts to attach the current pair, send heartbeats and publish the status. */
+  /** Starts to attach the current set, send heartbeats and publish the status. */
   public void startMonitoring() {
     scope.scheduleMs(
         CHECK_INTERVAL_MS,
@@ -48,9 +48,9 @@ public final class MirroredLog implements AutoCloseable {
     return state.getClusterState();
   }
 
-  /** Returns the volumes of the current pair, or none before the first generation. */
+  /** Returns the volumes of the current set, or none before the first generation. */
   public List<String> getVolumeIds() {
-    return state.getGeneration() == null ? List.of() : state.getAppliedCursor().pair().volumeIds();
+    return state.getGeneration() == null ? List.of() : state.getAppliedCursor().volumeSet().volumeIds();
   }
 
   /** Thread-safe. */
@@ -81,7 +81,7 @@ public final class MirroredLog implements AutoCloseable {
   /** Starts a term as the leader. Every entry of the earlier terms must have been added. */
   public void startTerm(long leaderTerm, ConsensusLog consensus, MirrorLeader.Listener listener) {
     endTerm();
-    leader = new MirrorLeader(context, state, pair, consensus, leaderTerm, listener);
+    leader = new MirrorLeader(context, state, volumeSet, consensus, leaderTerm, listener);
     leader.startTerm();
     publishStatus();
   }
@@ -112,12 +112,12 @@ public final class MirroredLog implements AutoCloseable {
   public void close() {
     endTerm();
     scope.close();
-    pair.close();
+    volumeSet.close();
   }
 
   private void publishStatus() {
     status =
-        leader != null ? leader.getStatus() : MirrorStatus.createForFollower(pair.isReachable());
+        leader != null ? leader.getStatus() : MirrorStatus.createForFollower(volumeSet.isReachable());
   }
 
   private void onEntryApplied(MirroredState.AppliedEntry applied) {

@@ -52,7 +52,7 @@ final class MirroredState {
       long appliedIndex,
       @Nullable Generation generation,
       @Nullable MirrorCursor cursor,
-      long pairStartIndex,
+      long setStartIndex,
       List<String> retiredVolumeIds,
       List<StoredEntry> unconfirmedEntries,
       LogEntry.@Nullable RecordAddresses addresses,
@@ -64,8 +64,8 @@ final class MirroredState {
 
   private record UnconfirmedEntry(LogEntry entry, MirrorFrame frame) {
     MirrorCursor getNextCursor() {
-      return entry.action() instanceof LogEntry.SwitchMirror(MirrorPair pair)
-          ? pair.getStartCursor()
+      return entry.action() instanceof LogEntry.SwitchMirror(VolumeSet volumeSet)
+          ? volumeSet.getStartCursor()
           : frame.getEnd();
     }
   }
@@ -87,7 +87,7 @@ final class MirroredState {
   /** The position after the last applied frame. Null while {@code generation} is. */
   private @Nullable MirrorCursor cursor;
 
-  private long pairStartIndex;
+  private long setStartIndex;
   private LogEntry.@Nullable RecordAddresses addresses;
 
   /** Not null between the loading of a backup and {@link #decryptCredentials}. */
@@ -149,12 +149,12 @@ final class MirroredState {
         : unconfirmedEntries.getLast().getNextCursor();
   }
 
-  /** Returns the index of the entry that named the current pair. */
-  long getPairStartIndex() {
-    return pairStartIndex;
+  /** Returns the index of the entry that named the current set. */
+  long getSetStartIndex() {
+    return setStartIndex;
   }
 
-  /** Returns the volumes of earlier pairs that may still exist. */
+  /** Returns the volumes of earlier sets that may still exist. */
   List<String> getRetiredVolumeIds() {
     return List.copyOf(retiredVolumeIds);
   }
@@ -175,22 +175,22 @@ final class MirroredState {
     return !unconfirmedEntries.isEmpty();
   }
 
-  /** Returns the unconfirmed frames that belong on the current pair. */
+  /** Returns the unconfirmed frames that belong on the current set. */
   List<MirrorFrame> getUnconfirmedFrames() {
     return unconfirmedEntries.stream()
         .map(UnconfirmedEntry::frame)
-        .takeWhile(this::isOnCurrentPair)
+        .takeWhile(this::isOnCurrentSet)
         .toList();
   }
 
-  /** Returns false if an earlier release has filled the current pair up to its last blocks. */
+  /** Returns false if an earlier release has filled the current set up to its last blocks. */
   boolean hasSpaceForClaims() {
     List<MirrorFrame> frames = getUnconfirmedFrames();
     MirrorCursor end = frames.isEmpty() ? getAppliedCursor() : frames.getLast().getEnd();
-    return end.position() <= end.pair().getFrameLimit();
+    return end.position() <= end.volumeSet().getFrameLimit();
   }
 
-  /** Adds the next committed entry, and returns its frame if that belongs on the current pair. */
+  /** Adds the next committed entry, and returns its frame if that belongs on the current set. */
   @CanIgnoreReturnValue
   Optional<MirrorFrame> addEntry(long index, LogEntry entry, byte[] data) {
     ActiveFeatureLevel.requireSupported(entry.getRequiredLevel());
@@ -202,7 +202,7 @@ final class MirroredState {
     confirmEntries(entry.confirmedIndex());
     var frame = MirrorFrame.of(getCommittedCursor(), index, data);
     unconfirmedEntries.add(new UnconfirmedEntry(entry, frame));
-    return Optional.of(frame).filter(this::isOnCurrentPair);
+    return Optional.of(frame).filter(this::isOnCurrentSet);
   }
 
   /** Applies the entries up to {@code confirmedIndex}, which the mirror must have. */
@@ -268,7 +268,7 @@ final class MirroredState {
     appliedIndex = Math.max(header.appliedIndex(), getClusterState().getVersion());
     generation = header.generation();
     cursor = header.cursor();
-    pairStartIndex = header.pairStartIndex();
+    setStartIndex = header.setStartIndex();
     addresses = header.addresses();
     encryptedCredentials = header.credentials();
     retiredVolumeIds.clear();
@@ -289,7 +289,7 @@ final class MirroredState {
                 appliedIndex,
                 generation,
                 cursor,
-                pairStartIndex,
+                setStartIndex,
                 retiredVolumeIds,
                 entries,
                 addresses,
@@ -314,12 +314,12 @@ final class MirroredState {
           applier.createCluster(clusterId, FeatureLevel.INITIAL);
       case LogEntry.CreateCluster(UUID clusterId, int featureLevel) ->
           applier.createCluster(clusterId, featureLevel);
-      case LogEntry.StartGeneration(long number, MirrorPair pair) -> {
+      case LogEntry.StartGeneration(long number, VolumeSet volumeSet) -> {
         generation = new Generation(number, entry.proposalId(), index);
         addresses = null;
-        replacePair(pair);
+        replaceSet(volumeSet);
       }
-      case LogEntry.SwitchMirror(MirrorPair pair) -> replacePair(pair);
+      case LogEntry.SwitchMirror(VolumeSet volumeSet) -> replaceSet(volumeSet);
       case LogEntry.RemoveRetiredVolumes(List<String> volumeIds) ->
           retiredVolumeIds.removeAll(volumeIds);
       case LogEntry.RecordAddresses recorded -> addresses = recorded;
@@ -328,15 +328,15 @@ final class MirroredState {
     onEntryApplied.accept(new AppliedEntry(entry, result));
   }
 
-  private boolean isOnCurrentPair(MirrorFrame frame) {
-    return frame.start().pair().equals(getAppliedCursor().pair());
+  private boolean isOnCurrentSet(MirrorFrame frame) {
+    return frame.start().volumeSet().equals(getAppliedCursor().volumeSet());
   }
 
-  private void replacePair(MirrorPair pair) {
+  private void replaceSet(VolumeSet volumeSet) {
     if (cursor != null) {
-      retiredVolumeIds.addAll(cursor.pair().volumeIds());
+      retiredVolumeIds.addAll(cursor.volumeSet().volumeIds());
     }
-    cursor = pair.getStartCursor();
-    pairStartIndex = appliedIndex;
+    cursor = volumeSet.getStartCursor();
+    setStartIndex = appliedIndex;
   }
 }

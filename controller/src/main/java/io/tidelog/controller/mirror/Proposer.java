@@ -103,11 +103,11 @@ final class Proposer implements AutoCloseable {
   private CompletableFuture<MirroredState.AppliedEntry> appendEntry(LogEntry entry, byte[] data) {
     var proposal =
         new Proposal(MirrorFrame.computeSizeBytes(data.length), new CompletableFuture<>());
-    boolean replacesPair =
+    boolean replacesSet =
         entry.action() instanceof LogEntry.SwitchMirror
             || entry.action() instanceof LogEntry.StartGeneration;
     if (scope.isClosed()
-        || (!replacesPair && pendingBytes + proposal.frameSizeBytes() > getPendingLimitBytes())) {
+        || (!replacesSet && pendingBytes + proposal.frameSizeBytes() > getPendingLimitBytes())) {
       return CompletableFuture.failedFuture(
           new IOException("The mirror accepts no entry now: pendingBytes=" + pendingBytes));
     }
@@ -118,7 +118,7 @@ final class Proposer implements AutoCloseable {
     return proposal.result();
   }
 
-  /** Pending frames must fit in the next pair, and leave one block of this one for the switch. */
+  /** Pending frames must fit in the next set, and leave one block of this one for the switch. */
   private long getPendingLimitBytes() {
     // Half of the space for frames, which is half of a volume that also has their copies.
     long limitBytes = Math.min(MAX_PENDING_BYTES, context.capacityBytes() / 4);
@@ -128,7 +128,7 @@ final class Proposer implements AutoCloseable {
     MirrorCursor cursor = state.getAppliedCursor();
     return Math.min(
         limitBytes,
-        cursor.pair().getFrameLimit() - cursor.position() - BlockVolume.BLOCK_SIZE_BYTES);
+        cursor.volumeSet().getFrameLimit() - cursor.position() - BlockVolume.BLOCK_SIZE_BYTES);
   }
 
   private void failProposal(long proposalId, Throwable error) {

@@ -7,28 +7,28 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the volumes of the state's current pair open, with heartbeats. Followers do so too, so that
+ * Keeps the volumes of the state's current set open, with heartbeats. Followers do so too, so that
  * a new leader waits for no attachment. Confined to the scheduler.
  */
-final class CurrentPair implements AutoCloseable {
+final class CurrentSet implements AutoCloseable {
   private static final int UNREACHABLE_HEARTBEAT_COUNT = 2;
 
   private final MirrorContext context;
   private final MirroredState state;
-  private @Nullable MirrorPair openPair;
+  private @Nullable VolumeSet openSet;
   private List<MirrorVolume> volumes = List.of();
 
-  CurrentPair(MirrorContext context, MirroredState state) {
+  CurrentSet(MirrorContext context, MirroredState state) {
     this.context = context;
     this.state = state;
   }
 
-  /** Returns the volumes of the current pair, or none if there is no generation. */
+  /** Returns the volumes of the current set, or none if there is no generation. */
   List<MirrorVolume> getVolumes() {
-    if (state.getGeneration() != null && !state.getAppliedCursor().pair().equals(openPair)) {
+    if (state.getGeneration() != null && !state.getAppliedCursor().volumeSet().equals(openSet)) {
       close();
-      openPair = state.getAppliedCursor().pair();
-      volumes = MirrorVolume.openPair(context, openPair);
+      openSet = state.getAppliedCursor().volumeSet();
+      volumes = MirrorVolume.openSet(context, openSet);
       volumes.forEach(MirrorVolume::monitorOperations);
       volumes.forEach(MirrorVolume::sendHeartbeats);
     }
@@ -39,7 +39,7 @@ final class CurrentPair implements AutoCloseable {
     return canConfirm(volume -> volume.hasAnswered() && !isUnresponsive(volume));
   }
 
-  /** Unlike the negation of {@link #isReachable}, this is false for a pair that was just opened. */
+  /** Unlike the negation of {@link #isReachable}, this is false for a set that was just opened. */
   boolean isUnreachable() {
     return !getVolumes().isEmpty() && !canConfirm(volume -> !isUnresponsive(volume));
   }
@@ -58,7 +58,7 @@ final class CurrentPair implements AutoCloseable {
   /** Returns whether the volumes that still exist may lack a confirmed entry. */
   boolean isIncomplete() {
     int missingCount = getMissingVolumeIds().size();
-    return missingCount > 0 && getVolumes().size() - missingCount < MirrorPair.READ_QUORUM;
+    return missingCount > 0 && getVolumes().size() - missingCount < VolumeSet.READ_QUORUM;
   }
 
   /** Returns the volumes that do not answer, or that count only together with all others. */

@@ -8,9 +8,9 @@ import java.util.UUID;
 /**
  * The two or three volumes that each receive every frame. All but one confirm an entry.
  *
- * @param number counts the pairs of one generation from 0
+ * @param number counts the sets of one generation from 0
  */
-record MirrorPair(long number, List<String> volumeIds, long capacityBytes) {
+record VolumeSet(long number, List<String> volumeIds, long capacityBytes) {
   /** Any two volumes together have every confirmed entry. */
   static final int READ_QUORUM = 2;
 
@@ -33,7 +33,7 @@ record MirrorPair(long number, List<String> volumeIds, long capacityBytes) {
     return isRedundant() ? capacityBytes / 2 : capacityBytes;
   }
 
-  /** The volume ids start the hash chain, so no frame of another pair is valid on this one. */
+  /** The volume ids start the hash chain, so no frame of another set is valid on this one. */
   MirrorCursor getStartCursor() {
     return new MirrorCursor(
         this,

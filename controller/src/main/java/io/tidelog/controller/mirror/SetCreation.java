@@ -11,12 +11,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Provides the volumes of one new pair. A creation, an attachment or I/O may fail permanently, so
+ * Provides the volumes of one new set. A creation, an attachment or I/O may fail permanently, so
  * after each timeout another volume races the earlier ones, and the first ones are used. {@link
  * MirrorAuditor} deletes the others. If the third failure domain provides no volume, two suffice.
  * Confined to the scheduler.
  */
-final class PairCreation {
+final class SetCreation {
   /** Allows one repetition of a call that hangs. Doubles with each further volume. */
   private static final long INITIAL_TIMEOUT_MS = TaskScope.CLOUD_TIMEOUT_MS * 3 / 2;
 
@@ -27,12 +27,12 @@ final class PairCreation {
   private final String tokenPrefix;
   private final MirrorPlacement placement;
   private final Map<Long, String> volumeIdByTokenNumber = new TreeMap<>();
-  private final CompletableFuture<MirrorPair> result = new CompletableFuture<>();
+  private final CompletableFuture<VolumeSet> result = new CompletableFuture<>();
   private long nextTokenNumber;
   private int volumeCount;
   private boolean attachesVolumes;
 
-  PairCreation(MirrorContext context, TaskScope scope, MirroredState state, long generationNumber) {
+  SetCreation(MirrorContext context, TaskScope scope, MirroredState state, long generationNumber) {
     this.context = context;
     this.scope = scope;
     tokenPrefix = MirrorContext.getClientTokenPrefix(state.getClusterId(), generationNumber);
@@ -40,31 +40,31 @@ final class PairCreation {
   }
 
   /** The racing volumes ignore {@code avoidedServiceIds}, since the other services may fail too. */
-  CompletableFuture<MirrorPair> createPair(long minPairNumber, Set<String> avoidedServiceIds) {
+  CompletableFuture<VolumeSet> createSet(long minSetNumber, Set<String> avoidedServiceIds) {
     if (placement.getTargetDomainCount() == 1) {
       startVolumes(
-          minPairNumber, Collections.nCopies(placement.maxVolumeCount(), avoidServices(Set.of())));
+          minSetNumber, Collections.nCopies(placement.maxVolumeCount(), avoidServices(Set.of())));
     } else {
       // The listing tells the manager which services are unavailable.
       scope.onSuccess(
           scope.retryCall(
               "list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes),
-          _ -> startVolumes(minPairNumber, selectPlacements(minPairNumber, avoidedServiceIds)));
+          _ -> startVolumes(minSetNumber, selectPlacements(minSetNumber, avoidedServiceIds)));
     }
     return result;
   }
 
-  private List<VolumePlacement> selectPlacements(long pairNumber, Set<String> avoidedServiceIds) {
-    List<String> serviceIds = placement.selectServiceIds(pairNumber, avoidedServiceIds);
-    if (serviceIds.size() < MirrorPair.READ_QUORUM) {
+  private List<VolumePlacement> selectPlacements(long setNumber, Set<String> avoidedServiceIds) {
+    List<String> serviceIds = placement.selectServiceIds(setNumber, avoidedServiceIds);
+    if (serviceIds.size() < VolumeSet.READ_QUORUM) {
       // Tokens that end in consecutive numbers select different nodes of the volume service.
-      return Collections.nCopies(MirrorPair.READ_QUORUM, avoidServices(avoidedServiceIds));
+      return Collections.nCopies(VolumeSet.READ_QUORUM, avoidServices(avoidedServiceIds));
     }
     // Two volumes may fall back to one service, but two of three must not.
     return serviceIds.stream()
         .map(
             serviceId ->
-                serviceIds.size() == MirrorPair.READ_QUORUM
+                serviceIds.size() == VolumeSet.READ_QUORUM
                     ? preferService(serviceId)
                     : VolumePlacement.requireService(context.volumeHost().getHostId(), serviceId))
         .toList();
@@ -80,10 +80,10 @@ final class PairCreation {
     return new VolumePlacement(context.volumeHost().getHostId(), "", serviceIds);
   }
 
-  private void startVolumes(long minPairNumber, List<VolumePlacement> placements) {
+  private void startVolumes(long minSetNumber, List<VolumePlacement> placements) {
     volumeCount = placements.size();
-    attachesVolumes = minPairNumber > 0;
-    nextTokenNumber = minPairNumber * MirrorPair.TOKENS_PER_NUMBER;
+    attachesVolumes = minSetNumber > 0;
+    nextTokenNumber = minSetNumber * VolumeSet.TOKENS_PER_NUMBER;
     placements.forEach(this::startVolume);
     scheduleRace(INITIAL_TIMEOUT_MS);
   }
@@ -110,7 +110,7 @@ final class PairCreation {
             .thenAccept(volumeId -> addVolume(tokenNumber, volumeId));
   }
 
-  /** Like {@link #attachVolume}, stops its retries once the pair is complete. */
+  /** Like {@link #attachVolume}, stops its retries once the set is complete. */
   private CompletableFuture<String> createVolume(String clientToken, VolumePlacement target) {
     return scope.retryCall(
         "create a mirror volume",
@@ -149,7 +149,7 @@ final class PairCreation {
 
   private void addVolume(long tokenNumber, String volumeId) {
     volumeIdByTokenNumber.put(tokenNumber, volumeId);
-    if (volumeIdByTokenNumber.size() == MirrorPair.READ_QUORUM) {
+    if (volumeIdByTokenNumber.size() == VolumeSet.READ_QUORUM) {
       scope.scheduleMs(THIRD_DOMAIN_TIMEOUT_MS, this::acceptTwoVolumes);
     }
     completeIfReady();
@@ -158,17 +158,17 @@ final class PairCreation {
   /** With several domains, a third volume is useful only in the domain that was selected for it. */
   private void acceptTwoVolumes() {
     if (placement.getTargetDomainCount() > 1) {
-      volumeCount = MirrorPair.READ_QUORUM;
+      volumeCount = VolumeSet.READ_QUORUM;
       completeIfReady();
     }
   }
 
-  /** The pair's number covers every token that was used, so the next pair shares none of them. */
+  /** The set's number covers every token that was used, so the next set shares none of them. */
   private void completeIfReady() {
     if (volumeIdByTokenNumber.size() == volumeCount) {
       result.complete(
-          new MirrorPair(
-              (nextTokenNumber - 1) / MirrorPair.TOKENS_PER_NUMBER,
+          new VolumeSet(
+              (nextTokenNumber - 1) / VolumeSet.TOKENS_PER_NUMBER,
               List.copyOf(volumeIdByTokenNumber.values()),
               context.capacityBytes()));
     }
