@@ -1,7 +1,9 @@
 # J13: a delayed write could overwrite a frame of the mirror
 
-**State:** open.
-**Expected-to-fail test:** `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim`
+**State:** fixed.
+**Test:** `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim`, `model/mirror-claims.pml`
+
+On a mirror of three volumes, each position has its own claim: a copy of the frame. A mirror of two volumes keeps the single claim. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
 
 ## Finding
 

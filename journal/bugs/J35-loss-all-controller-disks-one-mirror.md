@@ -1,7 +1,9 @@
 # J35: the loss of all controller disks and one mirror volume discards every WAL
 
-**State:** open.
-**Expected-to-fail test:** `StorageLossTest.aRestoreNeedsOnlyOneMirrorVolume`
+**State:** fixed.
+**Test:** `StorageLossTest.aRestoreSurvivesTheLossOfOneMirrorVolume`, `MirrorReplicationTest`
+
+The mirror has three volumes, and a restore needs any two. Two volume services and a fixed pool of devices keep two volumes, and so the limit. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
 
 ## Finding
 

@@ -1,7 +1,9 @@
 # bucket-5: a lossy restore reused the offsets that followed an `abandon-wal`
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas`
+**State:** fixed.
+**Test:** `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas`
+
+A lossy restore skips four ranges of 2^30 offsets, and a partition reopens without a backup only while it has fewer than four. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
 
 ## Finding
 

@@ -1,7 +1,9 @@
 # evidence-1: a restore from a former copy of the volumes reported no loss
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatAreNewerThanTheBackup`
+**State:** open. Narrowed from a minute to about a second.
+**Expected-to-fail test:** `MirrorTakeoverTest.aRestoreRefusesFormerVolumesThatLackOnlyTheLastSecond`
+
+The leader stores its last index in the bucket every second, and a restore must reach it. A copy of all volumes that lacks only later decisions stays unrecognized. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
 
 **Found by** the independent check of the fix of [tools-2](tools-2-wrong-volume-service-restore-discarded-intact.md). A topic with 1,000 acknowledged records was lost.
 

@@ -1,7 +1,9 @@
 # tools-4: a restore fenced a live cluster after a pause of the volume service
 
-**State:** open. Partly fixed: see the proof below.
-**Expected-to-fail test:** `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused`
+**State:** fixed.
+**Test:** `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused`
+
+The proof below overlooked that a paused controller keeps its address. A restarted quorum now needs a majority of the addresses in its state. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
 
 **Found by** the second independent test of the operator's tools. The service paused for 3.5 s after a restore's first read of the heartbeats.
 The restore succeeded, and the live leader stopped serving.

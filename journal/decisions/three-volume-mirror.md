@@ -1,0 +1,58 @@
+# The mirror on three volumes, and what a restore trusts
+
+With two volumes of which either confirms, the survivor of a loss may lack decisions (J35). Four smaller bugs shared a cause:
+a restart or a restore had no evidence beyond the bytes that it read.
+
+## Quorums
+
+All volumes but one confirm, and a restore reads any two, so two and three volumes share the code and the stored record.
+
+| Option | Result |
+|---|---|
+| Both of two | One slow volume delays every takeover |
+| Three volumes on two services | The service with two is needed for every decision. Two services keep two volumes |
+| Three volumes in a fixed pool | An upgraded pool of the documented size could never replace its mirror |
+| Trust a restarted service | `WITHOUT_RESTORE_RESTART_CHECK` fails after 8.1 million states, and `WITHOUT_WRITER_RESTART_CHECK` after 8.2 million: an old disk also loses the fence |
+| Drop a restarted volume, as a WAL does | After a power loss all three have restarted, and the switch must still be written to them |
+| **Count it only together with all others, and replace the set at once** | Chosen. 22.3 million states, no violation |
+
+The mirror has several writers, so it uses no commit stream. A batch takes five successive requests instead of four; that was not measured.
+The first run of the model failed wrongly: once confirming and applying are separate steps, a former leader may apply an entry that a restore already has.
+
+A restarted majority still waits for every service to answer, because a silent volume may have an unconfirmed frame of another log.
+The model has three quorums only with two volumes, and no missing volume apart from an empty one.
+
+## Delayed writes (J13)
+
+A new generation after each restart needs the bucket, and the claims would remain for its outages. One claim for each position had been
+rejected because earlier releases fill the whole volume. They never see a set of three, so its second half now has a copy of each frame,
+written together with the claim. A restore also uses a copy if no volume has the frame. The first version then reported old volumes
+whenever the log ended on a copy, which `MirrorTest` found.
+
+## Copied directories (tools-4)
+
+| Identity | Result |
+|---|---|
+| Instance or machine id | Changes whenever a pod moves with its disk |
+| Inode and creation time | A block-level copy keeps them |
+| **The controllers' addresses, in the replicated state** | Chosen. A paused process keeps its address. A lone controller calls itself to see who has it |
+
+A file in the directory would not do, since an empty follower of the copy could lead later. A clone of the whole network with access to the same volumes
+has the same addresses. There, only the heartbeats and the claims apply: one of the two stops, and no decision is lost.
+
+## Old volumes (evidence-1)
+
+The leader stores its index in the bucket at most once a second: a PUT, a listing and a deletion. Volume ids would add nothing, as a copied
+service keeps them. `mayHaveReverted` is also true after every ordinary full stop. Closing the last second, or an outage of the bucket,
+would make decisions wait for the object store, which takeovers must not.
+
+## Offsets (bucket-5)
+
+Skipping 2^40 offsets was proposed. A batch spans at most 2^31, so each partition would need 512 empty batches, 20 million at 40,000 partitions.
+Four lost tails of 2^30 use existing code, and cover three abandoned WALs that no backup has. The fourth waits for a backup. The count is that of the
+partition's lost ranges, so it is too low if retention removes them between four losses within one outage of the backups.
+
+## Credentials
+
+Encrypting the whole backup would lose the cluster with its secret, and the permanent generations would need every former secret.
+A separate key would be off by default. Only the SCRAM entries are therefore encrypted, with `cluster.secret`.
