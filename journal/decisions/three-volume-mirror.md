@@ -19,6 +19,9 @@ All volumes but one confirm, and a restore reads any two, so two and three volum
 The mirror has several writers, so it uses no commit stream. A batch takes five successive requests instead of four; that was not measured.
 The first run of the model failed wrongly: once confirming and applying are separate steps, a former leader may apply an entry that a restore already has.
 
+On a real cluster, one service restarted and another was killed 0.5 s later, which stopped all decisions permanently. A leader with a verified log now
+starts a new generation after 7 s in that state: the conditional PUT excludes a restore without any fence.
+
 A restarted majority still waits for every service to answer, because a silent volume may have an unconfirmed frame of another log.
 The model has three quorums only with two volumes, and no missing volume apart from an empty one.
 

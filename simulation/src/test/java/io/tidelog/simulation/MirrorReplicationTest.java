@@ -116,7 +116,7 @@ class MirrorReplicationTest {
     formerLeader.volumeHost.setPartitioned(false);
     cluster.getScheduler().runFor(30_000);
 
-    assertFalse(result.isDone());
+    assertTrue(result.isCompletedExceptionally());
   }
 
   @ParameterizedTest
@@ -131,6 +131,37 @@ class MirrorReplicationTest {
 
     electLeader();
 
+    assertDecision(100);
+  }
+
+  @Test
+  void decisionsResumeAfterOneServiceRestartsAndAnotherIsLost() {
+    assertDecision(100);
+    injectFault(Fault.OLD_DISK);
+    getNode(2).killProcess();
+
+    cluster.getScheduler().runFor(20_000);
+
+    assertDecision(100);
+    controller.loseDisks(0);
+    cluster.getScheduler().awaitResult(startRestore());
+    electLeader();
+    assertDecision(100);
+  }
+
+  @Test
+  void anOverrideLetsRestartedControllersServeWithoutTheThirdService() {
+    assertDecision(100);
+    controller.deposeLeader(0);
+    controller.replaceDisks(controller.copyDisks());
+    injectFault(Fault.KILLED);
+    controller.electLeader();
+    cluster.runUntil("the leader asks for an override", () -> getLog().getStatus().volumeMissing());
+    assertFalse(getLog().getStatus().storageUnverified());
+
+    getLog().replaceMissingMirror();
+
+    electLeader();
     assertDecision(100);
   }
 

@@ -350,8 +350,8 @@ class StateCapacityTest {
     var scenario = new Scenario(1, 1, 16 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(7_500, 0));
-cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
-cluster.getReferences().clear();
+    cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
+    cluster.getReferences().clear();
     cluster.getObjects().setUnavailable(true);
 
     appendBacklog(cluster, partitions, 11);

@@ -265,7 +265,7 @@ class QuorumRestoreTest {
             runCommand(0, createRestoreArguments(cluster, "--accept-data-loss")).getOutput();
         assertFalse(report.contains("no acknowledged record is lost"), report);
         assertTrue(
-            report.contains("payments-0 recovers offsets 0-0 and continues at offset 1073741825."),
+            report.contains("payments-0 recovers offsets 0-0 and continues at offset 4294967297."),
             report);
         assertTrue(report.contains("from offset 0, which counts as committed"), report);
       }

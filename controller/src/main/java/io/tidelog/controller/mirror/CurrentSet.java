@@ -61,6 +61,13 @@ final class CurrentSet implements AutoCloseable {
     return missingCount > 0 && getVolumes().size() - missingCount < VolumeSet.READ_QUORUM;
   }
 
+  /** Returns whether exactly two of three volumes answer, and the third is not known to be lost. */
+  boolean lacksOneAnswer() {
+    return getVolumes().size() > VolumeSet.READ_QUORUM
+        && getMissingVolumeIds().isEmpty()
+        && getVolumes().stream().filter(CurrentSet::isUnresponsive).count() == 1;
+  }
+
   /** Returns the volumes that do not answer, or that count only together with all others. */
   List<String> getDegradedVolumeIds() {
     return getVolumes().stream()

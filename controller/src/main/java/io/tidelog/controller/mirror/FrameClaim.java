@@ -33,7 +33,9 @@ record FrameClaim(long position, long hash, long confirmedIndex) {
     TAKEOVER;
 
     long getPosition(VolumeSet volumeSet) {
-      return (volumeSet.capacityBytes() / BlockVolume.BLOCK_SIZE_BYTES - 1 - (this == WRITE ? 0 : 1))
+      return (volumeSet.capacityBytes() / BlockVolume.BLOCK_SIZE_BYTES
+              - 1
+              - (this == WRITE ? 0 : 1))
           * BlockVolume.BLOCK_SIZE_BYTES;
     }
   }

@@ -41,8 +41,8 @@ final class MirrorAuditor {
   }
 
   /**
-   * A later set uses only tokens above those of the current one. The result therefore holds even
-   * if this leader has been replaced and its state is out of date.
+   * A later set uses only tokens above those of the current one. The result therefore holds even if
+   * this leader has been replaced and its state is out of date.
    */
   private boolean isLeaked(VolumeDescription volume) {
     String prefix =

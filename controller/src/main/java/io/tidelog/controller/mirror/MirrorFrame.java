@@ -45,7 +45,8 @@ record MirrorFrame(MirrorCursor start, long index, byte[] entry, long hash) {
         header.getLong(PREVIOUS_HASH_OFFSET) == start.previousHash()
             && entrySizeBytes > 0
             && entrySizeBytes <= ConsensusLog.MAX_ENTRY_SIZE_BYTES
-            && start.position() + computeSizeBytes(entrySizeBytes) <= start.volumeSet().capacityBytes();
+            && start.position() + computeSizeBytes(entrySizeBytes)
+                <= start.volumeSet().capacityBytes();
     return plausible ? computeSizeBytes(entrySizeBytes) : 0;
   }
 

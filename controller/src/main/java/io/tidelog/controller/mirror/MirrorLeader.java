@@ -40,6 +40,9 @@ public final class MirrorLeader implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(MirrorLeader.class);
 
+  /** Exceeds the timeout of an operation that was lost before its service returned. */
+  private static final long THIRD_VOLUME_TIMEOUT_MS = MirrorVolume.OPERATION_TIMEOUT_MS + 1_000;
+
   private final MirrorContext context;
   private final MirroredState state;
   private final CurrentSet volumeSet;
@@ -59,6 +62,8 @@ public final class MirrorLeader implements AutoCloseable {
 
   private @Nullable MirrorCheck check;
   private int heartbeatParity;
+  private long thirdVolumeWaitMs;
+  private @Nullable CompletableFuture<?> bucketProbe;
   private boolean verified;
   private boolean creatingSet;
   private long rollbackCount;
@@ -98,9 +103,7 @@ public final class MirrorLeader implements AutoCloseable {
 
   /** Returns a leader of the same term that has started a generation from the local log. */
   MirrorLeader replaceMirror() {
-    LOG.warn(
-        "An operator replaced the mirror, whose volumeIds={} are missing",
-        volumeSet.getMissingVolumeIds());
+    LOG.warn("Starting a new generation without the mirror: {}", volumeSet.describeFailures());
     close();
     var successor = new MirrorLeader(context, state, volumeSet, consensus, leaderTerm, listener);
     successor.startGeneration();
@@ -140,6 +143,14 @@ public final class MirrorLeader implements AutoCloseable {
       // A restarted volume counts once the third is known to be missing.
       confirmEntries();
     }
+    boolean waiting =
+        !creatingSet && volumeSet.lacksOneAnswer() && (!verified || volumeSet.isUnreachable());
+    thirdVolumeWaitMs = waiting ? thirdVolumeWaitMs + MirroredLog.CHECK_INTERVAL_MS : 0;
+    if (thirdVolumeWaitMs < THIRD_VOLUME_TIMEOUT_MS) {
+      bucketProbe = null;
+    } else if (bucketProbe == null) {
+      bucketProbe = generations.listGenerations();
+    }
     if (volumeSet.isFenced()) {
       reportConflict(MirrorConflictException.reportFence());
     } else if (volumeSet.isUnreachable()) {
@@ -149,6 +160,16 @@ public final class MirrorLeader implements AutoCloseable {
       addressCheck.recordAddresses(proposer);
       rotation.reconcileSets();
     }
+  }
+
+  /**
+   * Returns whether a new generation should replace a mirror whose restarted volume waits for the
+   * third. A verified log is complete, and the conditional put excludes a restore as the fence
+   * would. During an outage of the bucket the leader keeps waiting, since the volume may return
+   * first.
+   */
+  boolean needsNewGeneration() {
+    return verified && !scope.isClosed() && bucketProbe != null && bucketProbe.isDone();
   }
 
   /** Each volume gets a heartbeat in every second interval. */
@@ -184,12 +205,18 @@ public final class MirrorLeader implements AutoCloseable {
       problem = MirrorCheck.OTHER_LEADER_PROBLEM;
     } else if (!addressProblem.isEmpty()) {
       problem = addressProblem;
+    } else if (thirdVolumeWaitMs >= THIRD_VOLUME_TIMEOUT_MS) {
+      volumeMissing = true;
+      problem =
+          volumeSet.describeFailures()
+              + ". Start that volume's service, with an empty disk if necessary. If you cannot and the controllers kept their disks, run `tidelog quorum open-gate --confirm`.";
     } else if (volumeMissing) {
       problem =
           "The mirror's volumes %s do not exist. First check that the volume.* settings name this cluster's storage. If they do and the controllers kept their disks, run `tidelog quorum open-gate --confirm`. If the disks are older copies, run `tidelog quorum restore`."
               .formatted(volumeSet.getMissingVolumeIds());
     } else {
-      problem = scope.getLastFailure().isEmpty() ? volumeSet.describeFailures() : scope.getLastFailure();
+      problem =
+          scope.getLastFailure().isEmpty() ? volumeSet.describeFailures() : scope.getLastFailure();
     }
     return new MirrorStatus(
         volumeSet.isReachable(),
@@ -197,7 +224,7 @@ public final class MirrorLeader implements AutoCloseable {
         problem,
         bucketMonitor.getProblem(),
         rotation == null,
-        volumeMissing && !storageCheck.isVerified(),
+        volumeMissing && volumeSet.isIncomplete() && !storageCheck.isVerified(),
         "",
         "",
         !addressProblem.isEmpty());
@@ -222,8 +249,7 @@ public final class MirrorLeader implements AutoCloseable {
             .verifyNoNewerState(state)
             .thenCompose(_ -> activateLevelOfVersion1State())
             .thenCompose(_ -> assignClusterId())
-            .thenCompose(
-                _ -> new SetCreation(context, scope, state, number).createSet(0, Set.of()))
+            .thenCompose(_ -> new SetCreation(context, scope, state, number).createSet(0, Set.of()))
             .thenCompose(
                 newSet -> proposer.submitAction(new LogEntry.StartGeneration(number, newSet))),
         () -> {
@@ -251,9 +277,7 @@ public final class MirrorLeader implements AutoCloseable {
                 ActiveFeatureLevel.createEntry(FeatureLevel.getSupportedLevel()), List.of())));
   }
 
-  /**
-   * Precedes the creation of the set, so that the next leader would use the same client tokens.
-   */
+  /** Precedes the creation of the set, so that the next leader would use the same client tokens. */
   private CompletableFuture<Void> assignClusterId() {
     return state.getClusterId().isEmpty()
         ? proposer.submitAction(

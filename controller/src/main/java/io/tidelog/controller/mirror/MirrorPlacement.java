@@ -45,7 +45,8 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
   }
 
   int countDomains(VolumeSet volumeSet) {
-    return getDomains().countDomains(volumeSet.volumeIds().stream().map(manager::getServiceId).toList());
+    return getDomains()
+        .countDomains(volumeSet.volumeIds().stream().map(manager::getServiceId).toList());
   }
 
   private FailureDomains getDomains() {

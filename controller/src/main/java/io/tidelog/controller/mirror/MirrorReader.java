@@ -151,7 +151,7 @@ final class MirrorReader {
     if (state.getAppliedCursor().volumeSet().equals(frame.start().volumeSet())) {
       replayNextFrame();
     } else {
-      
+
       openSet();
     }
   }

@@ -78,7 +78,9 @@ final class MirrorWriter {
   }
 
   private void writeQueuedFrames() {
-    if (writeInFlight || queuedFrames.isEmpty() || !volumeSet.equals(state.getAppliedCursor().volumeSet())) {
+    if (writeInFlight
+        || queuedFrames.isEmpty()
+        || !volumeSet.equals(state.getAppliedCursor().volumeSet())) {
       return;
     }
     long position = queuedFrames.getFirst().start().position();

@@ -37,6 +37,9 @@ public final class MirroredLog implements AutoCloseable {
         () -> {
           if (leader != null) {
             leader.checkVolumes();
+            if (leader.needsNewGeneration()) {
+              leader = leader.replaceMirror();
+            }
           }
           publishStatus();
           startMonitoring();
@@ -50,7 +53,9 @@ public final class MirroredLog implements AutoCloseable {
 
   /** Returns the volumes of the current set, or none before the first generation. */
   public List<String> getVolumeIds() {
-    return state.getGeneration() == null ? List.of() : state.getAppliedCursor().volumeSet().volumeIds();
+    return state.getGeneration() == null
+        ? List.of()
+        : state.getAppliedCursor().volumeSet().volumeIds();
   }
 
   /** Thread-safe. */
@@ -117,7 +122,9 @@ public final class MirroredLog implements AutoCloseable {
 
   private void publishStatus() {
     status =
-        leader != null ? leader.getStatus() : MirrorStatus.createForFollower(volumeSet.isReachable());
+        leader != null
+            ? leader.getStatus()
+            : MirrorStatus.createForFollower(volumeSet.isReachable());
   }
 
   private void onEntryApplied(MirroredState.AppliedEntry applied) {

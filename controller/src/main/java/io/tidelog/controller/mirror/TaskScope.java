@@ -16,7 +16,8 @@ final class TaskScope implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScope.class);
   private static final long MIN_RETRY_DELAY_MS = 20;
   private static final long MAX_RETRY_DELAY_MS = 500;
-  private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIN_WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_WARNING_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
 
   private final Scheduler scheduler;
   private String lastFailure = "";
@@ -95,6 +96,7 @@ final class TaskScope implements Scheduler, AutoCloseable {
     private final long timeoutMs;
     private final Supplier<CompletableFuture<T>> call;
     private long retryDelayMs = MIN_RETRY_DELAY_MS;
+    private long warningIntervalNs = MIN_WARNING_INTERVAL_NS;
     private long lastWarningTimeNs = getTimeNs();
 
     RetriedCall(String operation, long timeoutMs, Supplier<CompletableFuture<T>> call) {
@@ -130,7 +132,8 @@ final class TaskScope implements Scheduler, AutoCloseable {
 
     private void scheduleRetry(Throwable error) {
       lastFailure = "Cannot " + operation + ": " + error.getMessage();
-      if (getTimeNs() - lastWarningTimeNs >= WARNING_INTERVAL_NS) {
+      if (getTimeNs() - lastWarningTimeNs >= warningIntervalNs) {
+        warningIntervalNs = Math.min(2 * warningIntervalNs, MAX_WARNING_INTERVAL_NS);
         lastWarningTimeNs = getTimeNs();
         LOG.warn("{}; retrying", lastFailure);
       }

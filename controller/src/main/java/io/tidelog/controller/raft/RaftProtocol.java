@@ -40,7 +40,8 @@ public final class RaftProtocol {
       new RpcMethod<>("raft.confirmVerifiedLog.v1", Long.class, Boolean.class);
 
   /**
-   * Returns the status. If given true, it first overrides the recovery barrier, accepts unconfirmed addresses, and replaces a mirror whose missing volumes stop the leader.
+   * Returns the status. If given true, it first overrides the recovery barrier, accepts unconfirmed
+   * addresses, and replaces a mirror whose missing volumes stop the leader.
    */
   public static final RpcMethod<Boolean, MemberStatus> DESCRIBE_MEMBER =
       new RpcMethod<>("raft.describeMember.v1", Boolean.class, MemberStatus.class);
