@@ -234,6 +234,22 @@ class MirrorTest {
   }
 
   @Test
+  void addsAThirdVolumeOnceThatIsAllowed() {
+    SimulatedCluster upgraded =
+        new Scenario(1, 1, 1 << 20, Map.of(SimulatedLeader.MIRROR_VOLUME_COUNT_KEY, "2")).cluster;
+    SimulatedController quorum = upgraded.getController();
+    assertEquals(2, quorum.getLastLeader().log.getVolumeIds().size());
+
+    upgraded.getConfiguration().settings().remove(SimulatedLeader.MIRROR_VOLUME_COUNT_KEY);
+    quorum.deposeLeader(0);
+    quorum.electLeader();
+
+    upgraded.runUntil(
+        "the mirror has three volumes",
+        () -> quorum.getLastLeader().log.getVolumeIds().size() == 3);
+  }
+
+  @Test
   void replacesAPairWithALostVolume() {
     List<String> volumeIds = getMirrorVolumeIds();
 

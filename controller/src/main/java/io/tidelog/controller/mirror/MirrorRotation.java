@@ -97,6 +97,7 @@ final class MirrorRotation implements BackupSource {
     MirrorCursor cursor = state.getAppliedCursor();
     return cursor.position() >= cursor.volumeSet().getUsableBytes() / 2
         || needsSecondService()
+        || needsThirdVolume()
         || volumeSet.getVolumes().stream()
             .anyMatch(
                 volume ->
@@ -159,6 +160,15 @@ final class MirrorRotation implements BackupSource {
 
   private MirrorPlacement getPlacement() {
     return MirrorPlacement.of(context, state);
+  }
+
+  /**
+   * In a single failure domain, only a set from before an upgrade has fewer volumes than it may.
+   */
+  private boolean needsThirdVolume() {
+    MirrorPlacement placement = getPlacement();
+    return volumeSet.getVolumes().size() < placement.maxVolumeCount()
+        && placement.getTargetDomainCount() == 1;
   }
 
   /** Two volumes on one service are one copy, which is acceptable only while no other answers. */
