@@ -1,6 +1,6 @@
 # J15: Java's `commitTransaction()` can precede the last `send()`
 
-**State:** open.
+**State:** client defect.
 **Expected-to-fail test:** `CommitWithoutFlushTest.commitsWhenEndTxnPrecedesLastRecord`
 
 **Found by** the project's transaction tests on a loaded host; see [history-checker.md](../decisions/history-checker.md).

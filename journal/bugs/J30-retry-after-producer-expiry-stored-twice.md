@@ -1,7 +1,12 @@
 # J30: a retry after its producer's expiry is stored twice
 
-**State:** open.
+**State:** client defect.
 **Expected-to-fail test:** `DuplicateEvidenceTest.appendsNoRetryAfterTheProducersExpiry`
+
+An eviction now [keeps the sequence](../decisions/sequence-policy.md), which `ProducerBudgetTest.recognizesTheRetriesOfEvictedProducersUntilTheyExpire` checks.
+A client that retries for longer than `producer.id.expiration.ms` can still store a batch twice, as on Kafka. So can a retry after `abandon-wal`, which declares the loss of that state.
+
+## Up to 0.3.0
 
 **Found by** the comparison of the documented limits with the promise that retries never create duplicates.
 

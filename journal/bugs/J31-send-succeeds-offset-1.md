@@ -1,6 +1,6 @@
 # J31: a send succeeds with offset -1
 
-**State:** open.
+**State:** client defect.
 **Expected-to-fail test:** `DuplicateEvidenceTest.returnsOffsetOfRetryBeforeTheLastFiveBatches`
 
 **Found by** the [independent check](../reports/independent-check.md), in four librdkafka sends. Each record was stored once.

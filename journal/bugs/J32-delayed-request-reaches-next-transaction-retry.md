@@ -1,6 +1,6 @@
 # J32: a delayed request reaches the next transaction, or a retry comes in a new epoch
 
-**State:** open.
+**State:** client defect.
 **Expected-to-fail test:** `DelayedRequestTest.ignoresDelayedCommitOfThePreviousTransaction`, `DelayedRequestTest.recognizesRetryInNewEpoch`
 
 **Found by** the comparison of the documented limits with the promises. The [fault test](../decisions/history-checker.md) had shown the

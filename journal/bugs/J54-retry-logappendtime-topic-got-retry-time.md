@@ -1,7 +1,11 @@
 # J54: a retry on a `LogAppendTime` topic got the retry's time
 
-**State:** open. The append time is fixed. [J54](J54-retry-logappendtime-topic-got-retry-time.md) assesses the other differences.
-**Expected-to-fail test:** None: `DifferentialTest` lists them in `KnownDifferences`
+**State:** fixed.
+**Test:** `DuplicateTimestampTest`
+
+The append time now comes from [the partition's own record of its batches](../decisions/sequence-policy.md). The other differences misreport no record or offset, and the protocol page lists them.
+
+## Up to 0.3.0
 
 **Found by** the differential test. Kafka answers with the stored batch's timestamp, which it keeps in the producer's state.
 

@@ -1,6 +1,6 @@
 # audit-5: librdkafka's `close()` commits records that it never delivered
 
-**State:** open. See the proof below.
+**State:** client defect.
 **Expected-to-fail test:** `findings/audit/close_commits_undelivered_records.py`
 
 **Found by** the independent test with recorded clients. A default consumer of 2.14 polled 10 of 100 transactional records and closed, and its successor got none

@@ -1,7 +1,12 @@
 # clients-1: new records were acknowledged as old duplicates
 
-**State:** open. Fixed as reported: see [invariants-3](invariants-3-idempotent-kafkajs-producer-lost-send-followed.md) and [clients-1](clients-1-new-records-acknowledged-old-duplicates.md).
-**Expected-to-fail test:** `SequenceRestartTest.refusesReusedSequenceAfterTheStoredBatchIsDeleted`
+**State:** fixed.
+**Test:** `SequenceRestartTest.refusesReusedSequenceAfterTheStoredBatchIsDeleted`
+
+The comparison now uses [the partition's own record of its batches](../decisions/sequence-policy.md), so a deletion or compaction does not affect it.
+A reused sequence with equal keys, values and headers equals a retry. That is the client's defect, which [the compatibility page](../../docs/compatibility.md#defects-of-clients) lists.
+
+## Up to 0.3.0
 
 **Found by** the independent test of clients. After `PurgeTopicsFromProducing`, franz-go had 220 sends acknowledged and 120 stored.
 

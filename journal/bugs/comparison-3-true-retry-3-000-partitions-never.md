@@ -1,7 +1,11 @@
 # comparison-3: a true retry to 3,000 partitions never succeeded
 
-**State:** open. Fixed as reported: see [comparison-4](comparison-4-true-retry-failed-during-outage-object.md).
-**Expected-to-fail test:** `DuplicateTimestampTest.answersAnUnknownClientsRetryAfterAMoveDuringAnOutage`
+**State:** fixed.
+**Test:** `DuplicateTimestampTest.answersAnUnknownClientsRetryAfterAMoveDuringAnOutage`
+
+The comparison now uses [the partition's own record of its batches](../decisions/sequence-policy.md), and reads nothing.
+
+## Up to 0.3.0
 
 **Found by** the independent check of the fix of [invariants-3](invariants-3-idempotent-kafkajs-producer-lost-send-followed.md), which caused it. Nothing was lost.
 

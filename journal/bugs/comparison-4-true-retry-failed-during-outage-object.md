@@ -1,7 +1,11 @@
 # comparison-4: a true retry failed during an outage of the object store
 
-**State:** open. Fixed as reported.
-**Expected-to-fail test:** `DuplicateTimestampTest.answersAnUnknownClientsRetryAfterAMoveDuringAnOutage`
+**State:** fixed.
+**Test:** `DuplicateTimestampTest.answersAnUnknownClientsRetryAfterAMoveDuringAnOutage`
+
+The comparison now uses [the partition's own record of its batches](../decisions/sequence-policy.md), and reads nothing.
+
+## Up to 0.3.0
 
 **Found by** the independent check of the fix of [invariants-3](invariants-3-idempotent-kafkajs-producer-lost-send-followed.md), which caused it. Nothing was lost.
 

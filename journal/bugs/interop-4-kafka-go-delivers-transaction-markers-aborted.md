@@ -1,6 +1,6 @@
 # interop-4: kafka-go delivers transaction markers and aborted records
 
-**State:** open. The fix was undone.
+**State:** client defect.
 **Expected-to-fail test:** `KafkaGoTransactionsTest`
 
 **Found by** the independent test of clients and connectors. After the migration of a topic without transactions, a `ReadCommitted` group

@@ -1,7 +1,11 @@
 # interop-7: an idempotent retry was stored twice after a change of the topic's settings
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `SequenceRestartTest.acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted`
+**State:** fixed.
+**Test:** `SequenceRestartTest.acknowledgesRewrittenRetryAfterTheFirstBatchIsDeleted`
+
+The checksum in [the partition's own record of its batches](../decisions/sequence-policy.md) now covers the uncompressed records and the base timestamp, which no topic setting changes.
+
+## Up to 0.3.0
 
 **Found by** the independent test of clients and connectors. The response to a producer's first batch was lost, and `compression.type` or
 `message.timestamp.type` changed before the retry. franz-go stored the record twice, and Sarama reported a sequence error for it.

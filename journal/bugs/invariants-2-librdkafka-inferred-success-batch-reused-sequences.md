@@ -1,6 +1,6 @@
 # invariants-2: librdkafka inferred the success of a batch with reused sequences
 
-**State:** open. Fixed from librdkafka 2.0 on.
+**State:** client defect.
 **Expected-to-fail test:** `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner`
 
 **Found by** the independent test of invariants. After an abort as in [invariants-1](invariants-1-committed-transaction-lost-records-passed-retries.md), a batch that matched no stored one

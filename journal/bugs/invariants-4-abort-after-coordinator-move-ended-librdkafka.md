@@ -1,5 +1,12 @@
 # invariants-4: an abort after a coordinator's move ended a librdkafka producer
 
+**State:** client defect.
+
+The replacement below caused [promises-1](promises-1-abort-succeeded-committed-transaction.md), and now applies only if the epoch has no commit. A former coordinator
+forwards AddPartitionsToTxn, so a move no longer refuses it. After a kill that loses that request, the abort is fatal, as on Kafka: it equals the abort of promises-1.
+
+## Up to 0.3.0
+
 **Found by** the independent test of invariants. After a scale-out, 13 of 60 aborts raised the fatal `INVALID_TXN_STATE`.
 
 **Cause.** librdkafka sends EndTxn although no AddPartitionsToTxn has succeeded, so the coordinator still has the previous, committed transaction.

@@ -1,7 +1,11 @@
 # owners-3: during an upgrade, an identical retry was taken for a restart of the sequences
 
-**State:** open. The refusal is fixed.
-**Expected-to-fail test:** `FirstChecksumTest.storesACoordinatorEpochThatThePreviousReleaseCanReport`
+**State:** fixed.
+**Test:** `FirstChecksumTest.ignoresTheFieldThatThePreviousReleaseKeepsInANewEpoch`
+
+The remaining case needed a running broker of 0.2.0, which can no longer join.
+
+## Up to 0.3.0
 
 **Found by** the independent test of the fix for [clients-1](clients-1-new-records-acknowledged-old-duplicates.md). A producer named `kgo` began an epoch on a broker of
 `8f42828f`. After the partition had moved back to an upgraded broker, a retry of that batch got `OUT_OF_ORDER_SEQUENCE_NUMBER`.

@@ -1,6 +1,6 @@
 # pipelines-4: Sarama before 1.46.3 lost records when it resumed after its expiry
 
-**State:** open. Partly fixed: see [pipelines-1](pipelines-1-sarama-before-1-48-lost-acknowledged.md).
+**State:** client defect.
 **Expected-to-fail test:** `SequenceRestartTest.refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset`
 
 **Found by** the independent test of clients and connectors. Each producer lost 1,524 to 3,844 acknowledged records without a move or fault.

@@ -1,6 +1,6 @@
 # refusals-1: a committed transaction lost its first batch after another broker froze
 
-**State:** open. Fixed from librdkafka 2.0 on: see [invariants-2](invariants-2-librdkafka-inferred-success-batch-reused-sequences.md).
+**State:** client defect.
 **Expected-to-fail test:** `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner`
 
 **Found by** the independent check of the fixes of [invariants-1](invariants-1-committed-transaction-lost-records-passed-retries.md) and [invariants-4](invariants-4-abort-after-coordinator-move-ended-librdkafka.md). The earlier code loses the same.
