@@ -144,6 +144,13 @@ public final class PartitionState {
     return producers.getSizeBytes() + getTransactionSizeBytes();
   }
 
+  /**
+   * The partition's own limit applies to this, so that it admits as many producers of any client.
+   */
+  long getProducerBytesWithoutDetails() {
+    return getProducerSizeBytes() - producers.getDetailBytes();
+  }
+
   /** Returns the off-heap bytes, plus an estimate of the heap. */
   public long getMemoryBytes() {
     return FIXED_MEMORY_BYTES
@@ -421,7 +428,8 @@ public final class PartitionState {
     int entry = producers.findEntry(producerId);
     if (entry == ProducerEntries.NO_ENTRY && producers.isEvicted(producerId)) {
       if (!needsRecords(buffer, index)
-          && !budget.tryReserve(getProducerSizeBytes(), ProducerEntries.ENTRY_SIZE_BYTES, true)) {
+          && !budget.tryReserve(
+              getProducerBytesWithoutDetails(), ProducerEntries.ENTRY_SIZE_BYTES, true)) {
         result.setOutcome(Status.PRODUCER_STATE_FULL, -1, 0);
         return;
       }
@@ -514,13 +522,15 @@ public final class PartitionState {
       return Status.INVALID_TRANSACTION_STATE;
     }
     boolean newProducer = entry == ProducerEntries.NO_ENTRY;
+    int detailBytes =
+        needsDetails && !producers.hasDetails(producerId) ? ProducerEntries.ENTRY_SIZE_BYTES : 0;
     int addedBytes =
         (newProducer ? ProducerEntries.ENTRY_SIZE_BYTES : 0)
-            + (needsDetails && !producers.hasDetails(producerId)
-                ? ProducerEntries.ENTRY_SIZE_BYTES
-                : 0)
-            + (transactional && !inTransaction ? TransactionIndex.TRANSACTION_SIZE_BYTES : 0);
-    return addedBytes == 0 || budget.tryReserve(getProducerSizeBytes(), addedBytes, newProducer)
+            + (transactional && !inTransaction ? TransactionIndex.TRANSACTION_SIZE_BYTES : 0)
+            + detailBytes;
+    return addedBytes == 0
+            || budget.tryReserve(
+                getProducerBytesWithoutDetails() - detailBytes, addedBytes, newProducer)
         ? Status.APPENDED
         : Status.PRODUCER_STATE_FULL;
   }

@@ -13,7 +13,10 @@ import java.util.PriorityQueue;
  * <p>Sizes are those of {@link PartitionState#getProducerSizeBytes}. Not thread-safe.
  */
 public final class ProducerBudget {
-  /** A partition's limit, which a handoff transfers and stores well within its timeout. */
+  /**
+   * A partition's limit. {@link BatchDetails} can double it, which a handoff still transfers and
+   * stores well within its timeout.
+   */
   public static final long MAX_PARTITION_BYTES = 16 << 20;
 
   /** The memory of producer and transaction state is at most this multiple of its size. */
@@ -64,7 +67,8 @@ public final class ProducerBudget {
         state.expireProducers(expirationSeconds);
       }
       state.expireEvictedProducers(expirationSeconds);
-      while (isNearLimit(state.getProducerSizeBytes(), MAX_PARTITION_BYTES) && canEvict(state)) {
+      while (isNearLimit(state.getProducerBytesWithoutDetails(), MAX_PARTITION_BYTES)
+          && canEvict(state)) {
         evicted |= evictOldestProducers(state) > 0;
       }
       usedBytes += state.getProducerSizeBytes();

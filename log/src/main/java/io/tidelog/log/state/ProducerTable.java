@@ -131,8 +131,11 @@ final class ProducerTable {
 
   /** Returns the size of the entries without empty slots or packing. */
   long getSizeBytes() {
-    long detailCount = details == null ? 0 : details.getEntries().getEntryCount();
-    return (entries.getEntryCount() + detailCount) * ENTRY_SIZE_BYTES + getEvictedBytes();
+    return (long) entries.getEntryCount() * ENTRY_SIZE_BYTES + getDetailBytes() + getEvictedBytes();
+  }
+
+  long getDetailBytes() {
+    return details == null ? 0 : (long) details.getEntries().getEntryCount() * ENTRY_SIZE_BYTES;
   }
 
   long getMemoryBytes() {
