@@ -1,6 +1,5 @@
 package io.tidelog.tools.bench;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.command.DirectoryOption;
 import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.config.Role;
@@ -10,9 +9,6 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.tools.bench.control.ControlBenchCommand;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description =
         "Sends open-loop load to a Kafka cluster, verifies every record, and reports latency and CPU.",
-    subcommands = {NullServerCommand.class, ControlBenchCommand.class},
+    subcommands = {CompareCommand.class, NullServerCommand.class, ControlBenchCommand.class},
     footer = "%nProgress goes to standard error. The exit code is 1 if verification fails.")
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption = new DirectoryOption();
@@ -59,11 +55,7 @@ public final class BenchCommand implements Callable<Integer> {
           "Local processes to report separately. Default: the local cluster's volume and object services")
   private List<Long> servicePids = new ArrayList<>();
 
-  @Option(
-      names = "--json",
-      paramLabel = "FILE",
-      description = "Also writes the result, with a timeline of every second, to FILE.")
-  private @Nullable Path jsonFile;
+  @Mixin private JsonOption jsonOption = new JsonOption();
 
   @Mixin private BenchOptions options = new BenchOptions();
 
@@ -96,24 +88,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
     addProcesses(pidsByName, "server", "--server-pids", serverPids);
     addProcesses(pidsByName, "services", "--service-pids", servicePids);
-    if (jsonFile != null
-        && (Files.isDirectory(jsonFile)
-            || !Files.isWritable(jsonFile.toAbsolutePath().resolveSibling(".")))) {
-      throw new ConfigurationException(
-          "Invalid --json " + jsonFile + ": expected a file in a writable directory.");
-    }
+    jsonOption.requireWritable();
     BenchResult result =
         Benchmark.runLoad(
             target, options, pidsByName, scrapeMetrics, new ProgressPrinter(System.err, _ -> {}));
     System.out.print(ResultFormatter.formatResult(result));
-    if (jsonFile != null) {
-      try {
-        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(jsonFile.toFile(), result);
-      } catch (IOException e) {
-        throw new UncheckedIOException(
-            "Cannot write --json " + jsonFile + ": " + e.getMessage(), e);
-      }
-    }
+    jsonOption.writeResult(result);
     return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
