@@ -18,7 +18,6 @@ import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.warmup.WarmUp;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.volume.VolumeHost;
-import io.tidelog.common.BootId;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -113,7 +112,7 @@ public final class BrokerNode implements Node {
     volumeHost = backends.openVolumeHost(logLoop);
     clock =
         SynchronizedClock.startClock(
-            brokerId, volumeHost.getHostId(), BootId.readBootId(), heartbeatScheduler, controller);
+            brokerId, volumeHost.getHostId(), heartbeatScheduler, controller);
     stores =
         new HistoryStores(
             backends.openObjectStore("upload", UPLOAD_CONNECTION_COUNT, clusterId),

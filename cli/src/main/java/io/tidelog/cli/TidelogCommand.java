@@ -2,6 +2,7 @@ package io.tidelog.cli;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.AbandonWalCommand;
+import io.tidelog.cli.command.ConfirmTimeCommand;
 import io.tidelog.cli.command.ConsoleCommand;
 import io.tidelog.cli.command.DeclareLostCommand;
 import io.tidelog.cli.command.DownCommand;
@@ -63,6 +64,7 @@ public final class TidelogCommand {
           DrainCommand.class,
           MoveCommand.class,
           FinishUpgradeCommand.class,
+          ConfirmTimeCommand.class,
           HistoryCommands.class,
           QuorumCommands.class,
           InspectWalCommand.class,

@@ -1,11 +1,13 @@
 package io.tidelog.common;
 
 /**
- * Two bounds of the wall time, on which the nodes of a cluster agree. They contain the true time
- * whichever single clock is wrong, and differ only while the clocks cannot outvote it. Either may
- * decrease when a clock is corrected. Thread-safe.
+ * The two times that the controller leader decides: one for timestamps, and one that expires data.
+ * Either may decrease when clocks are corrected. Thread-safe.
  */
 public interface ClusterClock {
+  /** The expiry time follows a larger step of the wall clocks only if an operator confirms it. */
+  long MAX_UNCONFIRMED_STEP_MS = 3_600_000;
+
   /**
    * Returns the upper bound, for a timestamp that protects data from expiry. It follows the
    * monotonic clock while no controller leads. Until {@link #isSynchronized}, it is this node's own
@@ -14,21 +16,14 @@ public interface ClusterClock {
   long getTimeMs();
 
   /**
-   * Returns the lower bound, for expiry and for the schedules of jobs. It is 0 until the first
-   * agreement, and stops a few seconds after the latest one.
+   * Returns the expiry time: the lower bound, for expiry and for the schedules of jobs. After a
+   * stop of all nodes it can be days late, so no timeout may depend on it alone. It is 0 until the
+   * first agreement, and stops a few seconds after the latest one.
    */
   long getAgreedTimeMs();
 
-  /** Returns by how much {@link #getTimeMs} may be ahead, because the clocks disagree. */
+  /** Returns by how much {@link #getTimeMs} is ahead of the lower median of the wall clocks. */
   default long getUncertaintyMs() {
-    return 0;
-  }
-
-  /**
-   * Returns the total duration of the periods without a lower bound that ended within the last
-   * {@code windowMs}.
-   */
-  default long getOutageDurationMs(long windowMs) {
     return 0;
   }
 

@@ -1,40 +1,30 @@
 package io.tidelog.common;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
- * Follows a backward step of a source clock at once, and a forward step after 5 to 10 minutes if it
- * is read regularly. Not thread-safe.
+ * Measures the time for which this process has run. It skips a jump of the monotonic clock, as when
+ * a machine resumes, so it may be late but is never early. Confined to its scheduler.
  */
 public final class SteadyClock {
-  private static final long WINDOW_MS = TimeUnit.MINUTES.toMillis(5);
+  /** The owner must call {@link #readElapsedMs} at least this often. */
+  public static final long READ_INTERVAL_MS = 1000;
+
+  private static final long MAX_STEP_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
-  private final LongSupplier sourceClockMs;
-  private long windowStartTimeMs;
+  private long readTimeNs;
+  private long elapsedNs;
 
-  // The lowest differences between the source's time and the monotonic time, in two windows.
-  private long currentOffsetMs;
-  private long previousOffsetMs;
-
-  /** The source counts as having just stepped from {@code initialTimeMs} to its present time. */
-  public SteadyClock(Scheduler scheduler, LongSupplier sourceClockMs, long initialTimeMs) {
+  public SteadyClock(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.sourceClockMs = sourceClockMs;
-    windowStartTimeMs = TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
-    currentOffsetMs = initialTimeMs - windowStartTimeMs;
-    previousOffsetMs = currentOffsetMs;
+    readTimeNs = scheduler.getTimeNs();
   }
 
-  public long readTimeMs() {
-    long monotonicTimeMs = TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
-    if (monotonicTimeMs - windowStartTimeMs >= WINDOW_MS) {
-      windowStartTimeMs = monotonicTimeMs;
-      previousOffsetMs = currentOffsetMs;
-      currentOffsetMs = Long.MAX_VALUE;
-    }
-    currentOffsetMs = Math.min(currentOffsetMs, sourceClockMs.getAsLong() - monotonicTimeMs);
-    return monotonicTimeMs + Math.min(currentOffsetMs, previousOffsetMs);
+  public long readElapsedMs() {
+    long timeNs = scheduler.getTimeNs();
+    elapsedNs += Math.clamp(timeNs - readTimeNs, 0, MAX_STEP_NS);
+    readTimeNs = timeNs;
+    return TimeUnit.NANOSECONDS.toMillis(elapsedNs);
   }
 }

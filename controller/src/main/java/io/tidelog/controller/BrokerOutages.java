@@ -1,81 +1,68 @@
 package io.tidelog.controller;
 
-import io.tidelog.metadata.protocol.ClockQuery.Outage;
-import io.tidelog.metadata.protocol.ClockQuery.OutageHistory;
+import io.tidelog.metadata.model.StoredTime.Outage;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The periods in which a running broker did not reach the leader, and may therefore have served an
- * outdated index. Times are ages of this leader's term. Confined to the state's scheduler.
+ * outdated index. Times are those of the {@link ExpiryClock}. Confined to the state's scheduler.
  */
 final class BrokerOutages {
+  /** A broker without a report for longer has missed one. */
+  static final long MAX_SILENCE_MS = 5000;
+
   private static final int MAX_PERIOD_COUNT = 64;
 
-  /**
-   * The outage that is assumed before a term if no node has a history. Without a limit, a cluster
-   * that restarts once per delete.retention.ms would keep its tombstones forever.
-   */
-  private static final long ASSUMED_OUTAGE_MS = 3_600_000;
-
   /** Disjoint periods. */
-  private final TreeMap<Long, Long> endTimesByStartTimeMs = new TreeMap<>();
-
-  /** The time up to which the earlier leaders' outages are known, or null without a history. */
-  private @Nullable Long historyEndTimeMs;
+  private final NavigableMap<Long, Long> endTimesByStartTimeMs = new TreeMap<>();
 
   private long lastCompleteTimeMs;
   private boolean complete;
 
+  /** The time from {@code storedTimeMs} until every broker has reported is an outage too. */
+  BrokerOutages(List<Outage> storedOutages, long storedTimeMs) {
+    storedOutages.forEach(outage -> addPeriod(outage.startTimeMs(), outage.endTimeMs()));
+    lastCompleteTimeMs = storedTimeMs;
+  }
+
   /** {@code allReported} is whether every running broker has a recent report at {@code timeMs}. */
   void addObservation(long timeMs, boolean allReported) {
+    if (!allReported || !complete || timeMs - lastCompleteTimeMs >= MAX_SILENCE_MS) {
+      addPeriod(lastCompleteTimeMs - MAX_SILENCE_MS, timeMs);
+    }
     complete = allReported;
     if (allReported) {
       lastCompleteTimeMs = timeMs;
-    } else {
-      addPeriod(endTimesByStartTimeMs, lastCompleteTimeMs - ClockReports.REPORT_TIMEOUT_MS, timeMs);
     }
   }
 
-  /** Adding an outage again has no effect. It may precede the term. */
-  void addOutages(long timeMs, List<Outage> outages) {
+  /**
+   * Keeps the age of each period through a step of the time, in which no scan has progressed. A
+   * forward step lengthens the periods, because the stored horizons do not move.
+   */
+  void applyStep(long stepMs) {
+    if (stepMs == 0) {
+      return;
+    }
+    List<Outage> outages = listOutages();
+    endTimesByStartTimeMs.clear();
     for (Outage outage : outages) {
-      long endTimeMs = timeMs - outage.ageMs();
-      addPeriod(endTimesByStartTimeMs, endTimeMs - outage.durationMs(), endTimeMs);
+      addPeriod(outage.startTimeMs() + Math.min(0, stepMs), outage.endTimeMs() + stepMs);
     }
+    lastCompleteTimeMs += stepMs;
   }
 
-  /** {@code history} is that of an earlier leader, with ages as of {@code timeMs}. */
-  void addHistory(long timeMs, @Nullable OutageHistory history) {
-    if (history != null) {
-      addOutages(timeMs, history.outages());
-      long endTimeMs = timeMs - history.ageMs();
-      historyEndTimeMs =
-          historyEndTimeMs == null ? endTimeMs : Math.max(historyEndTimeMs, endTimeMs);
-    }
-  }
-
-  /** A silence that started after {@code oldestReportTimeMs} may not have been observed yet. */
-  OutageHistory createHistory(long timeMs, long oldestReportTimeMs) {
-    return new OutageHistory(listOutages(timeMs), timeMs - oldestReportTimeMs);
-  }
-
-  /** A broker that has ended since may have served between the history's end and this term. */
-  private List<Outage> listOutages(long timeMs) {
-    var periods = new TreeMap<>(endTimesByStartTimeMs);
-    addPeriod(
-        periods, historyEndTimeMs == null ? -ASSUMED_OUTAGE_MS : Math.min(historyEndTimeMs, 0), 0);
-    return periods.entrySet().stream()
-        .map(period -> new Outage(period.getValue() - period.getKey(), timeMs - period.getValue()))
+  List<Outage> listOutages() {
+    return endTimesByStartTimeMs.entrySet().stream()
+        .map(period -> new Outage(period.getKey(), period.getValue()))
         .toList();
   }
 
-  private static void addPeriod(
-      NavigableMap<Long, Long> endTimesByStartTimeMs, long startTimeMs, long endTimeMs) {
+  private void addPeriod(long startTimeMs, long endTimeMs) {
     for (Iterator<Map.Entry<Long, Long>> periods = endTimesByStartTimeMs.entrySet().iterator();
         periods.hasNext(); ) {
       Map.Entry<Long, Long> period = periods.next();
@@ -87,7 +74,7 @@ final class BrokerOutages {
     }
     endTimesByStartTimeMs.put(startTimeMs, endTimeMs);
     if (endTimesByStartTimeMs.size() > MAX_PERIOD_COUNT) {
-      mergeAdjacentPeriods(endTimesByStartTimeMs);
+      mergeAdjacentPeriods();
     }
   }
 
@@ -95,7 +82,7 @@ final class BrokerOutages {
    * Merges the two adjacent periods whose span is the shortest relative to its age. Their gap then
    * counts as an outage, but only in windows that are longer than that age.
    */
-  private static void mergeAdjacentPeriods(NavigableMap<Long, Long> endTimesByStartTimeMs) {
+  private void mergeAdjacentPeriods() {
     List<Long> startTimesMs = List.copyOf(endTimesByStartTimeMs.keySet());
     List<Long> endTimesMs = List.copyOf(endTimesByStartTimeMs.values());
     int mergeIndex = 1;
@@ -115,7 +102,7 @@ final class BrokerOutages {
 
   /**
    * Returns the total duration of the periods that ended within {@code windowMs} before {@code
-   * timeMs}, or Long.MAX_VALUE during one: its start may precede the term.
+   * timeMs}, or Long.MAX_VALUE during one.
    *
    * @param marginMs is added unless the total is 0
    */
@@ -124,9 +111,9 @@ final class BrokerOutages {
       return Long.MAX_VALUE;
     }
     long durationMs =
-        listOutages(timeMs).stream()
-            .filter(outage -> outage.ageMs() <= windowMs)
-            .mapToLong(Outage::durationMs)
+        listOutages().stream()
+            .filter(outage -> timeMs - outage.endTimeMs() <= windowMs)
+            .mapToLong(outage -> outage.endTimeMs() - outage.startTimeMs())
             .sum();
     return durationMs == 0 ? 0 : durationMs + marginMs;
   }

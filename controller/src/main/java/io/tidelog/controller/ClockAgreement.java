@@ -1,261 +1,299 @@
 package io.tidelog.controller;
 
+import static io.tidelog.common.ClusterClock.MAX_UNCONFIRMED_STEP_MS;
+import static io.tidelog.controller.ClockReadings.getLowerMedian;
+import static io.tidelog.controller.ClockReadings.getUpperMedian;
+import static io.tidelog.controller.ClockReports.REPORT_TIMEOUT_MS;
+
 import io.tidelog.common.Scheduler;
-import io.tidelog.controller.ClockReports.Report;
+import io.tidelog.common.SteadyClock;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClockQuery.AgreedTime;
 import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Computes the bounds of the cluster's time as the lower and the upper median of one clock for each
- * host with a broker or a controller. Fewer than three clocks cannot outvote a wrong one, so the
- * nodes' references, which are earlier bounds advanced by monotonic clocks, then count too.
- * Confined to the state's scheduler.
+ * Serves the cluster's time during one term: it passes the nodes' reports to an {@link
+ * ExpiryClock}, and stores that clock in the controllers' log. Confined to the state's scheduler.
  */
-final class ClockAgreement {
+final class ClockAgreement implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClockAgreement.class);
-  private static final long MAX_SKEW_MS = 60_000;
   private static final long WARNING_INTERVAL_MS = 60_000;
+
+  /** A stop of all nodes delays expiry by its duration, and by up to this much more. */
+  private static final long STORE_INTERVAL_MS = 10_000;
 
   /** How long a new leader waits for sufficient hosts. Exceeds the interval of their reports. */
   private static final long INITIAL_WAIT_MS = 3000;
 
-  /** Two clocks that are this close to the references replace them. */
-  private static final long MAX_REFERENCE_DRIFT_MS = 500;
+  /** An agreement is reused for 1 ms per this many reports, so that a query takes O(1). */
+  private static final int REPORTS_PER_REUSE_MS = 8;
 
-  /** See {@link ClockQuery.AgreedTime} for {@code confirmed}. */
+  /** Twice the default interval of orphan scans, which even an idle cluster runs. */
+  private static final long MAX_JOB_AGE_MS = TimeUnit.DAYS.toMillis(1);
+
+  /** The times as of {@code termAgeMs}. An {@code expiryTimeMs} of 0 expires nothing. */
   private record Agreement(
-      Map<String, TimeBounds> timesByHostId,
-      ClockVotes votes,
+      ClockReadings clocks,
       TimeBounds bounds,
-      boolean confirmed) {}
+      long steadyTimeMs,
+      long expiryTimeMs,
+      long termAgeMs) {}
 
-  private final ClockReports clockReports;
-  private final BrokerOutages outages = new BrokerOutages();
   private final Scheduler scheduler;
-  private final String leaderHostId;
-  private final String leaderBootId;
   private final List<Integer> followerIds;
-  private final Supplier<Collection<Broker>> brokers;
+  private final ClusterState state;
+  private final Function<Command, CompletableFuture<CommandResult>> submit;
+  private final ClockReports reports;
+  private final SteadyClock steadyClock;
+
+  /** Whether this term began before the first topic was created. */
+  private final boolean newCluster;
+
+  private @Nullable ExpiryClock expiryClock;
+  private @Nullable Agreement agreement;
+  private Scheduler.Timer tickTimer;
+  private CompletableFuture<?> pendingStore = CompletableFuture.completedFuture(null);
+  private long appliedElapsedMs;
+  private long storeTermAgeMs = -STORE_INTERVAL_MS;
   private long warningTermAgeMs = -WARNING_INTERVAL_MS;
 
   /** {@code followerIds} has the node.id of each other configured controller. */
   ClockAgreement(
       Scheduler scheduler,
       String leaderHostId,
-      String leaderBootId,
       List<Integer> followerIds,
-      Supplier<Collection<Broker>> brokers) {
-    clockReports = new ClockReports(scheduler);
+      ClusterState state,
+      Function<Command, CompletableFuture<CommandResult>> submit) {
     this.scheduler = scheduler;
-    this.leaderHostId = leaderHostId;
-    this.leaderBootId = leaderBootId;
     this.followerIds = followerIds;
-    this.brokers = brokers;
+    this.state = state;
+    this.submit = submit;
+    reports = new ClockReports(scheduler, leaderHostId);
+    steadyClock = new SteadyClock(scheduler);
+    newCluster = !state.hasUserTopic();
+    StoredTime stored = state.findStoredTime();
+    expiryClock = stored == null ? null : new ExpiryClock(stored);
+    tickTimer = scheduler.scheduleMs(SteadyClock.READ_INTERVAL_MS, this::runTick);
   }
 
   <R> R answerQuery(ClockQuery<R> query) {
     Object result =
         switch (query) {
-          case ClockQuery.ExchangeTime request -> exchangeTime(request);
-          case ClockQuery.ListClockProblems _ -> {
-            Agreement agreement = findAgreement(clockReports.listReports());
-            yield new ClockQuery.ClockProblems(
-                agreement == null ? List.of() : listProblems(agreement));
-          }
+          // The sender's own clock may be the only right one, so the answer must include it.
+          case ClockQuery.ExchangeTime request ->
+              reports.addReport(request) ? readTime() : createAnswer(null);
+          case ClockQuery.ListClockProblems _ -> new ClockQuery.ClockProblems(listProblems());
         };
     return query.getResultType().cast(result);
   }
 
-  ClockQuery.AgreedTime readTime() {
-    List<Report> reports = clockReports.listReports();
-    return createAnswer(findAgreement(reports), reports, null);
+  AgreedTime readTime() {
+    return createAnswer(findAgreement());
   }
 
   /** See {@link BrokerOutages#computeDurationMs}. */
   long computeOutageDurationMs(long windowMs, long marginMs) {
-    observeBrokers();
-    return outages.computeDurationMs(clockReports.getLeaderTime().termAgeMs(), windowMs, marginMs);
+    return findAgreement() == null || expiryClock == null
+        ? Long.MAX_VALUE
+        : expiryClock.computeOutageDurationMs(windowMs, marginMs);
   }
 
-  private void observeBrokers() {
-    outages.addObservation(
-        clockReports.getLeaderTime().termAgeMs(), !isBrokerMissing(clockReports.listReports()));
+  /** Implements {@link io.tidelog.metadata.protocol.OperatorCommand.ConfirmTime}. */
+  CompletableFuture<CommandResult> confirmTime(long confirmedTimeMs) {
+    Agreement current = updateAgreement();
+    if (current == null || current.expiryTimeMs() == 0) {
+      return CompletableFuture.failedFuture(
+          new IOException("Too few clocks have reported to this leader"));
+    }
+    long wallTimeMs = getUpperMedian(current.clocks().getWallTimesMs());
+    if (confirmedTimeMs < wallTimeMs - MAX_UNCONFIRMED_STEP_MS
+        || confirmedTimeMs > wallTimeMs + MAX_UNCONFIRMED_STEP_MS) {
+      return CompletableFuture.completedFuture(
+          createResult(
+              Status.INVALID,
+              "The nodes' clocks read %s, which is over an hour from the confirmed time %s. Correct the wrong clocks first."
+                  .formatted(formatTime(wallTimeMs), formatTime(confirmedTimeMs)),
+              0));
+    }
+    if (expiryClock == null) {
+      return CompletableFuture.completedFuture(createResult(Status.OK, "", 0));
+    }
+    long newTimeMs = Math.min(wallTimeMs, confirmedTimeMs);
+    long stepMs = newTimeMs - expiryClock.getTimeMs();
+    LOG.info("An operator confirmed the expiry time {}: stepMs={}", formatTime(newTimeMs), stepMs);
+    expiryClock.setTime(newTimeMs);
+    agreement = null;
+    return storeTime(expiryClock)
+        .thenApply(result -> createResult(result.status(), result.message(), stepMs));
   }
 
-  private ClockQuery.AgreedTime exchangeTime(ClockQuery.ExchangeTime request) {
-    observeBrokers();
-    long termAgeMs = clockReports.getLeaderTime().termAgeMs();
-    if (request.reporterId() >= 0) {
-      outages.addOutages(termAgeMs, request.outages());
-    }
-    ClockQuery.OutageHistory history = null;
-    if (request.hostId().isEmpty()) {
-      brokers.get().stream()
-          .filter(broker -> broker.brokerId() == request.reporterId())
-          .forEach(broker -> clockReports.addReport(request, broker.hostId()));
-    } else if (clockReports.addReport(request, request.hostId())) {
-      outages.addHistory(termAgeMs, request.outageHistory());
-      history = outages.createHistory(termAgeMs, clockReports.getOldestReportTimeMs());
-    }
-    List<Report> reports = clockReports.listReports();
-    Agreement agreement = findAgreement(reports);
-    // Among few clocks, the sender's own clock or reference may be the only right one.
-    if (agreement == null
-        || (!agreement.votes().hasMajority()
-            && !getReporterIds(reports).contains(request.reporterId()))) {
-      return createAnswer(null, reports, history);
+  @Override
+  public void close() {
+    tickTimer.cancelTask();
+  }
+
+  private void runTick() {
+    tickTimer = scheduler.scheduleMs(SteadyClock.READ_INTERVAL_MS, this::runTick);
+    long termAgeMs = reports.getTermAgeMs();
+    if (updateAgreement() != null
+        && expiryClock != null
+        && pendingStore.isDone()
+        && (termAgeMs - storeTermAgeMs >= STORE_INTERVAL_MS || state.findStoredTime() == null)) {
+      storeTermAgeMs = termAgeMs;
+      pendingStore = storeTime(expiryClock);
     }
     if (termAgeMs - warningTermAgeMs >= WARNING_INTERVAL_MS) {
-      for (String problem : listProblems(agreement)) {
+      for (String problem : listProblems()) {
         LOG.warn("{}", problem);
         warningTermAgeMs = termAgeMs;
       }
     }
-    return createAnswer(agreement, reports, history);
   }
 
-  private ClockQuery.AgreedTime createAnswer(
-      @Nullable Agreement agreement,
-      List<Report> reports,
-      ClockQuery.@Nullable OutageHistory history) {
-    ClockQuery.LeaderTime leaderTime = clockReports.getLeaderTime();
-    if (agreement == null) {
-      return new ClockQuery.AgreedTime(0, 0, leaderTime, null, false, history);
+  /** Below the required feature level, only the nodes' reports pass the time to the next leader. */
+  private CompletableFuture<CommandResult> storeTime(ExpiryClock clock) {
+    return state.getFeatureLevel() >= FeatureLevel.STORED_TIME
+        ? submit.apply(new SupervisorCommand.StoreTime(clock.createStoredTime()))
+        : CompletableFuture.completedFuture(createResult(Status.OK, "", 0));
+  }
+
+  private CommandResult createResult(Status status, String message, long value) {
+    return new CommandResult(status, message, state.getVersion(), value, List.of());
+  }
+
+  private AgreedTime createAnswer(@Nullable Agreement current) {
+    ClockQuery.LeaderTime leaderTime = reports.getLeaderTime();
+    if (current == null) {
+      return new AgreedTime(0, 0, leaderTime, null);
     }
-    TimeBounds bounds = agreement.bounds();
-    long expiryTimeMs = computeExpiryTimeMs(agreement, reports);
-    return new ClockQuery.AgreedTime(
-        expiryTimeMs == 0 ? 0 : bounds.upperMs(),
-        expiryTimeMs,
+    long ageMs = leaderTime.termAgeMs() - current.termAgeMs();
+    return new AgreedTime(
+        current.expiryTimeMs() == 0 ? 0 : current.steadyTimeMs() + ageMs,
+        current.expiryTimeMs() == 0 ? 0 : current.expiryTimeMs() + ageMs,
         leaderTime,
-        bounds,
-        agreement.confirmed(),
-        history);
+        current.bounds().addElapsedTime(ageMs));
+  }
+
+  private @Nullable Agreement findAgreement() {
+    long reuseMs = reports.getReportCount() / REPORTS_PER_REUSE_MS;
+    return agreement != null && reports.getTermAgeMs() - agreement.termAgeMs() < reuseMs
+        ? agreement
+        : updateAgreement();
   }
 
   /** Returns null while too few hosts have reported. */
-  private @Nullable Agreement findAgreement(List<Report> reports) {
-    Map<String, TimeBounds> timesByHostId = new TreeMap<>();
-    long wallTimeMs = scheduler.getWallTimeMs();
-    timesByHostId.put(leaderHostId, new TimeBounds(wallTimeMs, wallTimeMs));
-    long bootTimeMs = wallTimeMs - TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
-    Map<String, KernelIdentity> kernelsByHostId = new TreeMap<>();
-    kernelsByHostId.put(leaderHostId, new KernelIdentity(leaderBootId, bootTimeMs, wallTimeMs));
-    for (Report report : reports) {
-      kernelsByHostId.put(
-          report.hostId(),
-          new KernelIdentity(report.bootId(), report.bootTimeMs(), report.wallTime().lowerMs()));
-      timesByHostId.merge(report.hostId(), report.wallTime(), TimeBounds::mergeBounds);
-    }
-    var votes = new ClockVotes(timesByHostId, kernelsByHostId);
-    if (votes.hasMajority()) {
-      return new Agreement(timesByHostId, votes, votes.computeMedians(), true);
-    }
-    if (clockReports.getLeaderTime().termAgeMs() < INITIAL_WAIT_MS && isHostMissing(reports)) {
+  private @Nullable Agreement updateAgreement() {
+    ClockReadings clocks = reports.readClocks();
+    long termAgeMs = reports.getTermAgeMs();
+    List<Long> wallTimesMs = clocks.getWallTimesMs();
+    boolean sufficientHosts = wallTimesMs.size() >= ExpiryClock.MIN_INDEPENDENT_CLOCK_COUNT;
+    boolean allBrokersReported =
+        haveReported(broker -> broker.phase() != Broker.Phase.DRAINED, REPORT_TIMEOUT_MS);
+    boolean allNodesReported = allBrokersReported && haveFollowersReported();
+    if (termAgeMs < INITIAL_WAIT_MS && !allNodesReported && !sufficientHosts) {
       return null;
     }
-    TimeBounds range = votes.computeRange();
-    TimeBounds reference =
-        reports.stream()
-            .map(Report::reference)
-            .filter(Objects::nonNull)
-            .reduce(TimeBounds::mergeBounds)
-            .orElse(range);
-    boolean contradictsReference =
-        range.lowerMs() - reference.upperMs() > MAX_REFERENCE_DRIFT_MS
-            || reference.lowerMs() - range.upperMs() > MAX_REFERENCE_DRIFT_MS;
-    if (votes.getVoteCount() == 1 || (votes.getMinHostCount() == 1 && contradictsReference)) {
-      return new Agreement(timesByHostId, votes, range.mergeBounds(reference), false);
+    long elapsedMs = steadyClock.readElapsedMs() - appliedElapsedMs;
+    appliedElapsedMs += elapsedMs;
+    // Without a stored time, a broker that has yet to report may have the previous leader's.
+    boolean mayExpire =
+        allNodesReported
+            || clocks.getSteadyTimeMs() > 0
+            || (termAgeMs >= INITIAL_WAIT_MS && (allBrokersReported || sufficientHosts));
+    // Until there is data, the time follows the clocks, of which more are still starting.
+    if (expiryClock == null && mayExpire && state.hasUserTopic()) {
+      expiryClock = new ExpiryClock(createInitialTime(clocks));
+      elapsedMs = 0;
     }
-    var narrowed =
-        new TimeBounds(
-            Math.clamp(reference.lowerMs(), range.lowerMs(), range.upperMs()),
-            Math.clamp(reference.upperMs(), range.lowerMs(), range.upperMs()));
-    // Bounds that come from the references must not replace them, or delays would accumulate.
-    boolean confirmed =
-        votes.getMinHostCount() > 1
-            && narrowed.lowerMs() - range.lowerMs() <= MAX_REFERENCE_DRIFT_MS
-            && range.upperMs() - narrowed.upperMs() <= MAX_REFERENCE_DRIFT_MS;
-    return new Agreement(timesByHostId, votes, confirmed ? range : narrowed, confirmed);
-  }
-
-  /** Returns 0 if nothing may expire. */
-  private long computeExpiryTimeMs(Agreement agreement, List<Report> reports) {
-    // Two nodes that share a vote often are on two hosts, and a reference limits their lower bound.
-    boolean isPairWithReference =
-        agreement.timesByHostId().size() > 1
-            && reports.stream().anyMatch(report -> report.reference() != null);
-    if (agreement.votes().getVoteCount() == 1 && isHostMissing(reports) && !isPairWithReference) {
-      return 0;
+    long timestampMs = getUpperMedian(wallTimesMs);
+    long expiryTimeMs = mayExpire ? wallTimesMs.getFirst() : 0;
+    if (expiryClock != null) {
+      expiryClock.advanceTime(elapsedMs, clocks, allNodesReported);
+      expiryClock.observeBrokers(haveReported(Broker::isRunning, BrokerOutages.MAX_SILENCE_MS));
+      timestampMs = expiryClock.selectTimestampMs(clocks);
+      expiryTimeMs = expiryClock.selectExpiryTimeMs(clocks);
     }
-    // A faulty time server steps many clocks at once.
-    long steadyTimeMs = reports.stream().mapToLong(Report::steadyTimeMs).max().orElse(0);
-    if (steadyTimeMs > 0) {
-      return Math.min(agreement.bounds().lowerMs(), steadyTimeMs);
+    var bounds = new TimeBounds(Math.min(timestampMs, getLowerMedian(wallTimesMs)), timestampMs);
+    long steadyTimeMs = expiryClock == null ? expiryTimeMs : expiryClock.getTimeMs();
+    agreement = new Agreement(clocks, bounds, steadyTimeMs, expiryTimeMs, termAgeMs);
+    return agreement;
+  }
+
+  /** Returns the time of a new cluster, or of one whose feature level stores none. */
+  private StoredTime createInitialTime(ClockReadings clocks) {
+    long timeMs = getLowerMedian(clocks.getWallTimesMs());
+    if (newCluster) {
+      return new StoredTime(timeMs, 0, List.of());
     }
-    // Only new processes have reported, and another broker may have seen such a step.
-    return isBrokerMissing(reports) ? 0 : agreement.bounds().lowerMs();
+    long jobTimeMs = state.getLatestJobTimeMs();
+    if (clocks.getSteadyTimeMs() > 0) {
+      timeMs = Math.min(timeMs, clocks.getSteadyTimeMs());
+    } else if (timeMs - jobTimeMs > MAX_JOB_AGE_MS) {
+      timeMs = jobTimeMs;
+    }
+    timeMs = Math.max(timeMs, jobTimeMs);
+    // The earlier outages are unknown.
+    return new StoredTime(timeMs, 0, List.of(new StoredTime.Outage(0, timeMs)));
   }
 
-  private boolean isBrokerMissing(List<Report> reports) {
-    Set<Integer> reporterIds = getReporterIds(reports);
-    return brokers.get().stream()
-        .anyMatch(broker -> broker.isRunning() && !reporterIds.contains(broker.brokerId()));
+  private boolean haveReported(Predicate<Broker> isExpected, long maxAgeMs) {
+    return state.getFleet().getBrokers().stream()
+        .filter(isExpected)
+        .allMatch(broker -> reports.hasReport(broker.brokerId(), maxAgeMs));
   }
 
-  /** Returns whether a controller, or the host of a broker that is not drained, has no report. */
-  private boolean isHostMissing(List<Report> reports) {
-    Set<String> hostIds = reports.stream().map(Report::hostId).collect(Collectors.toSet());
-    return !getReporterIds(reports)
-            .containsAll(followerIds.stream().map(ClockQuery::getControllerReporterId).toList())
-        || brokers.get().stream()
-            .filter(broker -> broker.phase() != Broker.Phase.DRAINED)
-            .map(Broker::hostId)
-            .anyMatch(hostId -> !hostId.equals(leaderHostId) && !hostIds.contains(hostId));
+  private boolean haveFollowersReported() {
+    return followerIds.stream()
+        .map(ClockQuery::getControllerReporterId)
+        .allMatch(reporterId -> reports.hasReport(reporterId, REPORT_TIMEOUT_MS));
   }
 
-  private static Set<Integer> getReporterIds(List<Report> reports) {
-    return reports.stream().map(Report::reporterId).collect(Collectors.toSet());
-  }
-
-  private static List<String> listProblems(Agreement agreement) {
+  private List<String> listProblems() {
+    Agreement current = findAgreement();
+    if (current == null) {
+      return List.of();
+    }
     List<String> problems = new ArrayList<>();
-    int hostCount = agreement.timesByHostId().size();
-    String source =
-        agreement.confirmed()
-            ? "is the %s of %d clocks"
-                .formatted(agreement.votes().hasMajority() ? "median" : "earlier", hostCount)
-            : "continues from an earlier agreement";
-    agreement
-        .timesByHostId()
-        .forEach(
-            (hostId, time) -> {
-              long aheadMs = time.upperMs() - agreement.bounds().lowerMs();
-              long behindMs = agreement.bounds().lowerMs() - time.lowerMs();
-              if (Math.max(aheadMs, behindMs) > MAX_SKEW_MS) {
-                problems.add(
-                    "The clock of host %s is %d s %s the cluster's time, which %s."
-                        .formatted(
-                            hostId,
-                            TimeUnit.MILLISECONDS.toSeconds(Math.max(aheadMs, behindMs)),
-                            aheadMs > behindMs ? "ahead of" : "behind",
-                            source));
-              }
-            });
+    long wallTimeMs =
+        Math.min(getUpperMedian(current.clocks().getWallTimesMs()), current.bounds().upperMs());
+    long lagMs = expiryClock == null ? 0 : wallTimeMs - expiryClock.getTimeMs();
+    if (Math.abs(lagMs) > MAX_UNCONFIRMED_STEP_MS) {
+      problems.add(
+          "The expiry time is %s, %d minutes %s the nodes' clocks, which read %s. %s If the clocks are right, run `tidelog confirm-time`; otherwise correct them."
+              .formatted(
+                  formatTime(wallTimeMs - lagMs),
+                  TimeUnit.MILLISECONDS.toMinutes(Math.abs(lagMs)),
+                  lagMs > 0 ? "behind" : "ahead of",
+                  formatTime(wallTimeMs),
+                  lagMs > 0
+                      ? "Records and offsets are kept that much longer."
+                      : "LogAppendTime is ahead by as much."));
+    }
+    problems.addAll(current.clocks().describeSkewedClocks(current.bounds().upperMs()));
     return problems;
+  }
+
+  private static String formatTime(long timeMs) {
+    return Instant.ofEpochMilli(timeMs).truncatedTo(ChronoUnit.SECONDS).toString();
   }
 }

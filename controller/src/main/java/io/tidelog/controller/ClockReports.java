@@ -1,16 +1,14 @@
 package io.tidelog.controller;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClockQuery.ExchangeTime;
 import io.tidelog.metadata.protocol.ClockQuery.LeaderTime;
-import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Each node's latest report of its clocks in one term. A report may have waited for a leader or in
@@ -19,118 +17,89 @@ import org.jspecify.annotations.Nullable;
 final class ClockReports {
   static final long REPORT_TIMEOUT_MS = 10_000;
 
-  /** The components are those of {@link ExchangeTime}, as of {@code termAgeMs}. */
-  record Report(
-      int reporterId,
-      String hostId,
-      String bootId,
-      long bootTimeMs,
-      TimeBounds wallTime,
-      long steadyTimeMs,
-      @Nullable TimeBounds reference,
-      long termAgeMs) {
-    Report advanceTime(long newTermAgeMs) {
-      long elapsedMs = newTermAgeMs - termAgeMs;
-      return new Report(
-          reporterId,
-          hostId,
-          bootId,
-          bootTimeMs,
-          wallTime.addElapsedTime(elapsedMs),
-          steadyTimeMs == 0 ? 0 : steadyTimeMs + elapsedMs,
-          reference == null ? null : reference.addElapsedTime(elapsedMs),
-          newTermAgeMs);
-    }
-  }
-
-  private record Arrival(ExchangeTime request, long termAgeMs) {}
+  /**
+   * The times of an {@link ExchangeTime}, as of {@code termAgeMs}. {@code wallTimeMs} includes
+   * {@code assumedDelayMs}.
+   */
+  private record Report(
+      String hostId, long wallTimeMs, long assumedDelayMs, long steadyTimeMs, long termAgeMs) {}
 
   private final Scheduler scheduler;
+  private final String leaderHostId;
   private final long termStartTimeNs;
-  private final Map<Integer, Report> reportsByReporterId = new HashMap<>();
-  private final Map<Integer, Arrival> arrivalsByReporterId = new HashMap<>();
 
-  ClockReports(Scheduler scheduler) {
+  /** In the order of their arrival. */
+  private final SequencedMap<Integer, Report> reportsByReporterId = new LinkedHashMap<>();
+
+  ClockReports(Scheduler scheduler, String leaderHostId) {
     this.scheduler = scheduler;
+    this.leaderHostId = leaderHostId;
     termStartTimeNs = scheduler.getTimeNs();
   }
 
+  long getTermAgeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - termStartTimeNs);
+  }
+
   LeaderTime getLeaderTime() {
-    return new LeaderTime(
-        termStartTimeNs, TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - termStartTimeNs));
+    return new LeaderTime(termStartTimeNs, getTermAgeMs());
   }
 
   /** Returns false if the report is ignored because of its delay. */
-  @CanIgnoreReturnValue
-  boolean addReport(ExchangeTime request, String hostId) {
-    long termAgeMs = getLeaderTime().termAgeMs();
-    long maxDelayMs = computeMaxDelayMs(request, termAgeMs);
-    arrivalsByReporterId.put(request.reporterId(), new Arrival(request, termAgeMs));
+  boolean addReport(ExchangeTime request) {
+    LeaderTime sent = request.leaderTime();
+    if (sent == null || sent.termStartTimeNs() != termStartTimeNs) {
+      return false;
+    }
+    long termAgeMs = getTermAgeMs();
+    // A negative difference means that a monotonic clock has jumped or stopped.
+    long maxDelayMs = Math.abs(termAgeMs - sent.termAgeMs());
     if (maxDelayMs > ClockQuery.MAX_DELAY_MS) {
       return false;
     }
     Report previous = reportsByReporterId.get(request.reporterId());
-    Report expected = previous == null ? null : previous.advanceTime(termAgeMs);
-    // Without a leaderTime, most of maxDelayMs is the interval between two reports.
-    long delayMs = request.leaderTime() == null ? 0 : maxDelayMs;
-    TimeBounds reference = request.reference();
-    reportsByReporterId.put(
+    long expectedTimeMs =
+        previous == null ? 0 : previous.wallTimeMs() + termAgeMs - previous.termAgeMs();
+    long wallTimeMs =
+        ClockQuery.estimateUpperTimeMs(request.wallTimeMs(), maxDelayMs, expectedTimeMs);
+    reportsByReporterId.putLast(
         request.reporterId(),
         new Report(
-            request.reporterId(),
-            hostId,
-            request.bootId(),
-            request.bootTimeMs(),
-            addDelay(
-                new TimeBounds(request.wallTimeMs(), request.wallTimeMs()),
-                delayMs,
-                expected == null ? null : expected.wallTime()),
+            request.hostId(),
+            wallTimeMs,
+            wallTimeMs - request.wallTimeMs(),
             request.steadyTimeMs(),
-            reference == null
-                ? null
-                : addDelay(reference, delayMs, expected == null ? null : expected.reference()),
             termAgeMs));
     return true;
   }
 
-  /** Returns the term's age at the oldest report that {@link #listReports} last returned. */
-  long getOldestReportTimeMs() {
-    return reportsByReporterId.values().stream().mapToLong(Report::termAgeMs).min().orElse(0);
+  int getReportCount() {
+    return reportsByReporterId.size();
   }
 
-  /** Returns the recent reports, advanced to the present. */
-  List<Report> listReports() {
-    long termAgeMs = getLeaderTime().termAgeMs();
-    long minTermAgeMs = termAgeMs - REPORT_TIMEOUT_MS;
-    arrivalsByReporterId.values().removeIf(arrival -> arrival.termAgeMs() < minTermAgeMs);
-    reportsByReporterId.values().removeIf(report -> report.termAgeMs() < minTermAgeMs);
-    return reportsByReporterId.values().stream()
-        .map(report -> report.advanceTime(termAgeMs))
-        .toList();
+  boolean hasReport(int reporterId, long maxAgeMs) {
+    Report report = reportsByReporterId.get(reporterId);
+    return report != null && getTermAgeMs() - report.termAgeMs() <= maxAgeMs;
   }
 
-  /** Returns Long.MAX_VALUE if the delay has no known limit. */
-  private long computeMaxDelayMs(ExchangeTime request, long termAgeMs) {
-    LeaderTime sent = request.leaderTime();
-    if (sent != null) {
-      // A negative difference means that a monotonic clock has jumped or stopped.
-      return sent.termStartTimeNs() == termStartTimeNs
-          ? Math.abs(termAgeMs - sent.termAgeMs())
-          : Long.MAX_VALUE;
+  /** Advances the recent reports to the present. The latest one of each host.id counts. */
+  ClockReadings readClocks() {
+    long termAgeMs = getTermAgeMs();
+    reportsByReporterId
+        .values()
+        .removeIf(report -> termAgeMs - report.termAgeMs() > REPORT_TIMEOUT_MS);
+    Map<String, Long> wallTimesMs = new HashMap<>();
+    long maxErrorMs = 0;
+    long steadyTimeMs = 0;
+    for (Report report : reportsByReporterId.values()) {
+      long ageMs = termAgeMs - report.termAgeMs();
+      wallTimesMs.put(report.hostId(), report.wallTimeMs() + ageMs);
+      maxErrorMs = Math.max(maxErrorMs, report.assumedDelayMs());
+      if (report.steadyTimeMs() > 0) {
+        steadyTimeMs = Math.max(steadyTimeMs, report.steadyTimeMs() + ageMs);
+      }
     }
-    // A broker of an earlier release, which sends no hostId, never has a leaderTime. It creates a
-    // report only after the answer to its previous one.
-    Arrival previous = arrivalsByReporterId.get(request.reporterId());
-    return !request.hostId().isEmpty() || previous == null || previous.request().equals(request)
-        ? Long.MAX_VALUE
-        : termAgeMs - previous.termAgeMs();
-  }
-
-  private static TimeBounds addDelay(
-      TimeBounds sent, long maxDelayMs, @Nullable TimeBounds expected) {
-    return new TimeBounds(
-        sent.lowerMs(),
-        ClockQuery.estimateUpperTimeMs(
-            sent.upperMs(), maxDelayMs, expected == null ? 0 : expected.upperMs()));
+    wallTimesMs.put(leaderHostId, scheduler.getWallTimeMs());
+    return new ClockReadings(wallTimesMs, maxErrorMs, steadyTimeMs);
   }
 }

@@ -6,7 +6,6 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.volume.VolumeManager;
-import io.tidelog.common.BootId;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.Scheduler;
@@ -127,7 +126,7 @@ final class ControllerNode implements Node {
     resources.close();
   }
 
-  /** A follower's clock votes too, and its process keeps the cluster's time across terms. */
+  /** A follower's clock counts too, and its process keeps the cluster's time across terms. */
   private void startClockReports(Settings settings, String hostId, EventLoop eventLoop) {
     var client = new RpcControllerClient(settings, eventLoop);
     resources.addResource(client::close);
@@ -135,7 +134,6 @@ final class ControllerNode implements Node {
         SynchronizedClock.startClock(
             ClockQuery.getControllerReporterId(settings.getValue(NodeSettings.NODE_ID)),
             hostId,
-            BootId.readBootId(),
             new EventLoopScheduler(eventLoop, new Object()),
             client);
   }
@@ -166,9 +164,9 @@ final class ControllerNode implements Node {
         new Leadership(
             scheduler,
             context.volumeHost().getHostId(),
-            BootId.readBootId(),
             followerIds,
             state,
+            submit,
             new Supervisor(
                 settings, scheduler, state, submit, volumes, prober, provisioner, metrics),
             new BackupWriter(

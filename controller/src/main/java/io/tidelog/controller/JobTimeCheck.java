@@ -51,8 +51,11 @@ final class JobTimeCheck {
         pass.inputs(),
         pass.partition(),
         pass.timeoutMs(),
-        clocks.computeOutageDurationMs(
-            pass.partition().policy().deleteRetentionMs(), maxIndexAgeMs));
+        // A shorter outage is never observed, so one is always assumed.
+        Math.max(
+            BrokerOutages.MAX_SILENCE_MS + maxIndexAgeMs,
+            clocks.computeOutageDurationMs(
+                pass.partition().policy().deleteRetentionMs(), maxIndexAgeMs)));
   }
 
   /**

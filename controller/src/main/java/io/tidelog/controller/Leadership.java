@@ -10,6 +10,7 @@ import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.ArrayList;
@@ -37,17 +38,15 @@ public final class Leadership implements AutoCloseable {
   public Leadership(
       Scheduler scheduler,
       String hostId,
-      String bootId,
       List<Integer> followerIds,
       ClusterState state,
+      Function<Command, CompletableFuture<CommandResult>> submit,
       Supervisor supervisor,
       BackupWriter backups) {
     this.backups = backups;
     trimFailures = new TrimFailures(state);
     polls = new UpdatePolls(scheduler, state);
-    clocks =
-        new ClockAgreement(
-            scheduler, hostId, bootId, followerIds, () -> state.getFleet().getBrokers());
+    clocks = new ClockAgreement(scheduler, hostId, followerIds, state, submit);
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
     this.supervisor = supervisor;
     supervisor.startSupervision(backups::mayRecoverLostWal);
@@ -58,10 +57,12 @@ public final class Leadership implements AutoCloseable {
     return supervisor.findRefusal(command);
   }
 
-  /** See {@link JobTimeCheck#submitCommand}. */
+  /** See {@link ClockAgreement#confirmTime} and {@link JobTimeCheck#submitCommand}. */
   public CompletableFuture<CommandResult> submitAfterTimeCheck(
       Command command, Function<Command, CompletableFuture<CommandResult>> submit) {
-    return jobTimes.submitCommand(command, submit);
+    return command instanceof OperatorCommand.ConfirmTime(long timeMs)
+        ? clocks.confirmTime(timeMs)
+        : jobTimes.submitCommand(command, submit);
   }
 
   public void onCommandApplied(Command command, CommandResult result) {
@@ -119,5 +120,6 @@ public final class Leadership implements AutoCloseable {
     supervisor.close();
     backups.close();
     polls.close();
+    clocks.close();
   }
 }

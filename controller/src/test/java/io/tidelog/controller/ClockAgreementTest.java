@@ -2,11 +2,15 @@ package io.tidelog.controller;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ClusterClock;
-import io.tidelog.common.ExpectedFailure;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.CommandResult;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -22,12 +26,16 @@ final class ClockAgreementTest {
   private static final long DAY_MS = 86_400_000;
   private static final long STEP_MS = 50;
 
+  /** The age of the stored time when {@link ClockFixture#createTopic} returns. */
+  private static final long UNSTORED_MS = 2000;
+
   private ClockFixture fixture;
 
   @ParameterizedTest
   @CsvSource({"2, 0, 8", "2, 0, -8", "2, 1, 8", "2, 1, -8", "3, 1, 8", "3, 3, -8", "5, 0, 8"})
   void ignoresOneWrongClockAmongThreeOrMore(int brokerCount, int wrongIndex, long skewDays) {
     fixture = new ClockFixture(1, IntStream.rangeClosed(1, brokerCount).toArray());
+    fixture.createTopic();
     fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
     fixture.scheduler.runFor(300);
     for (int term = 0; term < 4; term++) {
@@ -38,89 +46,10 @@ final class ClockAgreementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 8", "0, -8", "2, 8", "2, -8"})
-  void ignoresOneWrongClockOfThreeHostsWithDefaultHostIds(int wrongIndex, long skewDays) {
-    fixture = ClockFixture.createWithBootIds(1, 1, 2);
-    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
-    fixture.scheduler.runFor(300);
-    for (int term = 0; term < 2; term++) {
-      fixture.electLeader(0);
-      assertErrorsFor(15_000, 0, 0);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {8, -8})
-  void countsNodesWithOneBootIdOnce(long skewDays) {
-    fixture = ClockFixture.createWithBootIds(1, 0, 1);
-    fixture.skewsMs[0] = skewDays * DAY_MS;
-
-    assertSafeBoundsFor(900_000, 0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 8", "0, -8", "2, 8", "2, -8"})
-  void ignoresOneWrongClockOfThreeHostsWithMountedBootIds(int wrongIndex, long skewDays) {
-    fixture = ClockFixture.createWithMountedBootIds(1, 1, 2);
-    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
-    fixture.scheduler.runFor(300);
-    for (int term = 0; term < 2; term++) {
-      fixture.electLeader(0);
-      assertErrorsFor(15_000, 0, 0);
-    }
-  }
-
-  @Test
-  @ExpectedFailure(bug = "procedures-2")
-  void ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether() {
-    fixture = ClockFixture.createWithMountedBootIds(1, 1, 2);
-    fixture.uptimeOffsetsMs[1] = -70_000;
-    fixture.skewsMs[2] = 8 * DAY_MS;
-    fixture.scheduler.runFor(300);
-
-    assertErrorsFor(15_000, 0, 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {8, -8})
-  void countsTheContainersOfOneHostOnceThroughStepsOfItsClock(long skewDays) {
-    fixture = ClockFixture.createWithMountedBootIds(1, 0, 1);
-    fixture.skewsMs[0] = skewDays * DAY_MS;
-    assertSafeBoundsFor(10_000, 0);
-    // After a step, the two nodes report different boot times until both have reported again.
-    for (long stepMs : List.of(3000L, 9000L, -9000L, 40_000L, -40_000L, skewDays * DAY_MS)) {
-      fixture.skewsMs[0] += stepMs;
-      fixture.startBroker(0, 0);
-      assertSafeBoundsFor(10_300, 0);
-    }
-    assertSafeBoundsFor(900_000, 0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, h1", "-1, h0"})
-  void boundsTheTimeByTwoClocksAndRecoversOnceOneIsCorrected(long skewDays, String laterHostId) {
-    fixture = new ClockFixture(1, 1);
-    long skewMs = skewDays * DAY_MS;
-    fixture.skewsMs[1] = skewMs;
-    assertEquals(0, fixture.getBrokerClock(0).getAgreedTimeMs());
-    fixture.scheduler.runFor(3000);
-    assertErrorsFor(10_000, Math.min(skewMs, 0), Math.max(skewMs, 0));
-    assertEquals(
-        List.of(
-            "The clock of host %s is 86400 s ahead of the cluster's time, which is the earlier of 2 clocks."
-                .formatted(laterHostId)),
-        listProblems());
-
-    fixture.skewsMs[1] = 0;
-    fixture.scheduler.runFor(5000);
-    assertErrorsFor(10_000, 0, 0);
-    assertEquals(List.of(), listProblems());
-  }
-
-  @ParameterizedTest
   @CsvSource({"0, 8", "0, -8", "1, 8", "1, -8"})
   void ignoresAStepOfOneOfTwoClocks(int wrongIndex, long skewDays) {
     fixture = new ClockFixture(1, 1);
+    fixture.createTopic();
     fixture.scheduler.runFor(3000);
     fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
 
@@ -132,6 +61,7 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void countsTheClocksOfFollowersAndEachHostOnce(long skewDays) {
     fixture = new ClockFixture(3, 0, 1);
+    fixture.createTopic();
     fixture.skewsMs[0] = skewDays * DAY_MS;
     fixture.fenceBroker(1);
     fixture.scheduler.runFor(300);
@@ -143,6 +73,7 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void ignoresAWrongClockAfterTheLeadersHostHasFailed(long skewDays) {
     fixture = new ClockFixture(3, 0, 1, 2);
+    fixture.createTopic();
     fixture.skewsMs[1] = skewDays * DAY_MS;
     fixture.scheduler.runFor(3000);
     fixture.fenceBroker(0);
@@ -157,6 +88,7 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void doesNotTrustTheLastOfSeveralHosts(long skewDays) {
     fixture = new ClockFixture(1, 0, 1);
+    fixture.createTopic();
     fixture.skewsMs[0] = skewDays * DAY_MS;
     assertSafeBoundsFor(3000, 0);
     fixture.fenceBroker(1);
@@ -170,6 +102,7 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void countsAHostOnceWithDefaultHostIds(long skewDays) {
     fixture = ClockFixture.createWithDefaultHostIds(3, 0, 1);
+    fixture.createTopic();
     fixture.electLeader(2);
     fixture.scheduler.runFor(3000);
     fixture.skewsMs[0] = skewDays * DAY_MS;
@@ -190,9 +123,9 @@ final class ClockAgreementTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "control-1")
   void countsAHostWithTwoBrokersOnceWithDefaultHostIds() {
-    fixture = ClockFixture.createWithBootIds(1, 1, 1);
+    fixture = ClockFixture.createWithDefaultHostIds(1, 1, 1);
+    fixture.createTopic();
     fixture.scheduler.runFor(3000);
     fixture.skewsMs[1] = 8 * DAY_MS;
 
@@ -203,6 +136,7 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void doesNotTrustTheLastHostWithDefaultHostIds(long skewDays) {
     fixture = ClockFixture.createWithDefaultHostIds(1, 0, 1);
+    fixture.createTopic();
     fixture.scheduler.runFor(3000);
     // The leader reads each step before the broker on its host reports it.
     for (int stepCount = 1; stepCount <= 2; stepCount++) {
@@ -220,6 +154,7 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void recoversOnceOneOfTwoClocksIsCorrectedWithDefaultHostIds(long skewDays) {
     fixture = ClockFixture.createWithDefaultHostIds(1, 1);
+    fixture.createTopic();
     fixture.skewsMs[1] = skewDays * DAY_MS;
     assertSafeBoundsFor(10_000, 0);
     fixture.skewsMs[1] = 0;
@@ -227,50 +162,24 @@ final class ClockAgreementTest {
     assertErrorsFor(10_000, 0, 0);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {8, -8})
-  void takesNoReferenceFromOneHostWithDefaultHostIds(long skewDays) {
-    fixture = ClockFixture.createWithDefaultHostIds(1, 0);
-    long skewMs = skewDays * DAY_MS;
-    fixture.skewsMs[0] = skewMs;
-    fixture.scheduler.runFor(10_000);
-    fixture.startBroker(1, 1);
-    fixture.scheduler.runFor(3000);
-
-    assertErrorsFor(900_000, Math.min(skewMs, 0), Math.max(skewMs, 0));
-  }
-
   @Test
   void storesNoEarlyTimeIfASlowControllerStartsWithOneOfThreeBrokers() {
     startControllerAndOneOfThreeBrokers(-8 * DAY_MS, 0);
 
-    assertErrorsFor(10_000, -8 * DAY_MS, 0);
+    assertErrorsFor(10_000, -UNSTORED_MS, 0);
   }
 
   @Test
-  @ExpectedFailure(bug = "control-3")
   void storesNoFutureTimeIfAFastBrokerStartsBeforeTheOthers() {
     startControllerAndOneOfThreeBrokers(0, 8 * DAY_MS);
 
-    assertErrorsFor(10_000, 0, 0);
-  }
-
-  @Test
-  void servesButExpiresNothingIfOneOfSeveralHostsStartsAlone() {
-    fixture = new ClockFixture(1, 0, 1);
-    fixture.skewsMs[0] = 8 * DAY_MS;
-    fixture.fenceBroker(1);
-    fixture.scheduler.runFor(60_000);
-
-    assertTrue(fixture.getBrokerClock(0).isSynchronized());
-    assertEquals(0, fixture.getBrokerClock(0).getAgreedTimeMs());
-    // A broker of the previous release would stamp commits with expiryTimeMs=0.
-    assertEquals(0, sendLegacyReport(0, fixture.scheduler.getWallTimeMs()).timeMs());
+    assertErrorsFor(10_000, -UNSTORED_MS, 0);
   }
 
   @Test
   void followsTheClockOfTheOnlyHost() {
     fixture = new ClockFixture(1, 0);
+    fixture.createTopic();
     fixture.scheduler.runFor(3000);
 
     assertErrorsFor(10_000, 0, 0);
@@ -279,6 +188,7 @@ final class ClockAgreementTest {
   @Test
   void stopsOnlyTheAgreedTimeWithoutALeader() {
     fixture = new ClockFixture(1, 1);
+    fixture.createTopic();
     fixture.scheduler.runFor(0);
     long startTimeMs = fixture.scheduler.getWallTimeMs();
     fixture.endTerm();
@@ -292,6 +202,7 @@ final class ClockAgreementTest {
   @CsvSource({"4000, 0", "9000, 1", "70000, 0", "70000, 1", "70000, 2"})
   void ignoresReportsThatWaitedForAnElection(long outageMs, int nextLeaderId) {
     fixture = new ClockFixture(3, 3, 4, 5);
+    fixture.createTopic();
     fixture.electLeader(1);
     fixture.scheduler.runFor(3000);
     fixture.endTerm();
@@ -303,24 +214,9 @@ final class ClockAgreementTest {
   }
 
   @Test
-  void ignoresDelayedReportsOfThePreviousRelease() {
-    fixture = new ClockFixture(1);
-    IntStream.range(0, 4).forEach(brokerId -> fixture.registerBroker(brokerId, 1 + brokerId));
-    for (int brokerId = 0; brokerId < 4; brokerId++) {
-      assertEquals(
-          0, sendLegacyReport(brokerId, fixture.scheduler.getWallTimeMs() - 70_000).timeMs());
-    }
-    long timeMs = fixture.scheduler.getWallTimeMs();
-
-    List<Long> timesMs =
-        IntStream.range(0, 4).mapToObj(id -> sendLegacyReport(id, timeMs).expiryTimeMs()).toList();
-
-    assertEquals(List.of(0L, timeMs, timeMs, timeMs), timesMs);
-  }
-
-  @Test
   void synchronizesABrokerBeforeItRegistersWhileTheOthersAreUnreachable() {
     fixture = new ClockFixture(1, 1, 2, 3);
+    fixture.createTopic();
     fixture.scheduler.runFor(3000);
     IntStream.range(0, 3).forEach(fixture::stopNode);
     fixture.scheduler.runFor(12_000);
@@ -336,45 +232,214 @@ final class ClockAgreementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "election", "broker restart", "restart of all controllers"})
-  void followsAForwardStepOfAllClocksOnlyAfterMinutes(String event) {
+  @ValueSource(
+      strings = {
+        "none",
+        "election",
+        "broker restart",
+        "controller restart",
+        "full restart",
+        "monotonic step"
+      })
+  void expiresNothingEarlyAfterALastingStepOfAllClocks(String event) {
     fixture = new ClockFixture(3, 3, 4, 5);
-    fixture.scheduler.runFor(3000);
-    Arrays.fill(fixture.skewsMs, DAY_MS);
+    fixture.createTopic();
+    Arrays.fill(fixture.skewsMs, 365 * DAY_MS);
     fixture.scheduler.runFor(6000);
     switch (event) {
       case "election" -> fixture.electLeader(1);
       case "broker restart" -> fixture.startBroker(0, 3);
-      case "restart of all controllers" -> {
+      case "controller restart" -> {
         IntStream.range(0, 3).forEach(fixture::startController);
         fixture.electLeader(1);
       }
+      case "full restart" -> fixture.restartNodesAfter(0);
+      case "monotonic step" -> Arrays.fill(fixture.uptimeOffsetsMs, 365 * DAY_MS);
       default -> {}
     }
-    assertSafeBoundsFor(5000, 0);
-    assertErrorsFor(285_000, 0, DAY_MS);
-    fixture.scheduler.runFor(320_000);
-    assertErrorsFor(3000, DAY_MS, DAY_MS);
+
+    fixture.scheduler.runFor(900_000);
+
+    assertErrorsAbout(0, 365 * DAY_MS);
+    assertTrue(listProblems().getFirst().contains("tidelog confirm-time"));
+    assertEquals(CommandResult.Status.INVALID, confirmTime().status());
+    Arrays.fill(fixture.skewsMs, 0);
+    fixture.scheduler.runFor(200_000);
+    assertErrorsFor(3000, 0, 0);
+    assertEquals(List.of(), listProblems());
   }
 
   @Test
-  @ExpectedFailure(bug = "J40")
-  void expiresNothingEarlyAfterALastingStepOfAllClocks() {
+  void gainsATenthOfMonotonicTimeTowardsAStepOfUnderAnHour() {
     fixture = new ClockFixture(3, 3, 4, 5);
-    fixture.scheduler.runFor(3000);
-    Arrays.fill(fixture.skewsMs, DAY_MS);
+    fixture.createTopic();
+    Arrays.fill(fixture.skewsMs, 3_000_000);
 
-    assertSafeBoundsFor(900_000, 0);
+    for (int term = 0; term < 10; term++) {
+      fixture.scheduler.runFor(100_000);
+      fixture.electLeader(term % 3);
+    }
+
+    long gainMs = fixture.getBrokerClock(0).getAgreedTimeMs() - fixture.scheduler.getWallTimeMs();
+    assertTrue(gainMs > 90_000 && gainMs <= 100_000, "gainMs=" + gainMs);
   }
 
   @Test
-  @ExpectedFailure(bug = "coordinators-3")
-  void storesNoEarlyTimeIfASlowHostStartsAlone() {
-    fixture = new ClockFixture(1, 0, 1);
-    fixture.skewsMs[0] = -DAY_MS;
-    fixture.fenceBroker(1);
+  void gainsNothingWhileOneClockIsRight() {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 0, 0, 0, 1);
+    fixture.createTopic();
+    fixture.skewsMs[0] = 1_800_000;
 
-    assertSafeBoundsFor(10_000, 0);
+    assertSafeBoundsFor(100_000, 0);
+    fixture.fenceBroker(3);
+    assertSafeBoundsFor(100_000, 0);
+  }
+
+  @Test
+  void catchesUpAfterAShortStop() {
+    fixture = new ClockFixture(3, 3, 4);
+    fixture.createTopic();
+
+    fixture.restartNodesAfter(60_000);
+    fixture.scheduler.runFor(300);
+
+    assertErrorsAbout(-60_000, 0);
+    assertEquals(List.of(), listProblems());
+    assertSafeBoundsFor(630_000, 0);
+    assertErrorsFor(3000, 0, 0);
+  }
+
+  @Test
+  void servesAtOnceAfterAWeekendAndExpiresLateUntilTheStepIsConfirmed() {
+    fixture = new ClockFixture(3, 3, 4);
+    fixture.createTopic();
+
+    fixture.restartNodesAfter(2 * DAY_MS);
+    fixture.scheduler.runFor(300);
+
+    assertErrorsFor(100_000, -2 * DAY_MS - UNSTORED_MS, 0);
+    assertTrue(listProblems().getFirst().contains("2880 minutes behind"));
+    assertEquals(2 * DAY_MS + UNSTORED_MS, confirmTime().value());
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(300);
+    assertErrorsFor(3000, 0, 0);
+    assertEquals(List.of(), listProblems());
+  }
+
+  @Test
+  void countsTheTimeInWhichOnlyBrokersRan() {
+    fixture = new ClockFixture(1, 1, 2);
+    fixture.createTopic();
+    fixture.endTerm();
+    fixture.stopController(0);
+    fixture.scheduler.runFor(7_200_000);
+
+    fixture.startController(0);
+    fixture.electLeader(0);
+    fixture.scheduler.runFor(3000);
+
+    assertErrorsFor(3000, 0, 0);
+  }
+
+  @Test
+  void continuesFromTheTimeOfARestoredBackup() throws IOException {
+    fixture = new ClockFixture(1, 1, 2);
+    fixture.createTopic();
+    byte[] backup = fixture.state.encodeSnapshot();
+    fixture.scheduler.runFor(7_200_000);
+
+    fixture.state.loadBackup(new ByteArrayInputStream(backup));
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(3000);
+
+    assertErrorsAbout(-7_200_000, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, -8})
+  void keepsSafeTimesIfAHostWithAWrongClockStartsAlone(long skewDays) {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 0);
+    fixture.createTopic();
+    fixture.skewsMs[0] = skewDays * DAY_MS;
+
+    fixture.restartNodesAfter(0);
+
+    assertSafeBoundsFor(900_000, UNSTORED_MS);
+    assertTrue(fixture.getBrokerClock(0).isSynchronized());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, 8, 0", "2, 2, 8, 0", "3, 0, -8, 0", "3, 2, -8, 0", "2, 2, -8, -8"})
+  void stampsByMostClocksIfOneIsWrongFromTheStart(
+      int brokerCount, int wrongIndex, long skewDays, long expiryErrorDays) {
+    fixture =
+        ClockFixture.createWithDefaultHostIds(1, IntStream.rangeClosed(1, brokerCount).toArray());
+    fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
+    fixture.createTopic();
+
+    assertErrorsFor(15_000, expiryErrorDays * DAY_MS, 0);
+    assertEquals(1, listProblems().size());
+  }
+
+  @Test
+  void expiresNothingEarlyOnceARightHostJoinsTheFastOneThatCreatedTheCluster() {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 0);
+    fixture.skewsMs[0] = 8 * DAY_MS;
+    fixture.createTopic();
+    fixture.startBroker(1, 1);
+    fixture.scheduler.runFor(3000);
+    assertErrorsFor(100_000, 0, 8 * DAY_MS);
+
+    fixture.skewsMs[0] = 0;
+    fixture.scheduler.runFor(3000);
+    assertEquals(-8 * DAY_MS, confirmTime().value());
+    fixture.scheduler.runFor(3000);
+    assertErrorsFor(10_000, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1})
+  void boundsTheTimeByTwoClocksThatHaveNeverAgreed(long skewDays) {
+    fixture = new ClockFixture(1, 1);
+    long skewMs = skewDays * DAY_MS;
+    fixture.skewsMs[1] = skewMs;
+    fixture.createTopic();
+
+    assertErrorsFor(10_000, Math.min(skewMs, 0), Math.max(skewMs, 0));
+    assertFalse(listProblems().isEmpty());
+  }
+
+  @Test
+  void passesTheTimeThroughTheNodesUntilItsFeatureLevelIsActive() {
+    fixture = new ClockFixture(3, 3, 4);
+    fixture.createTopicAtLevel(1);
+    Arrays.fill(fixture.skewsMs, 365 * DAY_MS);
+    fixture.scheduler.runFor(900_000);
+
+    IntStream.range(0, 3).forEach(fixture::startController);
+    fixture.electLeader(1);
+    assertSafeBoundsFor(5000, 0);
+
+    assertErrorsFor(10_000, 0, 365 * DAY_MS);
+    assertNull(fixture.state.findStoredTime());
+    fixture.state.assignFeatureLevel(FeatureLevel.STORED_TIME);
+    fixture.scheduler.runFor(1000);
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(3000);
+    assertErrorsAbout(0, 365 * DAY_MS);
+  }
+
+  private CommandResult confirmTime() {
+    return fixture.getLeader().confirmTime(fixture.scheduler.getWallTimeMs()).join();
+  }
+
+  /** Allows for the age of the stored time. */
+  private void assertErrorsAbout(long lowerErrorMs, long upperErrorMs) {
+    long timeMs = fixture.scheduler.getWallTimeMs();
+    for (ClusterClock clock : fixture.getClocks()) {
+      assertEquals((double) lowerErrorMs, (double) (clock.getAgreedTimeMs() - timeMs), 10_000);
+      assertEquals((double) upperErrorMs, (double) (clock.getTimeMs() - timeMs), 10_000);
+    }
   }
 
   static IntStream listSeeds() {
@@ -394,18 +459,6 @@ final class ClockAgreementTest {
     assertSafeBoundsUnderFaults(seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1));
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void containsTheTrueTimeThroughFaultsWithBootIds(int seed) {
-    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithBootIds, List.of(1));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void containsTheTrueTimeThroughFaultsWithMountedBootIds(int seed) {
-    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithMountedBootIds, List.of(0, 1));
-  }
-
   private void assertSafeBoundsUnderFaults(
       int seed,
       BiFunction<Integer, int[], ClockFixture> fixtureFactory,
@@ -416,6 +469,7 @@ final class ClockAgreementTest {
     int[] hostIndexes =
         IntStream.range(firstHostIndex, firstHostIndex + random.nextInt(2, 4)).toArray();
     fixture = fixtureFactory.apply(controllerCount, hostIndexes);
+    fixture.createTopic();
     int wrongIndex = random.nextInt(firstHostIndex + hostIndexes.length);
     fixture.skewsMs[wrongIndex] = random.nextInt(-1, 2) * DAY_MS;
     assertSafeBoundsFor(5000, 0);
@@ -444,19 +498,13 @@ final class ClockAgreementTest {
 
   private void startControllerAndOneOfThreeBrokers(long controllerSkewMs, long brokerSkewMs) {
     fixture = new ClockFixture(1, 1, 2, 3);
+    fixture.createTopic();
     fixture.skewsMs[0] = controllerSkewMs;
     fixture.skewsMs[1] = brokerSkewMs;
     fixture.fenceBroker(1);
     fixture.fenceBroker(2);
+    fixture.restartNodesAfter(0);
     fixture.scheduler.runFor(6000);
-  }
-
-  private ClockQuery.AgreedTime sendLegacyReport(int brokerId, long wallTimeMs) {
-    return fixture
-        .getLeader()
-        .answerQuery(
-            new ClockQuery.ExchangeTime(
-                brokerId, wallTimeMs, wallTimeMs, "", null, null, "", 0, List.of(), null));
   }
 
   /** Runs for {@code durationMs}, and checks each bound's difference from the true time. */

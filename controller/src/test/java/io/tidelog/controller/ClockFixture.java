@@ -1,10 +1,14 @@
 package io.tidelog.controller;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
-import io.tidelog.common.BootId;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.controller.client.SynchronizedClock;
+import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -12,6 +16,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.SupervisorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +25,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -37,48 +41,66 @@ final class ClockFixture {
   /** Called for each request and each response, except on the leader's own host. */
   LongSupplier messageDelayMs = () -> 0;
 
-  private final ClusterState state = new ClusterState();
+  final ClusterState state = new ClusterState();
   private final Map<Integer, Node> nodesByReporterId = new TreeMap<>();
   private final List<Runnable> waitingRequests = new ArrayList<>();
   private final boolean usesDefaultHostIds;
-  private final IntFunction<String> bootIdByHostIndex;
   private final int controllerCount;
   private ClockAgreement leader;
   private int leaderId;
-  private long version;
 
   /** Starts the controllers, of which the first leads, and broker N on the Nth given host. */
   ClockFixture(int controllerCount, int... brokerHostIndexes) {
-    this(false, _ -> BootId.UNKNOWN, controllerCount, brokerHostIndexes);
+    this(false, controllerCount, brokerHostIndexes);
   }
 
   /** Like the constructor, but no node's host.id identifies its host. */
   static ClockFixture createWithDefaultHostIds(int controllerCount, int... brokerHostIndexes) {
-    return new ClockFixture(true, _ -> BootId.UNKNOWN, controllerCount, brokerHostIndexes);
+    return new ClockFixture(true, controllerCount, brokerHostIndexes);
   }
 
-  /** Like {@link #createWithDefaultHostIds}, but each host has its own boot id. */
-  static ClockFixture createWithBootIds(int controllerCount, int... brokerHostIndexes) {
-    return new ClockFixture(true, index -> "boot-" + index, controllerCount, brokerHostIndexes);
-  }
+  private ClockFixture(boolean usesDefaultHostIds, int controllerCount, int[] brokerHostIndexes) {
 
-  /** Like {@link #createWithDefaultHostIds}, but in containers. The hosts booted 70 s apart. */
-  static ClockFixture createWithMountedBootIds(int controllerCount, int... brokerHostIndexes) {
-    return new ClockFixture(true, _ -> BootId.MOUNTED, controllerCount, brokerHostIndexes);
-  }
-
-  private ClockFixture(
-      boolean usesDefaultHostIds,
-      IntFunction<String> bootIdByHostIndex,
-      int controllerCount,
-      int[] brokerHostIndexes) {
     this.usesDefaultHostIds = usesDefaultHostIds;
-    this.bootIdByHostIndex = bootIdByHostIndex;
     this.controllerCount = controllerCount;
     IntStream.range(0, controllerCount).forEach(this::startController);
     for (int brokerId = 0; brokerId < brokerHostIndexes.length; brokerId++) {
       startBroker(brokerId, brokerHostIndexes[brokerId]);
     }
+    electLeader(0);
+  }
+
+  /** Lets the nodes report, and creates the first topic, from which on the time is stored. */
+  void createTopic() {
+    createTopicAtLevel(FeatureLevel.STORED_TIME);
+  }
+
+  void createTopicAtLevel(int featureLevel) {
+    String hostId = state.getFleet().findBroker(0).hostId();
+    long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume(hostId, 1 << 24, false));
+    applyCommand(new SupervisorCommand.RecordVolumeId(volumeNumber, "volume"));
+    applyCommand(
+        new SupervisorCommand.UpdateAttachment(
+            volumeNumber, hostId, Volume.Attachment.ATTACHING, Volume.Attachment.ATTACHED));
+    long walEpoch =
+        applyCommand(new SupervisorCommand.AssignWal(0, getBrokerEpoch(0), volumeNumber));
+    applyCommand(new BrokerCommand.OpenWal(walEpoch));
+    state.assignFeatureLevel(featureLevel);
+    scheduler.runFor(3000);
+    applyCommand(
+        new TopicCommand.CreateTopics(
+            List.of(new TopicCommand.NewTopic(new UUID(7, 7), "events", 1, Map.of(), List.of()))));
+    assertTrue(state.hasUserTopic());
+    scheduler.runFor(3000);
+  }
+
+  /** Ends every process, and after {@code durationMs} starts them again, led by controller 0. */
+  void restartNodesAfter(long durationMs) {
+    Map<Integer, Node> nodes = new TreeMap<>(nodesByReporterId);
+    endTerm();
+    nodes.keySet().forEach(this::stopNode);
+    scheduler.runFor(durationMs);
+    nodes.forEach((reporterId, node) -> startNode(reporterId, node.hostIndex));
     electLeader(0);
   }
 
@@ -96,19 +118,25 @@ final class ClockFixture {
 
   /** The new leader first receives the requests that have waited for one. */
   void electLeader(int nodeId) {
+    endTerm();
     leaderId = nodeId;
     leader =
         new ClockAgreement(
             new Node(nodeId),
             getHostId(ClockQuery.getControllerReporterId(nodeId), nodeId),
-            getBootId(nodeId),
             IntStream.range(0, controllerCount).filter(id -> id != nodeId).boxed().toList(),
-            () -> state.getFleet().getBrokers());
+            state,
+            command ->
+                CompletableFuture.completedFuture(
+                    state.applyCommand(state.getVersion() + 1, command)));
     waitingRequests.forEach(scheduler::execute);
     waitingRequests.clear();
   }
 
   void endTerm() {
+    if (leader != null) {
+      leader.close();
+    }
     leader = null;
   }
 
@@ -130,7 +158,7 @@ final class ClockFixture {
     applyCommand(
         new BrokerCommand.RegisterBroker(
             brokerId,
-            new UUID(version, brokerId),
+            new UUID(state.getVersion(), brokerId),
             getHostId(brokerId, hostIndex),
             address,
             address));
@@ -150,8 +178,7 @@ final class ClockFixture {
     stopNode(reporterId);
     var node = new Node(hostIndex);
     node.clock =
-        SynchronizedClock.startClock(
-            reporterId, getHostId(reporterId, hostIndex), getBootId(hostIndex), node, node);
+        SynchronizedClock.startClock(reporterId, getHostId(reporterId, hostIndex), node, node);
     nodesByReporterId.put(reporterId, node);
   }
 
@@ -169,16 +196,13 @@ final class ClockFixture {
     return reporterId < 0 ? "controller-" + (-1 - reporterId) : "broker-" + reporterId;
   }
 
-  private String getBootId(int hostIndex) {
-    return bootIdByHostIndex.apply(hostIndex);
-  }
-
   private long getBrokerEpoch(int brokerId) {
     return state.getFleet().findBroker(brokerId).brokerEpoch();
   }
 
-  private void applyCommand(Command command) {
-    var _ = state.applyCommand(++version, command);
+  @CanIgnoreReturnValue
+  private long applyCommand(Command command) {
+    return state.applyCommand(state.getVersion() + 1, command).value();
   }
 
   private final class Node implements Scheduler, ControllerClient {
@@ -229,7 +253,7 @@ final class ClockFixture {
 
     @Override
     public Timer scheduleNs(long delayNs, Runnable task) {
-      return scheduler.scheduleNs(delayNs, task);
+      return stopped ? () -> {} : scheduler.scheduleNs(delayNs, task);
     }
 
     @Override

@@ -4,11 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
-import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
@@ -59,6 +57,7 @@ final class JobTimeCheckTest {
   @Test
   void expiresNoHorizonWhileARunningBrokerIsSilent() {
     var cluster = new ClockFixture(3, 3, 4);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
     assertEquals(0, getOutageMs(cluster));
 
@@ -69,13 +68,14 @@ final class JobTimeCheckTest {
     cluster.fenceBroker(1);
     cluster.scheduler.runFor(15_000);
     assertOutageAbout(65_000, cluster);
-    cluster.scheduler.runFor(6000);
+    cluster.scheduler.runFor(7000);
     assertEquals(0, getOutageMs(cluster));
   }
 
   @Test
   void learnsOfAnOutageBeforeItsTermFromTheBrokers() {
     var cluster = new ClockFixture(3, 3, 4);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
     cluster.endTerm();
     cluster.scheduler.runFor(65_000);
@@ -92,6 +92,7 @@ final class JobTimeCheckTest {
   @Test
   void learnsOfAnOutageThatAShorterOneFollowed() {
     var cluster = new ClockFixture(3, 3, 4);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
     for (long durationMs : new long[] {65_000, 7000}) {
       cluster.endTerm();
@@ -110,6 +111,7 @@ final class JobTimeCheckTest {
   @Test
   void countsAnOutageThatManyShorterOnesFollowed() {
     var cluster = new ClockFixture(3, 3);
+    cluster.createTopic();
     cluster.scheduler.runFor(7_200_000);
     for (int index = 0; index <= 100; index++) {
       cluster.endTerm();
@@ -118,20 +120,17 @@ final class JobTimeCheckTest {
       cluster.scheduler.runFor(20_000);
     }
 
-    long leaderOutageMs = cluster.getLeader().computeOutageDurationMs(3_600_000, 0);
-    long brokerOutageMs = cluster.getBrokerClock(0).getOutageDurationMs(3_600_000);
-    assertTrue(
-        Math.min(leaderOutageMs, brokerOutageMs) >= 7_900_000,
-        "leaderOutageMs=" + leaderOutageMs + ", brokerOutageMs=" + brokerOutageMs);
+    long outageMs = cluster.getLeader().computeOutageDurationMs(3_600_000, 0);
+    assertTrue(outageMs >= 7_900_000, "outageMs=" + outageMs);
   }
 
   /** A merged period that kept growing would stop the removal of tombstones. */
   @Test
   void countsLessThanTwoWindowsAfterYearsOfDailyOutages() {
     long dayMs = 86_400_000;
-    var outages = new BrokerOutages();
+    var outages = new BrokerOutages(List.of(), 0);
     for (long timeMs = dayMs; timeMs <= 3650 * dayMs; timeMs += dayMs) {
-      outages.addOutages(timeMs, List.of(new ClockQuery.Outage(10_000, 0)));
+      outages = new BrokerOutages(outages.listOutages(), timeMs - 5000);
       outages.addObservation(timeMs, true);
 
       assertEquals(10_000, outages.computeDurationMs(timeMs, dayMs - 1, 0));
@@ -143,6 +142,7 @@ final class JobTimeCheckTest {
   @Test
   void learnsOfTheOutageOfABrokerThatEndedBeforeItsTerm() {
     var cluster = new ClockFixture(3, 3, 4);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
     cluster.stopNode(1);
     cluster.scheduler.runFor(65_000);
@@ -159,6 +159,7 @@ final class JobTimeCheckTest {
   @Test
   void countsTheTimeWithoutALeaderAfterEveryBrokerHasRestarted() {
     var cluster = new ClockFixture(3, 3);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
     cluster.endTerm();
     cluster.scheduler.runFor(65_000);
@@ -173,6 +174,7 @@ final class JobTimeCheckTest {
   @Test
   void keepsAnOutageThroughARollingRestartWithDelayedMessages() {
     var cluster = new ClockFixture(3, 3, 4);
+    cluster.createTopic();
     cluster.messageDelayMs = () -> 50;
     cluster.scheduler.runFor(1_000_000);
     cluster.stopNode(1);
@@ -192,58 +194,40 @@ final class JobTimeCheckTest {
   }
 
   @Test
-  void ignoresTheAgeOfAnOlderHistory() {
-    var cluster = new ClockFixture(3, 3);
+  void expiresNoHorizonOfAnOutageAfterEveryNodeHasRestarted() {
+    var cluster = new ClockFixture(1, 1);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
-    cluster.electLeader(1);
-    cluster.scheduler.runFor(60_000);
-    cluster.electLeader(2);
+    long outageStartTimeMs = cluster.scheduler.getWallTimeMs();
+    cluster.endTerm();
+    cluster.scheduler.runFor(7_200_000);
+    cluster.restartNodesAfter(0);
     cluster.scheduler.runFor(5000);
-    ClockAgreement leader = cluster.getLeader();
+    assertTrue(
+        cluster.getLeader().readTime().expiryTimeMs() - getOutageMs(cluster) <= outageStartTimeMs);
 
-    leader.answerQuery(
-        new ClockQuery.ExchangeTime(
-            ClockQuery.getControllerReporterId(0),
-            cluster.scheduler.getWallTimeMs(),
-            0,
-            "h0",
-            leader.readTime().leaderTime(),
-            null,
-            "",
-            0,
-            List.of(),
-            new ClockQuery.OutageHistory(List.of(), 100_000)));
+    assertEquals(
+        CommandResult.Status.OK,
+        cluster.getLeader().confirmTime(cluster.scheduler.getWallTimeMs()).join().status());
 
-    assertOutageAbout(0, cluster);
-  }
-
-  @Test
-  void assumesAnOutageOfAnHourAfterEveryNodeHasRestarted() {
-    ClockFixture cluster = restartNodesAfterOutage(65_000);
-
-    assertOutageAbout(3_600_000, cluster);
+    assertTrue(getOutageMs(cluster) >= 7_200_000);
     cluster.scheduler.runFor(20_000);
     assertEquals(0, getOutageMs(cluster));
   }
 
   @Test
-  @ExpectedFailure(bug = "witness-4")
-  void learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted() {
-    long outageMs = getOutageMs(restartNodesAfterOutage(7_200_000));
-
-    assertTrue(outageMs >= 7_200_000, "outageMs=" + outageMs + " is below 7200000 ms");
-  }
-
-  private static ClockFixture restartNodesAfterOutage(long outageMs) {
-    var cluster = new ClockFixture(1, 1);
+  void keepsAnObservedOutageOfTwoHoursAfterEveryNodeHasRestarted() {
+    var cluster = new ClockFixture(1, 1, 2);
+    cluster.createTopic();
     cluster.scheduler.runFor(60_000);
-    cluster.endTerm();
-    cluster.scheduler.runFor(outageMs);
-    cluster.startBroker(0, 1);
-    cluster.startController(0);
-    cluster.electLeader(0);
+    cluster.stopNode(1);
+    cluster.scheduler.runFor(7_200_000);
+    cluster.fenceBroker(1);
+
+    cluster.restartNodesAfter(0);
     cluster.scheduler.runFor(5000);
-    return cluster;
+
+    assertOutageAbout(7_200_000, cluster);
   }
 
   private static void assertOutageAbout(long expectedMs, ClockFixture cluster) {

@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DelayedKeyCompactionTest {
   private static final long DELETE_RETENTION_MS = 30_000;
 
+  /** Delays every horizon: an unobserved outage of 5 s, and the age of an idle index. */
+  private static final long ASSUMED_OUTAGE_MS = 35_000;
+
   private final long[] lastReadTimesMs = new long[3];
   private Scenario scenario;
   private SimulatedCluster cluster;
@@ -98,7 +101,7 @@ class DelayedKeyCompactionTest {
   }
 
   private void verifyTombstoneRetention() {
-    for (int step = 0; step < 1000; step++) {
+    for (int step = 0; step < 1000 + ASSUMED_OUTAGE_MS / 100; step++) {
       for (long offset : readOffsets()) {
         lastReadTimesMs[(int) offset] = cluster.getScheduler().getWallTimeMs();
       }

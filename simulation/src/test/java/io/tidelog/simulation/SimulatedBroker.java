@@ -6,7 +6,6 @@ import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Address;
-import io.tidelog.common.BootId;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
@@ -85,8 +84,7 @@ final class SimulatedBroker {
             this::measureLoad,
             this::applyUpdate);
     failures = new FailureInjector(process, cluster.getTrace());
-    ClusterClock clock =
-        SynchronizedClock.startClock(brokerId, hostId, BootId.UNKNOWN, process, controller);
+    ClusterClock clock = SynchronizedClock.startClock(brokerId, hostId, process, controller);
     Executor worker = this::runWorkerTask;
     ObjectStore store = process.bindService(ObjectStore.class, cluster.getObjects());
     ObjectHistory history =

@@ -4,7 +4,6 @@ import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
-import io.tidelog.common.BootId;
 import io.tidelog.controller.CommandAdmission;
 import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.Leadership;
@@ -130,9 +129,9 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
         new Leadership(
             process,
             SimulatedController.NODE_NAME,
-            BootId.UNKNOWN,
             List.of(),
             state,
+            this::submitCommand,
             supervisor,
             backups);
   }

@@ -79,7 +79,12 @@ final class ScratchController implements SessionClient {
   @Override
   public synchronized <R> CompletableFuture<R> runQuery(Query<R> query) {
     if (query instanceof ClockQuery.ExchangeTime exchange) {
-      var time = new ClockQuery.AgreedTime(exchange.wallTimeMs(), exchange.wallTimeMs());
+      var time =
+          new ClockQuery.AgreedTime(
+              exchange.wallTimeMs(),
+              exchange.wallTimeMs(),
+              new ClockQuery.LeaderTime(0, 0),
+              new ClockQuery.TimeBounds(exchange.wallTimeMs(), exchange.wallTimeMs()));
       return completedFuture(query.getResultType().cast(time));
     }
     return query instanceof HistoryQuery.FindJob

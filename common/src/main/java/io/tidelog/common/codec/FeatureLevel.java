@@ -46,6 +46,9 @@ public final class FeatureLevel {
   /** Backups have encrypted credentials, and the bucket has the index of the last decision. */
   public static final int PROTECTED_BACKUPS = 2;
 
+  /** The controllers' log has the time that expires data. */
+  public static final int STORED_TIME = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

@@ -29,16 +29,11 @@ final class KeyCompactionJob {
 
   KeyCompactionJob(JobContext context, MaintenanceJob.KeyCompaction job, ClusterClock clock) {
     long upperTimeMs = clock.getTimeMs();
-    // A leader of the previous release sends no outageMs.
-    long outageMs =
-        Math.max(
-            job.outageMs(),
-            clock.getOutageDurationMs(job.partition().policy().deleteRetentionMs()));
     deadlineMs = upperTimeMs + job.timeoutMs();
     times =
         new PassTimes(
             context.timeMs(),
-            Math.max(0, context.timeMs() - outageMs),
+            Math.max(0, context.timeMs() - job.outageMs()),
             upperTimeMs,
             deadlineMs + PassTimes.INDEX_TIME_TO_LIVE_MS);
     this.context = context;

@@ -31,48 +31,20 @@ public sealed interface ClockQuery<R> extends Query<R> {
     public TimeBounds addElapsedTime(long elapsedMs) {
       return new TimeBounds(lowerMs + elapsedMs, upperMs + elapsedMs);
     }
-
-    /** Returns the narrowest bounds that contain both. */
-    public TimeBounds mergeBounds(TimeBounds other) {
-      return new TimeBounds(Math.min(lowerMs, other.lowerMs), Math.max(upperMs, other.upperMs));
-    }
   }
 
   /** A reading of the leader's monotonic clock. {@code termStartTimeNs} identifies its term. */
   record LeaderTime(long termStartTimeNs, long termAgeMs) {}
 
-  /** A period in which a node had no lower bound, and the time since its end. */
-  record Outage(long durationMs, long ageMs) {}
-
   /**
-   * The brokers' outages that a leader knows. The nodes pass them on to its successor.
-   *
-   * @param ageMs an outage that started within this time may be missing
-   */
-  record OutageHistory(List<Outage> outages, long ageMs) {
-    public OutageHistory addElapsedTime(long elapsedMs) {
-      return new OutageHistory(
-          outages.stream()
-              .map(outage -> new Outage(outage.durationMs(), outage.ageMs() + elapsedMs))
-              .toList(),
-          ageMs + elapsedMs);
-    }
-  }
-
-  /**
-   * Reports a node's wall time, and returns the cluster's. A broker of an earlier release sends
-   * only the first three components.
+   * Reports a node's wall time, and returns the cluster's. Release 0.3.0 sends five more
+   * components, whose field numbers are reserved.
    *
    * @param reporterId a broker's node.id, or {@link #getControllerReporterId}
-   * @param steadyTimeMs the upper bound without its recent forward steps, or 0 until the process
-   *     has received an {@code expiryTimeMs}
+   * @param steadyTimeMs that of the latest answer, advanced by the time for which it has run since;
+   *     or 0
    * @param leaderTime that of the previous answer, advanced by the monotonic clock. It limits the
    *     age of this report
-   * @param reference the last confirmed bounds, advanced by the monotonic clock
-   * @param bootId that of the node's kernel, or one of the constants of BootId
-   * @param bootTimeMs {@code wallTimeMs} less the monotonic clock
-   * @param outages the present and the latest ones, which this leader may not have observed
-   * @param outageHistory the latest one received, unless it is of the term of {@code leaderTime}
    */
   @Tag(301)
   record ExchangeTime(
@@ -80,12 +52,7 @@ public sealed interface ClockQuery<R> extends Query<R> {
       long wallTimeMs,
       long steadyTimeMs,
       String hostId,
-      @Nullable LeaderTime leaderTime,
-      @Nullable TimeBounds reference,
-      String bootId,
-      long bootTimeMs,
-      List<Outage> outages,
-      @Nullable OutageHistory outageHistory)
+      @Nullable LeaderTime leaderTime)
       implements ClockQuery<AgreedTime> {
     @Override
     public Class<AgreedTime> getResultType() {
@@ -94,29 +61,18 @@ public sealed interface ClockQuery<R> extends Query<R> {
   }
 
   /**
-   * A leader of an earlier release sends only the first two components.
+   * Release 0.3.0 sends two more components, whose field numbers are reserved.
    *
-   * @param timeMs the upper bound, or 0 if {@code expiryTimeMs} is 0
-   * @param expiryTimeMs the lower bound, less a forward step that no steady clock confirms. It is 0
-   *     while nothing may expire
-   * @param bounds null while too few nodes have reported to this leader
-   * @param confirmed whether {@code bounds} follow from two or more wall clocks alone
-   * @param outageHistory includes the request's. It is null if the request's delay has no known
-   *     limit
+   * @param steadyTimeMs the time that the leader stores, or 0 if {@code expiryTimeMs} is 0
+   * @param expiryTimeMs the time by which data expires, or 0 while nothing may expire. It is below
+   *     {@code steadyTimeMs} only while clocks are
+   * @param bounds those of the wall time, of which the upper one is for timestamps. Null if the
+   *     report was ignored, or while too few nodes have reported to this leader
    */
   record AgreedTime(
-      long timeMs,
-      long expiryTimeMs,
-      @Nullable LeaderTime leaderTime,
-      @Nullable TimeBounds bounds,
-      boolean confirmed,
-      @Nullable OutageHistory outageHistory) {
-    public AgreedTime(long timeMs, long expiryTimeMs) {
-      this(timeMs, expiryTimeMs, null, null, false, null);
-    }
-  }
+      long steadyTimeMs, long expiryTimeMs, LeaderTime leaderTime, @Nullable TimeBounds bounds) {}
 
-  /** Describes each clock that disagrees with the cluster's time. */
+  /** Describes a lag of the expiry time, and each clock that disagrees with the cluster's time. */
   @Tag(302)
   record ListClockProblems() implements ClockQuery<ClockProblems> {
     @Override

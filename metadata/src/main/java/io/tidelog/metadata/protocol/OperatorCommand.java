@@ -64,4 +64,13 @@ public sealed interface OperatorCommand extends Command {
   @Tag(355)
   @Since(FeatureLevel.REPLICATED_WAL)
   record DeclareVolumesLost(Set<String> volumeIds) implements OperatorCommand {}
+
+  /**
+   * Steps the expiry time to {@code timeMs}, or to the nodes' wall time if that is earlier. Refused
+   * if these are over an hour apart. The result's value is the step in milliseconds. The leader
+   * appends a {@link SupervisorCommand.StoreTime} instead of this command.
+   */
+  @Tag(385)
+  @Since(FeatureLevel.STORED_TIME)
+  record ConfirmTime(long timeMs) implements OperatorCommand {}
 }

@@ -5,6 +5,7 @@ import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.Degradation;
+import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Volume;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,11 @@ public sealed interface SupervisorCommand extends Command {
   /** Replaces the recorded sizes of coordinator state, and the brokers' capacities for it. */
   @Tag(440)
   record RecordCoordinatorState(CoordinatorState state) implements SupervisorCommand {}
+
+  /** Replaces the time from which the next leader continues. */
+  @Tag(485)
+  @Since(FeatureLevel.STORED_TIME)
+  record StoreTime(StoredTime time) implements SupervisorCommand {}
 
   /** A change of a partition's owner. */
   record Move(long partitionId, long sourceWalEpoch, long targetWalEpoch) {}

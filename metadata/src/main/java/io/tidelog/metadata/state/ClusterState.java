@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Homes;
+import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClockQuery;
@@ -91,6 +92,19 @@ public final class ClusterState {
   /** Returns the partitions of the internal topics by their owner. */
   public Map<Long, List<Long>> groupInternalIdsByWalEpoch() {
     return tables.groupInternalIdsByWalEpoch();
+  }
+
+  public boolean hasUserTopic() {
+    return tables.topics.getTopics().stream().anyMatch(topic -> !topic.isInternal());
+  }
+
+  public @Nullable StoredTime findStoredTime() {
+    return tables.storedTime;
+  }
+
+  /** Returns the expiry time of the latest index update or orphan scan, or 0. */
+  public long getLatestJobTimeMs() {
+    return tables.history.getLatestJobTimeMs();
   }
 
   public boolean isInternalPartition(long partitionId) {
@@ -275,6 +289,7 @@ public final class ClusterState {
           new WalTransitions(tables).assignFollowers(assign.brokerEpochByWalEpoch());
       case SupervisorCommand.RecordCoordinatorState record ->
           tables.partitions.setCoordinatorState(record.state());
+      case SupervisorCommand.StoreTime(StoredTime time) -> tables.storedTime = time;
       case SupervisorCommand.RemoveWal(long walEpoch) ->
           new WalTransitions(tables).removeWal(walEpoch);
     }
@@ -287,6 +302,9 @@ public final class ClusterState {
         new BrokerTransitions(tables).drainBrokers(brokerIds);
         tables.drains.recordDrains(brokerIds, getVersion());
       }
+      case OperatorCommand.ConfirmTime _ ->
+          throw new CommandRefusedException(
+              CommandResult.Status.INVALID, "Only a controller leader handles " + command);
       case OperatorCommand.CancelDrains(List<Integer> brokerIds, _) -> {
         new BrokerTransitions(tables).cancelDrains(brokerIds);
         tables.drains.recordCancellations(brokerIds);

@@ -7,6 +7,7 @@ import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.CoordinatorState;
+import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -15,6 +16,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot format: the format version, a length-prefixed header, one length-prefixed record of
@@ -30,7 +32,8 @@ final class Snapshots {
       Map<Long, Integer> pinnedBrokerIds,
       CoordinatorState coordinatorState,
       Map<Integer, Long> drainVersionsByBrokerId,
-      List<Acl> acls) {}
+      List<Acl> acls,
+      @Nullable StoredTime storedTime) {}
 
   @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
@@ -56,7 +59,8 @@ final class Snapshots {
                 tables.partitions.getPinnedBrokerIds(),
                 tables.partitions.getCoordinatorState(),
                 tables.drains.createSnapshot(),
-                tables.acls.getAcls().listAll())));
+                tables.acls.getAcls().listAll(),
+                tables.storedTime)));
     for (Topic topic : tables.topics.getTopics()) {
       writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
     }
@@ -82,6 +86,7 @@ final class Snapshots {
     tables.acls.loadAcls(header.acls());
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
     tables.partitions.setCoordinatorState(header.coordinatorState());
+    tables.storedTime = header.storedTime();
     tables.drains.loadSnapshot(header.drainVersionsByBrokerId());
     for (int index = 0; index < header.topics().topics().size(); index++) {
       ROWS_CODEC.decodeValue(readRecord(input)).rows().forEach(tables.partitions::loadRow);

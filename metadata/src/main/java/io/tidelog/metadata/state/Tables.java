@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -29,6 +30,7 @@ final class Tables implements HistoryHost {
   final TopicTable topics = new TopicTable(changes, acls);
   final PartitionTable partitions = new PartitionTable(changes, fleet);
   final StaticTopicDefaults staticDefaults = new StaticTopicDefaults(changes, fleet, topics);
+  @Nullable StoredTime storedTime;
   HistoryState history = new HistoryState(this, HistorySnapshot.EMPTY);
 
   CommandResult createResult(long value) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The controller's record of which objects are part of the log. Deterministic, and confined to the
@@ -41,6 +42,15 @@ public final class HistoryState {
     return objects.getUnlinkedObjects().stream()
         .map(HistorySnapshot.UnlinkedObject::objectId)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the expiry time of the latest index update or orphan scan, or 0. */
+  public long getLatestJobTimeMs() {
+    return IntStream.range(0, indexes.getShardCount())
+        .mapToObj(indexes::getHeader)
+        .mapToLong(header -> Math.max(header.foldTimeMs(), header.orphanScanTimeMs()))
+        .max()
+        .orElse(0);
   }
 
   public HistorySnapshot createSnapshot() {
