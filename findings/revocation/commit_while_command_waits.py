@@ -15,7 +15,7 @@ import loss_support
 
 
 def reproduce(launcher, port, directory, control):
-    settings = {"flush.interval.ms": 600_000, "balancer.enabled": "false", "memory.bytes": "1536MiB"}
+    settings = {"flush.interval.ms": 600_000, "balancer.enabled": "false", "memory.bytes": "1536MiB", "wal.replicas": 1}
     cluster = Cluster(launcher, port, directory, settings, controller_count=1, volume_service_count=3).start_nodes()
     clients = loss_support.Cluster(launcher, port, directory)
     clients.bootstrap = cluster.bootstrap

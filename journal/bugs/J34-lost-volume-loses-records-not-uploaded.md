@@ -1,23 +1,17 @@
 # J34: a lost volume loses the records that were not uploaded
 
-**State:** open.
-**Expected-to-fail test:** `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume`
-
-## Finding
-
-A documented limit: the loss of a volume with its broker, or a corrupt WAL, is outside the failure model.
+**State:** fixed.
+**Test:** `StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume`, `ReplicaRecoveryTest`, and the simulation's `disk.*` paths
 
 ## Cause
 
-An acknowledged record has one durable copy until its upload. No recovery can return it once that copy and the broker's
-memory are gone. A second copy would be a new feature: replication of the WAL.
+An acknowledged record had one durable copy until its upload. No recovery could return it once that copy and the broker's
+memory were gone.
 
 ## Fix
 
-**The loss stays open.** It is never automatic, and `abandon-wal` lists the offsets first. One part was silent: the command
-also hides uploaded records, by aborting the transactions whose markers may be lost. It now lists them. `admin-6.md` covers a
-loss that is only apparent.
+With three volume services, a WAL has [three replicas](../decisions/wal-replication.md), and a majority confirms each write. One of them may be lost,
+empty, old or damaged together with the broker.
 
-## Test
-
-`StorageLossTest.aPartitionSurvivesTheLossOfItsBrokerAndVolume` is expected to fail. `AbandonWalCommandTest` checks the report.
+A WAL with one replica still relies on its storage for durability, as on Ceph or EBS. Its loss is never automatic, and `abandon-wal` first lists
+the offsets and the transactions that it would abort (`AbandonWalCommandTest`).

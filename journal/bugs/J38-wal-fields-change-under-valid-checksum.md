@@ -1,6 +1,6 @@
 # J38: a WAL's fields change under a valid checksum
 
-**State:** open. Fixed for batches and for two damaged markers; see the proof below.
+**State:** open. Only for WALs with one replica; see the proof below.
 **Expected-to-fail test:** `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged`
 
 **Found by** the WAL recovery fuzzer: 26 of its 312 cases with a recomputed frame checksum served wrong content.
@@ -26,7 +26,17 @@ A WAL with two damaged markers now stays offline even if its frames are intact.
 **Tests.** `WalRecoveryFuzzTest.losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` failed at seed 2 without the fix.
 `MarkerLossCheckTest` also covers a torn first marker, a reused volume and format version 1.
 
-## Still open
+## Three replicas
+
+**Fix.** Recovery and followers compare the copies of each frame, and a majority outvotes a changed one. An upload does so after a batch has failed its checks.
+A replica with an invalid marker block cannot vote for the end before all have answered, so damage to its newest marker and last frame hides nothing.
+
+**Tests.** `WalRecoveryFuzzTest.servesNoWrongContentOfOneReplicaUnderAValidChecksum`: 247 of 248 cases recover everything, one is reported, and none is wrong.
+`recoversEverythingDespiteOneDamagedReplica`: all 175 cases recover. `EndVoteTest` has the single cases.
+
+Markers differ between replicas, so they cannot be compared. One that changes under a valid checksum can still make recovery report corruption.
+
+## Still open with one replica
 
 No reader can detect these, since each volume is also the result of a run without damage.
 
@@ -34,6 +44,6 @@ No reader can detect these, since each volume is also the result of a run withou
 |---|---|---|
 | A field changes under a valid checksum: in a state frame (4 of 62 cases), or the partition id or offset of a batch that no state record describes yet | A broker writes that value | `servesNoWrongContentUnderAValidChecksum`, for any block, the state frames and the last data frames. Only the state frames fail with the present seeds |
 | The newest marker and a frame that only it covers. The recovery then ends before acknowledged records | A power loss tears that frame, and a marker that covers only earlier frames | `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
-| Both markers and one of a WAL's first frames, before any frame records a confirmation | A power loss tears the first marker and that frame | None |
+| Below feature level 2, which writes initial markers: both markers and one of a WAL's first frames, before any frame records a confirmation | A power loss tears the first marker and that frame | None |
 
 A second marker write before each acknowledgement would cover the second row, at one more sequential write per commit. It was not built.

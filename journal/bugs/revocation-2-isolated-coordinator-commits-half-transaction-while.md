@@ -1,6 +1,6 @@
 # revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits
 
-**State:** open. See the proof below.
+**State:** open. Only after the loss of a whole WAL; see the proof below.
 **Expected-to-fail test:** `findings/revocation/commit_while_command_waits.py`
 
 **Found by** the independent check of the fix of [losses-1](losses-1-isolated-coordinator-committed-half-transaction-after.md), which did not cause it.
@@ -11,4 +11,7 @@
 of the controllers, in which it must keep serving. A commit just before the operator's command has the same effect with any design: that is [J34](J34-lost-volume-loses-records-not-uploaded.md).
 The command cannot list such transactions either, because their records and markers were in the lost WAL.
 
-**Test.** `findings/revocation/commit_while_command_waits.py` is expected to fail.
+**With three replicas,** the loss of one volume loses no record and needs no `abandon-wal` (`ReplicaRecoveryTest`), and an isolated broker with one replica
+can confirm nothing. The trigger then takes two lost replicas of one WAL, and two isolated ones of another.
+
+**Test.** `findings/revocation/commit_while_command_waits.py` sets `wal.replicas=1`, and is expected to fail.

@@ -18,12 +18,13 @@ class StorageLossTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J34")
   void aPartitionSurvivesTheLossOfItsBrokerAndVolume() {
-    cluster.getBroker(0).killProcess(false);
-    cluster.getVolumes().destroyVolume(scenario.getOwningWal().volumeId());
-    cluster.getScheduler().runFor(30_000);
-    assertTrue(scenario.isServedBy(1));
+    var replicated = new Scenario(2, 1, 1 << 20, ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+    replicated.produceBytes(replicated.createProducer(100), 10_000, 1_000);
+    replicated.cluster.getBroker(0).killProcess(false);
+    replicated.cluster.getVolumes().destroyVolume(replicated.getOwningWal().volumeId());
+    replicated.cluster.getScheduler().runFor(30_000);
+    assertTrue(replicated.isServedBy(1));
   }
 
   @Test
