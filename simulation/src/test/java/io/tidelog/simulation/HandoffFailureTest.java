@@ -55,7 +55,7 @@ class HandoffFailureTest {
   private static Step getStep(Scenario scenario) {
     Partition partition = scenario.getPartition();
     long partitionId = partition.partitionId();
-    if (partition.leaderEpoch() > 0) {
+    if (partition.leaderEpoch() > scenario.getReference().getTopic().firstLeaderEpoch()) {
       return scenario.isServedBy(TARGET_ID) ? Step.TARGET_ACTIVE : Step.COMMITTED;
     }
     if (scenario.cluster.getBroker(TARGET_ID).getLog().findPartition(partitionId) != null) {

@@ -411,6 +411,7 @@ class StateCapacityTest {
   /** In each round, offers one small batch to each of the {@code partitions} of broker 0. */
   private static void appendBacklog(
       SimulatedCluster cluster, List<ReferenceLog> partitions, int roundCount) {
+    cluster.runUntil("the partitions are served", () -> areServed(cluster, partitions));
     SimulatedBroker broker = cluster.getBroker(0);
     for (int index = 0; index < roundCount * partitions.size(); index++) {
       MemoryRecords batch =

@@ -2,7 +2,6 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.controller.mirror.MirrorRestore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -27,7 +27,7 @@ class TailReadTest {
     var request =
         new PeerRequest.ReadTail(
             scenario.getPartition().walEpoch(),
-            new TailKey(reference.getPartitionId(), 0),
+            new TailKey(reference.getPartitionId(), scenario.getPartition().leaderEpoch()),
             0,
             reference.getEndOffset(),
             1);
