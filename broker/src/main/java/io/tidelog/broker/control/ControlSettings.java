@@ -103,7 +103,7 @@ public final class ControlSettings {
           32 << 20,
           1 << 10,
           1 << 30,
-          "The limit for the transactional ids of each partition of __transaction_state, at about 150 bytes each. A broker's ids also get at most 1/16 of its heap and 1/24 of its WAL. At a limit, new ids get a retriable error; none expires early.");
+          "The limit for the transactional ids of each partition of __transaction_state, at about 150 bytes each. A broker's ids also get at most 1/16 of its heap (or 50 MiB) and 1/24 of its WAL. At a limit, new ids get a retriable error; none expires early.");
 
   private ControlSettings() {}
 }

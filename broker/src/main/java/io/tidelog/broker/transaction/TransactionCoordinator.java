@@ -39,6 +39,8 @@ final class TransactionCoordinator {
   /** An id takes about twice its stored size in heap, so the ids get an eighth of the heap. */
   private static final int ID_HEAP_DIVISOR = 16;
 
+  private static final long MIN_BROKER_ID_BYTES = 50 << 20;
+
   private final LogAccess logAccess;
   private final ProducerIdPool producerIds;
   private final TransactionTransitions rules;
@@ -77,7 +79,7 @@ final class TransactionCoordinator {
             producerIds,
             markerSender,
             settings.getValue(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
-            HeapShare.getBytes(ID_HEAP_DIVISOR),
+            Math.max(MIN_BROKER_ID_BYTES, HeapShare.getBytes(ID_HEAP_DIVISOR)),
             settings.getValue(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
     shards =
         new ShardTable<>(
