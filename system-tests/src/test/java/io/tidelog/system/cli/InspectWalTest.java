@@ -44,7 +44,7 @@ class InspectWalTest {
           runCommand(0, "inspect-wal", walEpoch, "--verify", "--dir", cluster.getDirectory())
               .getOutput();
 
-      assertTrue(contents.replaceAll(" +", " ").contains("\ntelemetry-0 0 0 7 511 1\n"), contents);
+      assertTrue(contents.replaceAll(" +", " ").contains("\ntelemetry-0 1 0 7 511 1\n"), contents);
       assertTrue(contents.endsWith("Every frame is valid.\n"), contents);
       assertEquals(7, producer.send(new ProducerRecord<>("telemetry", "value")).get().offset());
       assertEquals(
