@@ -57,17 +57,25 @@ In three [measured runs](../../docs/homes.md#costs), the hop added 3.4 to 3.6 ms
 The brokers took 3.2 to 3.5 times the CPU. That was not profiled. The likely causes are that forwarding threads are not paced, which saves up to 5 ms,
 and that each Fetch lists all its partitions on both hops. Incremental sessions to the owners are the first thing to try.
 
-## What remains
+## Batches without idempotence
 
-**A batch without idempotence that is in flight to a failing owner** gets `REQUEST_TIMED_OUT`. In `HomeBrokerTest`, the retries stored up to 20 records twice for each client.
+At first, such a batch in flight to a failing owner got `REQUEST_TIMED_OUT`. In `HomeBrokerTest`, the retries stored up to 20 records twice for each client.
 kafka-python reordered 9, because it puts each failed batch at the front of its queue. Sarama reordered 121: it retries its buffered records directly after the first failed batch.
 KafkaJS moved 2 records without a key behind later ones of the same call.
 Sarama and @platformatic/kafka paused for about 30 s while that broker stayed frozen without a watchdog, probably because they asked it for metadata.
 
-| Option, not built | Obstacle |
+| Option | Assessment |
 |---|---|
-| Search the new owner's log for the batch | Another producer's equal batch would be acknowledged in its place. Append times, recompression and compaction change or remove the stored one |
-| The home gives such batches a producer id and sequences of its own | Exact, with the existing duplicate detection. It takes producer state for each connection and partition, and the home must handle expiry, gaps after invalid batches, and the limit on producers |
+| Search the new owner's log for the batch | Not built. Another producer's equal batch would be acknowledged in its place. Append times, recompression and compaction change or remove the stored one |
+| **The home assigns a producer id and sequences** (`SequenceAssigner`) | All eight client variants then had no duplicate, no reordering and no loss through a kill and a freeze. With `acks: 0`, KafkaJS had lost 209 records before |
+
+The assignment is only an addition. After any error about the producer, the home sends the client's original batch, and later starts a new epoch. That covers expiry,
+the gap after an invalid batch and the limit on producers with one rule. The first eight batches stay unchanged, so that short-lived connections take no producer state.
+It costs two checksums at the home and the owner's hash of the records, which was not measured.
+
+The first design let an unchanged batch follow one with a sequence in the same pipeline. It would have been stored first if that sequence was refused, so it now waits.
+
+## What remains
 
 **`KafkaJsRacks` and `GrowingTopicLists` stay** for feature level 1. A broker of 0.3.0 accepts no tunnel, and without either remedy the prototype's moves lost 51 records.
 Delete them in the first release that does not roll from 0.3.0. The preferred read replica for @platformatic/kafka is deleted.

@@ -131,6 +131,7 @@ public final class KafkaListener implements AutoCloseable {
             fenceCheck,
             security,
             fetchService.getEntryBudget(),
+            apis.getProducerIdAllocator(),
             metrics);
     homes.startSampling(server);
     endpoints.put(

@@ -1,17 +1,22 @@
 package io.tidelog.broker.forwarding;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.forwarding.SequenceAssigner.ProducerFields;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.history.api.RecordBatches;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +31,13 @@ final class ForwardedProduce {
   private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** A partition's part of a response, without its tagged fields. */
-  record Result(Errors error, byte[] bytes) {}
+  record Result(Errors error, byte[] bytes) {
+    Result withoutError() {
+      return new Result(
+          Errors.NONE,
+          ByteBuffer.wrap(bytes.clone()).putShort(Integer.BYTES, Errors.NONE.code()).array());
+    }
+  }
 
   /** The records for one partition. */
   final class Batch {
@@ -42,7 +53,12 @@ final class ForwardedProduce {
     /** Why the latest attempt failed. */
     Errors error = Errors.NOT_LEADER_OR_FOLLOWER;
 
+    @Nullable ProducerFields assignedFields;
+
     private byte @Nullable [] resultBytes;
+
+    /** What the client sent, while the batch has the fields of a {@link SequenceAssigner}. */
+    private @Nullable ProducerFields clientFields;
 
     private Batch(WireTopic topic, int partitionIndex, int position, int sizeBytes) {
       this.topic = topic;
@@ -60,6 +76,44 @@ final class ForwardedProduce {
       return sizeBytes >= RecordBatches.HEADER_SIZE_BYTES
           && RecordBatches.getProducerId(bytes, position) >= 0
           && RecordBatches.getBaseSequence(bytes, position) >= 0;
+    }
+
+    /** Leaves anything but one batch without a producer id unchanged, for the owner to validate. */
+    void assignSequence(SequenceAssigner assigner, SequenceAssigner.PartitionSequences sequences) {
+      if (partitionId < 0
+          || transactionalId != null
+          || sizeBytes < RecordBatches.HEADER_SIZE_BYTES
+          || RecordBatches.getSizeBytes(bytes, position) != sizeBytes
+          || bytes.getByte(position + RecordBatches.MAGIC_OFFSET) != RecordBatch.MAGIC_VALUE_V2
+          || RecordBatches.getProducerId(bytes, position) != RecordBatch.NO_PRODUCER_ID
+          || RecordBatches.isTransactional(bytes, position)) {
+        return;
+      }
+      ProducerFields fields =
+          assigner.assignFields(sequences, RecordBatches.getOffsetCount(bytes, position));
+      if (fields != null) {
+        clientFields =
+            new ProducerFields(
+                RecordBatch.NO_PRODUCER_ID,
+                RecordBatches.getProducerEpoch(bytes, position),
+                RecordBatches.getBaseSequence(bytes, position));
+        assignedFields = fields;
+        writeFields(fields);
+      }
+    }
+
+    boolean hasAssignedSequence() {
+      return assignedFields != null;
+    }
+
+    void removeAssignedSequence() {
+      writeFields(requireNonNull(clientFields));
+      assignedFields = null;
+    }
+
+    private void writeFields(ProducerFields fields) {
+      RecordBatches.replaceProducerFields(
+          bytes, position, fields.producerId(), fields.producerEpoch(), fields.baseSequence());
     }
 
     /** Without {@code ownerResult}, the client gets the error of the latest attempt. */

@@ -19,6 +19,8 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.HomeLoad;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class HomeService {
   private final PartitionDirectory directory;
   private final FenceCheck fenceCheck;
   private final BrokerSecurity security;
+  private final Supplier<CompletableFuture<Long>> allocateProducerId;
   private final HomeTraffic traffic;
   private final HomeFetchProcessor.SharedLimits fetchLimits;
   private final PartitionOutages outages = new PartitionOutages();
@@ -42,7 +45,9 @@ public final class HomeService {
       FenceCheck fenceCheck,
       BrokerSecurity security,
       FetchEntryBudget fetchEntryBudget,
+      Supplier<CompletableFuture<Long>> allocateProducerId,
       PrometheusRegistry metrics) {
+    this.allocateProducerId = allocateProducerId;
     this.forwarder = forwarder;
     this.directory = directory;
     this.fenceCheck = fenceCheck;
@@ -121,6 +126,7 @@ public final class HomeService {
             this::findRoute,
             outages,
             () -> forwarder.awaitRetry(forwarder.getView()),
+            allocateProducerId,
             connection.getChannel().pipeline()::fireExceptionCaught);
     DataRequestAuthorizer quota = security.createDataAuthorizer(connection, apiKey);
     return apiKey == ApiKeys.PRODUCE

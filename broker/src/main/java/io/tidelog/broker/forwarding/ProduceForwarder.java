@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 ///   [RequestOrigin#RESUMING_CORRELATION_ID].
 /// - Refused batches are repeated once none is unanswered, before any later one.
 ///
-/// A batch whose outcome is unknown is repeated only if it is idempotent.
+/// A batch whose outcome is unknown is repeated only if it is idempotent, by its client or by the
+/// [SequenceAssigner].
 final class ProduceForwarder {
   /** An owner recognizes the duplicates of a producer's last five batches. */
   private static final int MAX_IDEMPOTENT_IN_FLIGHT_COUNT = 5;
 
-  private static final int MAX_IDLE_QUEUE_COUNT = 256;
+  private static final int MAX_IDLE_QUEUE_COUNT = 1024;
+  private static final long MAX_QUEUE_IDLE_NS = TimeUnit.MINUTES.toNanos(1);
 
   /** The owner's own timeout comes first, since the tunnel's also fails all later requests. */
   private static final long RESPONSE_GRACE_MS = 3000;
@@ -46,11 +48,16 @@ final class ProduceForwarder {
   private static final class PartitionQueue {
     final ArrayDeque<Batch> refused = new ArrayDeque<>(1);
     final ArrayDeque<Batch> unsent = new ArrayDeque<>(1);
+    final SequenceAssigner.PartitionSequences sequences = new SequenceAssigner.PartitionSequences();
+    long lastArrivalNs;
     int inFlightCount;
     int ownerId = Broker.NO_BROKER;
 
     /** Whether {@code ownerId} accepted the last answered batch. */
     boolean confirmed;
+
+    /** Those of the last batch that was sent. */
+    SequenceAssigner.@Nullable ProducerFields assignedFields;
 
     /** The latest request with a batch of this partition that the client is expected to repeat. */
     @Nullable ForwardedProduce failedRequest;
@@ -69,6 +76,7 @@ final class ProduceForwarder {
   private record Destination(int brokerId, boolean resuming) {}
 
   private final ForwardingContext context;
+  private final SequenceAssigner assigner;
   private final Long2ObjectHashMap<PartitionQueue> queuesByPartitionId = new Long2ObjectHashMap<>();
 
   /** In the order of arrival. */
@@ -80,16 +88,18 @@ final class ProduceForwarder {
 
   ProduceForwarder(ForwardingContext context) {
     this.context = context;
+    assigner = new SequenceAssigner(context.allocateProducerId());
   }
 
   void startRequest(ForwardedProduce request) {
     incompleteRequests.add(request);
     var _ = request.completion.thenRun(() -> incompleteRequests.remove(request));
     for (Batch batch : request.batches) {
-      queuesByPartitionId
-          .computeIfAbsent(batch.partitionId, (long _) -> new PartitionQueue())
-          .unsent
-          .add(batch);
+      PartitionQueue queue =
+          queuesByPartitionId.computeIfAbsent(batch.partitionId, (long _) -> new PartitionQueue());
+      queue.lastArrivalNs = request.arrivalNs;
+      batch.assignSequence(assigner, queue.sequences);
+      queue.unsent.add(batch);
     }
     unsentCount += request.batches.size();
     request.completeIfDone();
@@ -104,7 +114,7 @@ final class ProduceForwarder {
       PartitionQueue queue = queues.next();
       if (queue.isIdle() && !queue.precedesRetry(nowNs)) {
         queue.failedRequest = null;
-        if (excessive) {
+        if (excessive || nowNs - queue.lastArrivalNs > MAX_QUEUE_IDLE_NS) {
           queues.remove();
         }
       }
@@ -149,14 +159,18 @@ final class ProduceForwarder {
     // ACLs.
     int ownerId = route == null ? context.brokerId() : route.ownerId();
     boolean confirmed = queue.confirmed && ownerId == queue.ownerId;
+    // After refusing a sequence, an owner refuses only the later ones of the same epoch.
+    boolean mayOvertake =
+        queue.assignedFields != null && !queue.assignedFields.hasSameEpoch(batch.assignedFields);
     if (batch.partitionId >= 0
-        && queue.inFlightCount >= (confirmed ? getMaxInFlightCount(batch) : 1)) {
+        && queue.inFlightCount >= (confirmed && !mayOvertake ? getMaxInFlightCount(batch) : 1)) {
       return null;
     }
     removeUnsent(queue);
     queue.inFlightCount++;
     queue.ownerId = ownerId;
     queue.confirmed = confirmed;
+    queue.assignedFields = batch.assignedFields;
     return new Destination(ownerId, !confirmed);
   }
 
@@ -165,7 +179,10 @@ final class ProduceForwarder {
     if (batch.getRequest().transactionalId != null) {
       return 1;
     }
-    return batch.isIdempotent() ? MAX_IDEMPOTENT_IN_FLIGHT_COUNT : Integer.MAX_VALUE;
+    // An older duplicate succeeds without its offset, which a client's own sequences must not risk.
+    return batch.isIdempotent() && !batch.hasAssignedSequence()
+        ? MAX_IDEMPOTENT_IN_FLIGHT_COUNT
+        : Integer.MAX_VALUE;
   }
 
   private void sendBatches(
@@ -182,7 +199,12 @@ final class ProduceForwarder {
         frame -> {
           List<Result> results = request.parseResults(frame, batches.size());
           for (int index = 0; index < batches.size(); index++) {
-            handleResult(batches.get(index), results.get(index).error(), results.get(index));
+            Batch batch = batches.get(index);
+            Result result = results.get(index);
+            if (batch.hasAssignedSequence() && result.error() == Errors.DUPLICATE_SEQUENCE_NUMBER) {
+              result = result.withoutError();
+            }
+            handleResult(batch, result.error(), result);
           }
         },
         failure -> {
@@ -199,14 +221,21 @@ final class ProduceForwarder {
     queue.confirmed = error == Errors.NONE;
     batch.error = error;
     batch.mayBeStored |= error == Errors.REQUEST_TIMED_OUT;
-    if (shouldRepeat(batch, error)) {
+    // The client must get no error about a sequence that it did not send.
+    boolean sequenceRefused = batch.hasAssignedSequence() && isProducerError(error);
+    if (sequenceRefused) {
+      batch.removeAssignedSequence();
+      batch.error = Errors.NOT_LEADER_OR_FOLLOWER;
+      queue.sequences.restartSequences();
+    }
+    if (sequenceRefused ? !batch.mayBeStored : shouldRepeat(batch, error)) {
       queue.refused.add(batch);
       scheduleRetry();
     } else {
       if (error == Errors.NONE) {
         context.outages().recordSuccess(batch.partitionId);
       }
-      completeBatch(batch, queue, batch.mayBeStored && isRetriable(error) ? null : result);
+      completeBatch(batch, queue, batch.mayBeStored && isRetriable(batch.error) ? null : result);
     }
     scheduleDispatch();
   }
@@ -246,6 +275,13 @@ final class ProduceForwarder {
       queue.failedRequest = request;
     }
     batch.completeBatch(result);
+  }
+
+  private static boolean isProducerError(Errors error) {
+    return error == Errors.NOT_ENOUGH_REPLICAS
+        || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+        || error == Errors.UNKNOWN_PRODUCER_ID
+        || error == Errors.INVALID_PRODUCER_EPOCH;
   }
 
   private static boolean isRetriable(Errors error) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,6 +37,7 @@ public final class ApiRegistry {
   private final Map<String, Short> featureLevels = new TreeMap<>();
   private @Nullable AutomaticTopicCreator topicCreator;
   private @Nullable TransactionVerifier transactionVerifier;
+  private @Nullable Supplier<CompletableFuture<Long>> producerIdAllocator;
   private Consumer<KafkaRequest> handshakeListener = _ -> {};
 
   public void registerHandler(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
@@ -75,6 +77,15 @@ public final class ApiRegistry {
   /** Must be called before the listener is constructed. */
   public void setTransactionVerifier(TransactionVerifier transactionVerifier) {
     this.transactionVerifier = transactionVerifier;
+  }
+
+  /** Must be called before the listener is constructed. Any thread may call {@code allocator}. */
+  public void setProducerIdAllocator(Supplier<CompletableFuture<Long>> allocator) {
+    producerIdAllocator = allocator;
+  }
+
+  public Supplier<CompletableFuture<Long>> getProducerIdAllocator() {
+    return requireNonNull(producerIdAllocator);
   }
 
   public Map<ApiKeys, Registration> getRegistrations() {

@@ -49,6 +49,8 @@ public final class TransactionApis {
   public void registerHandlers(ApiRegistry registry, TopicCreator topicCreator, Executor executor) {
     registry.registerFeature("transaction.version", 2);
     registry.setTransactionVerifier(service.verifier);
+    registry.setProducerIdAllocator(
+        () -> service.coordinator.allocateProducer().thenApply(ProducerIdentity::id));
     registry.setHandshakeListener(service.stalledCommits::onHandshake);
 
     var producers =

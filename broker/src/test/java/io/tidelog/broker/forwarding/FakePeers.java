@@ -68,6 +68,7 @@ final class FakePeers implements PeerTransport {
             scheduler.scheduleMs(20, () -> retry.complete(null));
             return retry;
           },
+          () -> CompletableFuture.completedFuture(7L),
           error ->
               scheduler.execute(
                   () -> {

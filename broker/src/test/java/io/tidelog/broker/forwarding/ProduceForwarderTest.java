@@ -44,23 +44,32 @@ class ProduceForwarderTest {
 
   private final Map<Integer, RefusedPartitions> refusalsByBrokerId = new HashMap<>();
   private final int[] nextSequences = new int[4];
+  private final Map<List<Integer>, Integer> expectedSequences = new HashMap<>();
+  private boolean producerStateFull;
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void storesEachBatchOnceAndInOrderWhileOwnersAndViewsChange(int seed) {
     var random = new SplittableRandom(seed);
     boolean idempotent = seed % 2 == 0;
+    boolean losesResponses = seed % 4 != 1;
+    for (int count = 0; count < SequenceAssigner.UNASSIGNED_BATCH_COUNT; count++) {
+      startRequest(idempotent, 0, 1, 2, 3);
+      answerRequest(1, false);
+      answerRequest(2, false);
+    }
     List<ForwardedProduce> requests = new ArrayList<>();
     for (int step = 0; step < 1000; step++) {
       int index = random.nextInt(4);
       int brokerId = random.nextInt(1, 3);
+      producerStateFull = !losesResponses && step % 200 < 30;
       switch (random.nextInt(12)) {
         case 0, 1, 2 -> requests.add(startRequest(idempotent, index, (index + 1) % 4));
         case 3 -> ownerIds[index] = brokerId;
         case 4 -> peers.ownerIds[index] = random.nextInt(4) == 0 ? Broker.NO_BROKER : brokerId;
         case 5, 6 -> peers.ownerIds[index] = ownerIds[index];
         case 7 -> peers.scheduler.runFor(random.nextInt(30));
-        default -> answerRequest(brokerId, idempotent && random.nextInt(10) == 0);
+        default -> answerRequest(brokerId, losesResponses && random.nextInt(10) == 0);
       }
     }
     System.arraycopy(ownerIds, 0, peers.ownerIds, 0, 4);
@@ -77,7 +86,7 @@ class ProduceForwarderTest {
   }
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 20);
+    return IntStream.range(0, 40);
   }
 
   @Test
@@ -178,8 +187,10 @@ class ProduceForwarderTest {
           || ownerIds[index] != brokerId) {
         refusals.recordRefusal(index);
         result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
-      } else if (!batch.hasProducerId() || !logs.get(index).contains(batch.maxTimestamp())) {
-        logs.get(index).add(batch.maxTimestamp());
+      } else if (!batch.isValid()) {
+        result.setErrorCode(Errors.CORRUPT_MESSAGE.code());
+      } else {
+        result.setErrorCode(appendBatch(index, batch).code());
       }
       topic.partitionResponses().add(result);
     }
@@ -191,6 +202,23 @@ class ProduceForwarderTest {
       response.responses().add(topic);
       peers.getCalls(brokerId).remove().sendResponse(response);
     }
+  }
+
+  /** Recognizes a duplicate only by its epoch and sequence. */
+  private Errors appendBatch(int index, RecordBatch batch) {
+    if (batch.hasProducerId()) {
+      List<Integer> key = List.of(index, (int) batch.producerEpoch());
+      int expectedSequence = expectedSequences.getOrDefault(key, 0);
+      if (batch.baseSequence() < expectedSequence) {
+        return batch.producerId() == 1 ? Errors.NONE : Errors.DUPLICATE_SEQUENCE_NUMBER;
+      }
+      if (batch.baseSequence() > expectedSequence || producerStateFull) {
+        return Errors.NOT_ENOUGH_REPLICAS;
+      }
+      expectedSequences.put(key, expectedSequence + 1);
+    }
+    logs.get(index).add(batch.maxTimestamp());
+    return Errors.NONE;
   }
 
   private static void assertErrors(ForwardedProduce request, Errors... expected) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -89,6 +90,25 @@ public final class RecordBatches {
 
   public static int getBaseSequence(ByteBuf buffer, int index) {
     return buffer.getInt(index + BASE_SEQUENCE_OFFSET);
+  }
+
+  /** Also updates the checksum, such that an invalid one stays invalid. */
+  public static void replaceProducerFields(
+      ByteBuf buffer, int index, long producerId, short producerEpoch, int baseSequence) {
+    int checksumError = buffer.getInt(index + CHECKSUM_OFFSET) ^ computeChecksum(buffer, index);
+    buffer
+        .setLong(index + PRODUCER_ID_OFFSET, producerId)
+        .setShort(index + PRODUCER_EPOCH_OFFSET, producerEpoch)
+        .setInt(index + BASE_SEQUENCE_OFFSET, baseSequence);
+    buffer.setInt(index + CHECKSUM_OFFSET, checksumError ^ computeChecksum(buffer, index));
+  }
+
+  private static int computeChecksum(ByteBuf buffer, int index) {
+    var checksum = new CRC32C();
+    checksum.update(
+        buffer.nioBuffer(
+            index + ATTRIBUTES_OFFSET, getSizeBytes(buffer, index) - ATTRIBUTES_OFFSET));
+    return (int) checksum.getValue();
   }
 
   public static boolean isTransactional(ByteBuf buffer, int index) {

@@ -71,13 +71,13 @@ class HomeBrokerTest {
         .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
   }
 
-  /**
-   * A batch in flight to the killed broker has an unknown outcome, unless it is idempotent.
-   * kafka-python and Sarama do not keep the order of several batches that they retry.
-   */
   @Test
   void hidesAKillAndAFreezeOfOtherBrokers() throws IOException {
     startClients("kills");
+    // The home assigns sequences from a partition's ninth batch on.
+    TestCluster.waitUntil(
+        "each client has made 15 calls",
+        () -> clients.stream().allMatch(client -> client.countAcknowledgements() >= 150));
     int homeId = findHomeId();
     String topic = clients.getFirst().topic;
     fixture.killAndReplaceBroker((homeId + 1) % BROKER_COUNT, topic);
@@ -85,28 +85,16 @@ class HomeBrokerTest {
     int frozenId = (homeId + 2) % BROKER_COUNT;
     fixture.getBroker(frozenId).pauseProcess();
     fixture.awaitTakeover(frozenId, topic);
-    // The other producers get an error, and may then ask the frozen broker for metadata.
-    waitForAcknowledgements(
-        clients.stream().filter(client -> client.variant.isIdempotent()).toList());
+    // Some of the other clients refresh their metadata every few seconds, also at the frozen
+    // broker.
+    StreamClient kafkaJs = clients.getFirst();
+    int acknowledgedCount = kafkaJs.countAcknowledgements();
+    TestCluster.waitUntil(
+        "KafkaJS continues", () -> kafkaJs.countAcknowledgements() >= acknowledgedCount + 20);
     fixture.killAndReplaceBroker(frozenId, topic);
 
     stopProducers()
-        .forEach(
-            (variant, actual) -> {
-              boolean withoutAcks = variant == Variant.KAFKAJS_WITHOUT_ACKS;
-              boolean pipelinesBatches =
-                  variant == Variant.KAFKA_PYTHON || variant == Variant.SARAMA;
-              boolean repeatsBatches = !withoutAcks && !variant.isIdempotent();
-              assertEquals(
-                  new Anomalies(
-                      0,
-                      withoutAcks ? actual.lostCount() : 0,
-                      pipelinesBatches ? actual.reorderedCount() : 0,
-                      repeatsBatches ? actual.duplicatedCount() : 0,
-                      0),
-                  actual,
-                  variant.name());
-            });
+        .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
   }
 
   /**
@@ -134,7 +122,7 @@ class HomeBrokerTest {
       fixture.createTopic(topic, PARTITION_COUNT);
       clients.add(new StreamClient(variant, fixture.getBootstrap(), topic));
     }
-    waitForAcknowledgements(clients);
+    waitForAcknowledgements();
     spreadPartitions(0, BROKER_COUNT);
   }
 
@@ -145,10 +133,10 @@ class HomeBrokerTest {
             .collect(
                 Collectors.toMap(
                     id -> id, id -> (PartitionIds.getPartitionIndex(id) + round) % brokerCount)));
-    waitForAcknowledgements(clients);
+    waitForAcknowledgements();
   }
 
-  private static void waitForAcknowledgements(List<StreamClient> clients) {
+  private void waitForAcknowledgements() {
     Map<StreamClient, Integer> initialCounts =
         clients.stream()
             .collect(Collectors.toMap(client -> client, StreamClient::countAcknowledgements));
@@ -160,7 +148,7 @@ class HomeBrokerTest {
   }
 
   private Map<Variant, Anomalies> stopProducers() throws IOException {
-    waitForAcknowledgements(clients);
+    waitForAcknowledgements();
     for (StreamClient client : clients) {
       client.stopProducer();
     }

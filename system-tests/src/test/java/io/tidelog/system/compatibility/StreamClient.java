@@ -28,8 +28,6 @@ final class StreamClient implements AutoCloseable {
   /** All clients share it, and so have the same home. */
   static final String CLIENT_ID = "stream";
 
-  private static final int RECORDS_PER_CALL = 10;
-
   /** Names a binary of {@code stream_client.go}. */
   private static final String GO_CLIENT = System.getProperty("tidelog.test.goClient", "");
 
@@ -42,10 +40,6 @@ final class StreamClient implements AutoCloseable {
     SARAMA,
     SARAMA_IDEMPOTENT,
     KAFKA_GO;
-
-    boolean isIdempotent() {
-      return this == KAFKAJS_IDEMPOTENT || this == SARAMA_IDEMPOTENT;
-    }
 
     static List<Variant> listAvailableVariants() {
       return List.copyOf(EnumSet.range(KAFKAJS, GO_CLIENT.isEmpty() ? KAFKA_PYTHON : KAFKA_GO));
@@ -128,23 +122,14 @@ final class StreamClient implements AutoCloseable {
     command.close();
   }
 
-  /**
-   * The retry of a KafkaJS call chooses new partitions for its records without a key. Those are
-   * therefore ordered only against other calls.
-   */
-  private int countReorderedRecords(List<ConsumerRecord<String, String>> records) {
+  private static int countReorderedRecords(List<ConsumerRecord<String, String>> records) {
     Set<Integer> seen = new HashSet<>();
-    Map<Integer, Integer> maxCallsByPartition = new HashMap<>();
     Map<Integer, Integer> maxValuesByPartition = new HashMap<>();
     int reorderedCount = 0;
     for (ConsumerRecord<String, String> record : records) {
       int value = Integer.parseInt(record.value());
-      int callIndex = value / RECORDS_PER_CALL;
-      boolean keepsPartition = variant != Variant.KAFKAJS || record.key() != null;
       if (seen.add(value)
-          && (maxCallsByPartition.merge(record.partition(), callIndex, Math::max) > callIndex
-              || (keepsPartition
-                  && maxValuesByPartition.merge(record.partition(), value, Math::max) > value))) {
+          && maxValuesByPartition.merge(record.partition(), value, Math::max) > value) {
         reorderedCount++;
       }
     }

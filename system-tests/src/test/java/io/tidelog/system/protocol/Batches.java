@@ -56,7 +56,7 @@ public final class Batches {
         copy.putInt(RecordBatches.CHECKSUM_OFFSET, (int) checksum.getValue()));
   }
 
-  static MemoryRecords corruptChecksum(MemoryRecords batch) {
+  public static MemoryRecords corruptChecksum(MemoryRecords batch) {
     byte[] bytes = Utils.toArray(batch.buffer());
     bytes[RecordBatches.CHECKSUM_OFFSET] ^= 1;
     return MemoryRecords.readableRecords(ByteBuffer.wrap(bytes));

@@ -21,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -36,6 +37,9 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -198,6 +202,41 @@ class ForwardedTrafficTest {
         assertEquals(values.subList(offset, offset + fetched.size()), fetched);
         offset += fetched.size();
       }
+    }
+  }
+
+  /** Each rejected batch leaves a gap in the sequences that the home assigns. */
+  @Test
+  void rejectsOnlyTheCorruptBatchesOfAPipeline() {
+    createTopic("corrupt", 1);
+    List<String> values = new ArrayList<>();
+    try (WireClient client = SECURE.connectAs(0, "admin")) {
+      for (int round = 0; round < 20; round++) {
+        int corruptIndex = round % 3 == 2 ? round % 10 : -1;
+        for (int index = 0; index < 10; index++) {
+          MemoryRecords batch = Batches.createBatch(round + "-" + index);
+          client.sendRequest(
+              Batches.createProduceRequest(
+                  "corrupt", index == corruptIndex ? Batches.corruptChecksum(batch) : batch),
+              9);
+        }
+        for (int index = 0; index < 10; index++) {
+          var result = Batches.getOnlyResult((ProduceResponseData) client.receiveResponse());
+          if (index == corruptIndex) {
+            assertEquals(Errors.CORRUPT_MESSAGE.code(), result.errorCode());
+          } else {
+            assertEquals(values.size(), result.baseOffset());
+            values.add(round + "-" + index);
+          }
+        }
+      }
+      PartitionData stored =
+          listResults(client.callBroker(createWaitingFetch("corrupt", 0, 1), 12)).getFirst();
+
+      assertEquals(values, Batches.readValues(stored));
+      assertTrue(
+          StreamSupport.stream(FetchResponse.recordsOrFail(stored).batches().spliterator(), false)
+              .anyMatch(RecordBatch::hasProducerId));
     }
   }
 
