@@ -46,4 +46,5 @@ Beyond that, new producers wait until others expire. A shorter `producer.id.expi
 
 `SequencePolicyTest` lists the table's rows for five clients. `model/sequences.pml` has a client that reuses a sequence, and finds a violation
 without the digest and without the evicted sequence. Writing the eviction showed that an entry without batches would have acknowledged a
-sequence of an ended transaction; `ProducerBudgetTest` covers that.
+sequence of an ended transaction; `ProducerBudgetTest` covers that. The first version stored each eviction as its own chunk.
+Their overhead filled the budget of `ExpiredProducerTest` for good, so small chunks are merged.

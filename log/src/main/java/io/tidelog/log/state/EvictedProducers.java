@@ -3,6 +3,7 @@ package io.tidelog.log.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -43,10 +44,20 @@ final class EvictedProducers {
   void addEntries(long[] sortedIds, int updateTimeSeconds, LongFunction<Entry> getEntry) {
     for (int startIndex = 0; startIndex < sortedIds.length; startIndex += MAX_CHUNK_ENTRY_COUNT) {
       int endIndex = Math.min(sortedIds.length, startIndex + MAX_CHUNK_ENTRY_COUNT);
-      addChunk(
-          encodeChunk(
-              updateTimeSeconds,
-              Arrays.stream(sortedIds, startIndex, endIndex).mapToObj(getEntry).toList()));
+      List<Entry> entries =
+          new ArrayList<>(
+              Arrays.stream(sortedIds, startIndex, endIndex).mapToObj(getEntry).toList());
+      int chunkTimeSeconds = updateTimeSeconds;
+      // The overhead of small chunks would exceed their entries. Merging only delays an expiry.
+      List<Entry> previous = chunks.isEmpty() ? List.of() : decodeChunk(chunks.getLast());
+      if (!previous.isEmpty() && previous.size() + entries.size() <= MAX_CHUNK_ENTRY_COUNT) {
+        Chunk last = chunks.removeLast();
+        sizeBytes -= getChunkBytes(last);
+        chunkTimeSeconds = Math.max(updateTimeSeconds, last.updateTimeSeconds());
+        entries.addAll(previous);
+        entries.sort(Comparator.comparingLong(Entry::producerId));
+      }
+      addChunk(encodeChunk(chunkTimeSeconds, entries));
     }
   }
 

@@ -90,6 +90,16 @@ class ProducerBudgetTest {
   }
 
   @Test
+  void admitsSixTimesItsEntriesIfProducersAreEvictedOneByOne() {
+    for (int producerId = 0; producerId < 6 * 128; producerId++) {
+      assertEquals(APPENDED, first.appendIdempotent(producerId, 0));
+      advanceSeconds(1);
+    }
+
+    assertEquals(Status.OLD_DUPLICATE, first.appendIdempotent(0, 0));
+  }
+
+  @Test
   void expiresIdleProducersAcrossOwnersUnlessTheirTransactionIsOpen() {
     addProducers(first, 0, 2);
     assertEquals(APPENDED, first.appendTransactional(1, 1));
