@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import io.tidelog.common.codec.FeatureLevel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -326,7 +327,7 @@ final class CommandAdmissionTest {
   }
 
   @Test
-  void adoptsAShorterRetentionAfterAnOutageOnceAllBrokersHaveIt() {
+  void adoptsAShorterRetentionAfterAnOutageOnceAllBrokersHaveItBeforeFeatureLevel2() {
     Map<String, String> changedDefaults = Map.of("retention.ms", "1");
     Command removal = failBroker(1, registerBroker(1, SHORT_RETENTION));
     applyCommand(new SupervisorCommand.FenceBroker(0, brokerEpoch));
@@ -338,19 +339,31 @@ final class CommandAdmissionTest {
   }
 
   @Test
-  void adoptsAShorterRetentionAfterAScaleInToOneBroker() {
+  void adoptsAShorterRetentionAfterAScaleInToOneBrokerBeforeFeatureLevel2() {
     Map<String, String> changedDefaults = Map.of("retention.ms", "1");
     applyCommand(failBroker(1, registerBroker(1, SHORT_RETENTION)));
     registerBroker(0, changedDefaults);
     assertEquals(changedDefaults, getTopic().defaultConfigs());
   }
 
-  /**
-   * The same commands result from a deliberate change, so a fix must also change the test above.
-   */
-  @Test
-  @ExpectedFailure(bug = "operator-1")
-  void keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults() {
+@Test
+void adoptsOnlyTheChangesThatRemoveNoRecordUntilTheAdminApiSetsTheOthers() {
+  state.assignFeatureLevel(FeatureLevel.PROTECTED_TOPIC_DEFAULTS);
+  registerBroker(0, Map.of("retention.ms", "-1"));
+
+  registerBroker(0, Map.of("retention.bytes", "1", "cleanup.policy", "compact", "max.message.bytes", "99"));
+
+  assertEquals(Map.of("retention.ms", "-1", "max.message.bytes", "99"), getTopic().defaultConfigs());
+  assertTrue(listWarnings().getFirst().contains("the cluster has {max.message.bytes=99, retention.ms=-1}"));
+  registerBroker(0, SHORT_RETENTION);
+  applyCommand(putEntry("topic-default.v1/0/retention.ms", "1000"));
+  assertEquals(SHORT_RETENTION, getTopic().defaultConfigs());
+  assertEquals(List.of(), listWarnings());
+}
+
+@Test
+void keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults() {
+  state.assignFeatureLevel(FeatureLevel.PROTECTED_TOPIC_DEFAULTS);
     registerBroker(0, LONG_RETENTION);
     applyCommand(failBroker(1, registerBroker(1, LONG_RETENTION)));
     brokerEpoch = registerBroker(0, SHORT_RETENTION);

@@ -102,7 +102,7 @@ public final class TopicDefaultSettings {
     return Setting.of(
         name,
         "",
-        "Kafka's cluster-wide topic default of this name. It applies once all brokers have the same topic defaults.",
+        "Kafka's cluster-wide topic default of this name. It applies once all brokers have the same topic defaults, unless it would remove more records.",
         text -> {
           try {
             String value = normalizeValue(name, text);

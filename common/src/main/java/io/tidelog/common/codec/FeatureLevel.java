@@ -49,6 +49,9 @@ public final class FeatureLevel {
   /** The controllers' log has the time that expires data. */
   public static final int STORED_TIME = 2;
 
+/** Settings files cannot make the topic defaults keep fewer records. */
+  public static final int PROTECTED_TOPIC_DEFAULTS = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

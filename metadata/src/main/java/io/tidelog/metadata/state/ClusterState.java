@@ -95,7 +95,7 @@ public final class ClusterState {
   }
 
   public boolean hasUserTopic() {
-    return tables.topics.getTopics().stream().anyMatch(topic -> !topic.isInternal());
+    return tables.topics.hasUserTopic();
   }
 
   public @Nullable StoredTime findStoredTime() {

@@ -72,22 +72,20 @@ final class StaticTopicDefaults {
                     LinkedHashMap::new,
                     Collectors.mapping(Broker::brokerId, Collectors.toList())));
     return List.of(
-        "The brokers' topic defaults differ, so records are kept until all of them would remove them: %s. Start these brokers with the same settings, or set the defaults with kafka-configs.sh."
-            .formatted(
+"The topic defaults differ, so records are kept until all of them would remove them: the cluster has %s; the settings of %s. Correct those settings, or set the defaults with kafka-configs.sh --entity-type brokers --entity-default.".formatted(getAdoptedDefaults(),
                 brokerIdsByDefaults.entrySet().stream()
                     .map(group -> "brokers " + group.getValue() + " have " + group.getKey())
                     .collect(Collectors.joining("; "))));
   }
 
   private DefaultCandidates resolveWithAdopted(List<Map<String, String>> brokerDefaults) {
-    Map<String, String> adopted =
-        TopicDefaultEntries.readDefaults(
-            topics.getEntries(), TopicDefaultEntries.STATIC_PRECEDENCE);
     return DefaultCandidates.resolveCandidates(
-        topics.getEntries(), Stream.concat(Stream.of(adopted), brokerDefaults.stream()).toList());
+        topics.getEntries(), Stream.concat(Stream.of(getAdoptedDefaults()), brokerDefaults.stream()).toList());
   }
 
   private static Map<String, String> getDefaults(Broker broker) {
     return broker.configuration().topicDefaults();
   }
+
+private Map<String, String> getAdoptedDefaults() { return TopicDefaultEntries.readDefaults(topics.getEntries(), TopicDefaultEntries.STATIC_PRECEDENCE); }
 }

@@ -182,4 +182,6 @@ final class TopicTable {
   private static int hashName(String name) {
     return Math.floorMod(name.hashCode(), NAME_HASH_COUNT);
   }
+
+boolean hasUserTopic() { return getTopics().stream().anyMatch(topic -> !topic.isInternal()); }
 }
