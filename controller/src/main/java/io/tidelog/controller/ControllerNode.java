@@ -6,9 +6,12 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.Address;
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupWriter;
@@ -39,6 +42,7 @@ import java.util.stream.IntStream;
 /** A member of the Raft group that supervises the fleet while it leads. */
 final class ControllerNode implements Node {
   private static final long PROBE_TIMEOUT_MS = BrokerProbes.PING_TIMEOUT_MS + 500;
+  private static final long PEER_CHECK_TIMEOUT_MS = 2000;
 
   private final ResourceStack resources = new ResourceStack();
   private final RaftMember member;
@@ -58,6 +62,7 @@ final class ControllerNode implements Node {
       resources.addResource(() -> Transport.closeGroup(networkGroup));
       var server = new RpcServer(networkGroup, settings);
       var client = new RpcClient(networkGroup.next(), settings);
+      requireSupportedPeers(settings, client);
       var service =
           new ControllerService(
               context, createLeadershipFactory(settings, context, client, registry));
@@ -124,6 +129,30 @@ final class ControllerNode implements Node {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** Runs before this node can lead, and so activate a level at which its running peers exit. */
+  @SuppressWarnings("NullAway") // A request of type Void is null.
+  private static void requireSupportedPeers(Settings settings, RpcClient client) {
+    List<Address> addresses = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
+    List<CompletableFuture<Integer>> levels =
+        addresses.stream()
+            .map(
+                address ->
+                    client
+                        .callMethod(
+                            address,
+                            RpcServer.GET_SUPPORTED_FEATURE_LEVEL,
+                            null,
+                            PEER_CHECK_TIMEOUT_MS)
+                        .exceptionally(_ -> FeatureLevel.MINIMUM))
+            .toList();
+    for (int index = 0; index < addresses.size(); index++) {
+      if (levels.get(index).join() < FeatureLevel.MINIMUM) {
+        throw new ConfigurationException(
+            ControllerProtocol.describeUnsupportedController(addresses.get(index)));
+      }
+    }
   }
 
   /** A follower's clock counts too, and its process keeps the cluster's time across terms. */

@@ -4,6 +4,7 @@ import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.backup.BackupStore;
@@ -21,13 +22,14 @@ import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.ReplicatedState;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.rpc.RpcConnection;
-import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -192,8 +194,15 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
             submit,
             backupSource,
             backups.withProbes(key -> isProbeMissing(raftMember, key)));
+    if (log.getClusterState().getFeatureLevel() < FeatureLevel.MINIMUM) {
+      // A node of release 0.2.0 exits when it reads this level.
+      var _ =
+          submit.apply(
+              new TopicCommand.UpdateEntries(
+                  ActiveFeatureLevel.createEntry(FeatureLevel.MINIMUM), List.of()));
+    }
     leaderTermPolls.setLeaderTerm(
-        new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId(), true));
+        new LeaderTerm(electedTerm, log.getClusterState().getFleet().getClusterId()));
   }
 
   @Override
@@ -224,14 +233,9 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   }
 
   private CompletableFuture<Boolean> isProbeMissing(RaftMember raftMember, String key) {
-    CompletableFuture<Boolean> ownAnswer = backups.isProbeMissing(clusterId, key);
-    List<CompletableFuture<Boolean>> answers = new ArrayList<>(List.of(ownAnswer));
-    for (CompletableFuture<Boolean> answer : raftMember.sendBucketProbe(key)) {
-      // The leader answers for a peer of the previous release.
-      answers.add(
-          answer.exceptionallyCompose(
-              error -> RpcException.isUnknownMethod(error) ? ownAnswer : answer));
-    }
+    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+    answers.add(backups.isProbeMissing(clusterId, key));
+    answers.addAll(raftMember.sendBucketProbe(key));
     return ProbeVotes.combineAnswers(answers);
   }
 

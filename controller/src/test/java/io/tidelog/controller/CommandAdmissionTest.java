@@ -1,6 +1,5 @@
 package io.tidelog.controller;
 
-import io.tidelog.common.codec.FeatureLevel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.ManualScheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.RetentionPolicy;
@@ -346,24 +346,29 @@ final class CommandAdmissionTest {
     assertEquals(changedDefaults, getTopic().defaultConfigs());
   }
 
-@Test
-void adoptsOnlyTheChangesThatRemoveNoRecordUntilTheAdminApiSetsTheOthers() {
-  state.assignFeatureLevel(FeatureLevel.PROTECTED_TOPIC_DEFAULTS);
-  registerBroker(0, Map.of("retention.ms", "-1"));
+  @Test
+  void adoptsOnlyTheChangesThatRemoveNoRecordUntilTheAdminApiSetsTheOthers() {
+    state.assignFeatureLevel(FeatureLevel.PROTECTED_TOPIC_DEFAULTS);
+    registerBroker(0, Map.of("retention.ms", "-1"));
 
-  registerBroker(0, Map.of("retention.bytes", "1", "cleanup.policy", "compact", "max.message.bytes", "99"));
+    registerBroker(
+        0, Map.of("retention.bytes", "1", "cleanup.policy", "compact", "max.message.bytes", "99"));
 
-  assertEquals(Map.of("retention.ms", "-1", "max.message.bytes", "99"), getTopic().defaultConfigs());
-  assertTrue(listWarnings().getFirst().contains("the cluster has {max.message.bytes=99, retention.ms=-1}"));
-  registerBroker(0, SHORT_RETENTION);
-  applyCommand(putEntry("topic-default.v1/0/retention.ms", "1000"));
-  assertEquals(SHORT_RETENTION, getTopic().defaultConfigs());
-  assertEquals(List.of(), listWarnings());
-}
+    assertEquals(
+        Map.of("retention.ms", "-1", "max.message.bytes", "99"), getTopic().defaultConfigs());
+    assertTrue(
+        listWarnings()
+            .getFirst()
+            .contains("the cluster has {max.message.bytes=99, retention.ms=-1}"));
+    registerBroker(0, SHORT_RETENTION);
+    applyCommand(putEntry("topic-default.v1/0/retention.ms", "1000"));
+    assertEquals(SHORT_RETENTION, getTopic().defaultConfigs());
+    assertEquals(List.of(), listWarnings());
+  }
 
-@Test
-void keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults() {
-  state.assignFeatureLevel(FeatureLevel.PROTECTED_TOPIC_DEFAULTS);
+  @Test
+  void keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults() {
+    state.assignFeatureLevel(FeatureLevel.PROTECTED_TOPIC_DEFAULTS);
     registerBroker(0, LONG_RETENTION);
     applyCommand(failBroker(1, registerBroker(1, LONG_RETENTION)));
     brokerEpoch = registerBroker(0, SHORT_RETENTION);

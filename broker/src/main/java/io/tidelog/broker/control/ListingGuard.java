@@ -292,7 +292,6 @@ public final class ListingGuard implements Log.Listener {
     if (movedIndexes.isEmpty() && nowNs - registrationTimeNs > LISTING_TIMEOUT_NS) {
       return CompletableFuture.completedFuture(false);
     }
-    // A broker of the previous release does not have the method.
     return queryPeer
         .apply(owner, new Query(bucket, brokerId, brokerEpoch, movedIndexes, maxAgeNs))
         .exceptionally(_ -> !movedIndexes.isEmpty());

@@ -35,7 +35,7 @@ class DescribeQuorumHandlerTest {
     var client = new RpcClient(group.next(), settings);
     List<Address> addresses = new CopyOnWriteArrayList<>();
     for (LeaderTerm term :
-        List.of(LeaderTerm.NONE, LeaderTerm.NONE, new LeaderTerm(1, "cluster", true))) {
+        List.of(LeaderTerm.NONE, LeaderTerm.NONE, new LeaderTerm(1, "cluster"))) {
       var server = new RpcServer(group, settings);
       server.addHandler(
           ControllerProtocol.AWAIT_LEADER_TERM,

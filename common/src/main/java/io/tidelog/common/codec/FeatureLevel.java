@@ -10,6 +10,9 @@ public final class FeatureLevel {
   /** The level of a cluster whose state names none. */
   public static final int INITIAL = 0;
 
+  /** Every running node must support this level. A controller leader activates it by itself. */
+  public static final int MINIMUM = 1;
+
   /** A new partition may start above offset 0. A lossy restore activates this level. */
   public static final int NONZERO_FIRST_OFFSET = 1;
 
@@ -49,7 +52,7 @@ public final class FeatureLevel {
   /** The controllers' log has the time that expires data. */
   public static final int STORED_TIME = 2;
 
-/** Settings files cannot make the topic defaults keep fewer records. */
+  /** Settings files cannot make the topic defaults keep fewer records. */
   public static final int PROTECTED_TOPIC_DEFAULTS = 2;
 
   private FeatureLevel() {}

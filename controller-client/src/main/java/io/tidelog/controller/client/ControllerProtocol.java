@@ -48,19 +48,19 @@ public final class ControllerProtocol {
 
   /**
    * The term in which a controller leads the cluster with {@code clusterId}. {@code
-   * servesBucketProbes} is false for a release without {@link #IS_BUCKET_PROBE_MISSING}.
+   * supportedRelease} is false only from release 0.2.0, which does not send it.
    */
   public record LeaderTerm(
-      long term, String clusterId, boolean servesBucketProbes, List<Address> controllerAddresses) {
-    public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "", false);
+      long term, String clusterId, boolean supportedRelease, List<Address> controllerAddresses) {
+    public static final LeaderTerm NONE = new LeaderTerm(NOT_LEADER, "");
 
     /** Creates a value without the controller's {@code controller.addresses}. */
-    public LeaderTerm(long term, String clusterId, boolean servesBucketProbes) {
-      this(term, clusterId, servesBucketProbes, List.of());
+    public LeaderTerm(long term, String clusterId) {
+      this(term, clusterId, true, List.of());
     }
 
     public LeaderTerm withAddresses(List<Address> addresses) {
-      return new LeaderTerm(term, clusterId, servesBucketProbes, addresses);
+      return new LeaderTerm(term, clusterId, supportedRelease, addresses);
     }
   }
 
@@ -78,6 +78,11 @@ public final class ControllerProtocol {
    * answer has at least {@code minVersion}, also if it comes from a leader that has been replaced.
    */
   public record UpdatePoll(int brokerId, long knownVersion, long minVersion) {}
+
+  public static String describeUnsupportedController(Address address) {
+    return "The controller at %s runs release 0.2.0, which cannot share a cluster with this release. Upgrade every node to 0.3.0 first, or stop all nodes before this upgrade."
+        .formatted(address);
+  }
 
   private ControllerProtocol() {}
 }

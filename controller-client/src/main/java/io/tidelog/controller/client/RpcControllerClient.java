@@ -23,7 +23,6 @@ import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -66,7 +65,6 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private final Scheduler scheduler;
   private long[] leaderTerms;
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
-  private final Set<Address> addressesWithoutBucketProbes = new HashSet<>();
   private @Nullable Address leader;
   private long leaderTerm = NOT_LEADER;
   private String clusterId = "";
@@ -118,17 +116,13 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     return callLeader(ControllerProtocol.POLL_UPDATE, poll, update -> update);
   }
 
-  /**
-   * Returns false if the leader's release lacks {@link ControllerProtocol#IS_BUCKET_PROBE_MISSING}.
-   */
+  /** See {@link ControllerProtocol#IS_BUCKET_PROBE_MISSING}. */
   public CompletableFuture<Boolean> isBucketProbeMissing(String key) {
     return startCall(
         new Call<Boolean, Boolean>(
             address ->
-                addressesWithoutBucketProbes.contains(address)
-                    ? CompletableFuture.completedFuture(false)
-                    : rpcClient.callMethod(
-                        address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
+                rpcClient.callMethod(
+                    address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
             Function.identity(),
             false));
   }
@@ -198,12 +192,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
           contactDeadlineNs = scheduler.getTimeNs() + CONTACT_TIMEOUT_NS;
           successors.recordList(response.controllerAddresses());
           pollAddedControllers();
-          if (response.term() == NOT_LEADER || response.servesBucketProbes()) {
-            addressesWithoutBucketProbes.remove(addresses.get(index));
-          } else {
-            addressesWithoutBucketProbes.add(addresses.get(index));
-          }
-          updateLeaderTerm(index, verifyClusterId(index, response) ? response.term() : NOT_LEADER);
+          updateLeaderTerm(index, verifyLeader(index, response) ? response.term() : NOT_LEADER);
           pollLeaderTerm(index, response.term());
         },
         error -> {
@@ -223,16 +212,19 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   }
 
   /** Returns whether the controller at {@code index} may be used as the leader. */
-  private boolean verifyClusterId(int index, ControllerProtocol.LeaderTerm response) {
+  private boolean verifyLeader(int index, ControllerProtocol.LeaderTerm response) {
     if (clusterId.isEmpty()) {
       clusterId = response.clusterId();
     }
-    if (response.term() == NOT_LEADER || clusterId.equals(response.clusterId())) {
+    if (response.term() == NOT_LEADER
+        || (response.supportedRelease() && clusterId.equals(response.clusterId()))) {
       return true;
     }
     lastError =
-        "Refused the controller at %s: it has clusterId=%s, expected %s. Check controller.addresses"
-            .formatted(addresses.get(index), response.clusterId(), clusterId);
+        !response.supportedRelease()
+            ? ControllerProtocol.describeUnsupportedController(addresses.get(index))
+            : "Refused the controller at %s: it has clusterId=%s, expected %s. Check controller.addresses"
+                .formatted(addresses.get(index), response.clusterId(), clusterId);
     LOG.error("{}", lastError);
     return false;
   }

@@ -76,10 +76,10 @@ class RpcControllerClientTest {
   @Test
   void resendsToANewLeaderWhileTheOldOneIsSilent() throws Exception {
     CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     assertEquals(COMMAND, first.received.get());
     second.result.complete(RESULT);
-    second.leaderTerm.complete(new LeaderTerm(2, "cluster", false));
+    second.leaderTerm.complete(new LeaderTerm(2, "cluster"));
     assertEquals(RESULT, result.get());
     assertNull(client.getLastError());
   }
@@ -88,7 +88,7 @@ class RpcControllerClientTest {
   void reachesALeaderThatALongerListAdds() throws Exception {
     var added = new FakeController();
     added.result.complete(RESULT);
-    added.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    added.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     first.leaderTerm.complete(
         LeaderTerm.NONE.withAddresses(List.of(first.address, second.address, added.address)));
 
@@ -98,7 +98,7 @@ class RpcControllerClientTest {
   @Test
   void hasContactOnlyAfterAControllerHasAnswered() throws Exception {
     assertFalse(client.hasControllerContact());
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     first.result.complete(RESULT);
     assertEquals(RESULT, client.submitCommand(COMMAND).get());
     assertTrue(client.hasControllerContact());
@@ -107,10 +107,10 @@ class RpcControllerClientTest {
   @Test
   void sendsNothingToALeaderOfAnotherCluster() throws Exception {
     CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     first.received.get();
 
-    second.leaderTerm.complete(new LeaderTerm(2, "other", false));
+    second.leaderTerm.complete(new LeaderTerm(2, "other"));
     while (client.getLastError() == null) {
       Thread.sleep(10);
     }
@@ -123,17 +123,26 @@ class RpcControllerClientTest {
   }
 
   @Test
-  void sendsNoBucketProbeToALeaderOfAnEarlierRelease() throws Exception {
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
-    assertFalse(client.isBucketProbeMissing("key").get());
-    assertNull(client.getLastError());
+  void sendsNothingToALeaderOfAnUnsupportedRelease() throws Exception {
+    CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false, List.of()));
+    while (client.getLastError() == null) {
+      Thread.sleep(10);
+    }
+    assertTrue(client.getLastError().contains("runs release 0.2.0"));
+
+    second.result.complete(RESULT);
+    second.leaderTerm.complete(new LeaderTerm(2, "cluster"));
+
+    assertEquals(RESULT, result.get());
+    assertFalse(first.received.isDone());
   }
 
   @Test
   void retriesAFailedCall() throws Exception {
     first.remainingFailureCount.set(2);
     first.result.complete(RESULT);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     assertEquals(RESULT, client.submitCommand(COMMAND).get());
     assertFalse(second.received.isDone());
   }
@@ -142,7 +151,7 @@ class RpcControllerClientTest {
   void failsAQueryButNoCommandThatTheLeaderKeepsRejecting() throws Exception {
     first.remainingFailureCount.set(Integer.MAX_VALUE);
     first.result.complete(RESULT);
-    first.leaderTerm.complete(new LeaderTerm(1, "cluster", false));
+    first.leaderTerm.complete(new LeaderTerm(1, "cluster"));
     CompletableFuture<CommandResult> result = client.submitCommand(COMMAND);
 
     var query = client.runQuery(new ClusterQuery.DescribeCluster());

@@ -56,17 +56,14 @@ final class MissingTrafficDetector {
         continue;
       }
       LoadTracker.Report report = sample.report();
-      Long requestCount = report.health().requestCount();
+      long requestCount = report.health().requestCount();
       Observation observation =
           observationsByWalEpoch.computeIfAbsent(
-              wal.walEpoch(), _ -> new Observation(requestCount == null ? 0 : requestCount));
+              wal.walEpoch(), _ -> new Observation(requestCount));
       if (observation.reportTimeMs != report.timeMs()) {
         observation.reportTimeMs = report.timeMs();
-        // The load includes markers from other brokers, so it counts only during an upgrade.
         observation.reached |=
-            (requestCount == null
-                    ? report.load().computeMaxRate() > 0
-                    : requestCount > observation.initialRequestCount)
+            requestCount > observation.initialRequestCount
                 || report.health().requestsPerSecond() > 0;
         observation.trafficMissing = !observation.reached && isTrafficExpected(sample, wal);
       }

@@ -2,7 +2,6 @@ package io.tidelog.metadata.model;
 
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a broker measured about itself and its network paths in its last sampling interval.
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param contactAgeMsByClientHash the time since the last packet from each sampled host that
  *     answers, with or without traffic
  * @param unreachablePeerIds the running brokers whose latest probes have failed
- * @param requestCount Produce requests and Fetch responses since the start of the process, or null
- *     from the previous release
+ * @param requestCount Produce requests and Fetch responses since the start of the process
  * @param uploadsFailing whether the latest PUT had failed at both ends of the interval
  */
 public record BrokerHealth(
@@ -37,7 +35,7 @@ public record BrokerHealth(
     Map<Integer, Integer> roundTripMsByClientHash,
     Map<Integer, Integer> contactAgeMsByClientHash,
     Set<Integer> unreachablePeerIds,
-    @Nullable Long requestCount,
+    long requestCount,
     boolean uploadsFailing) {
   public static final BrokerHealth UNMEASURED =
       new BrokerHealth(

@@ -72,7 +72,9 @@ final class StaticTopicDefaults {
                     LinkedHashMap::new,
                     Collectors.mapping(Broker::brokerId, Collectors.toList())));
     return List.of(
-"The topic defaults differ, so records are kept until all of them would remove them: the cluster has %s; the settings of %s. Correct those settings, or set the defaults with kafka-configs.sh --entity-type brokers --entity-default.".formatted(getAdoptedDefaults(),
+        "The topic defaults differ, so records are kept until all of them would remove them: the cluster has %s; the settings of %s. Correct those settings, or set the defaults with kafka-configs.sh --entity-type brokers --entity-default."
+            .formatted(
+                getAdoptedDefaults(),
                 brokerIdsByDefaults.entrySet().stream()
                     .map(group -> "brokers " + group.getValue() + " have " + group.getKey())
                     .collect(Collectors.joining("; "))));
@@ -80,12 +82,16 @@ final class StaticTopicDefaults {
 
   private DefaultCandidates resolveWithAdopted(List<Map<String, String>> brokerDefaults) {
     return DefaultCandidates.resolveCandidates(
-        topics.getEntries(), Stream.concat(Stream.of(getAdoptedDefaults()), brokerDefaults.stream()).toList());
+        topics.getEntries(),
+        Stream.concat(Stream.of(getAdoptedDefaults()), brokerDefaults.stream()).toList());
   }
 
   private static Map<String, String> getDefaults(Broker broker) {
     return broker.configuration().topicDefaults();
   }
 
-private Map<String, String> getAdoptedDefaults() { return TopicDefaultEntries.readDefaults(topics.getEntries(), TopicDefaultEntries.STATIC_PRECEDENCE); }
+  private Map<String, String> getAdoptedDefaults() {
+    return TopicDefaultEntries.readDefaults(
+        topics.getEntries(), TopicDefaultEntries.STATIC_PRECEDENCE);
+  }
 }

@@ -183,5 +183,7 @@ final class TopicTable {
     return Math.floorMod(name.hashCode(), NAME_HASH_COUNT);
   }
 
-boolean hasUserTopic() { return getTopics().stream().anyMatch(topic -> !topic.isInternal()); }
+  boolean hasUserTopic() {
+    return getTopics().stream().anyMatch(topic -> !topic.isInternal());
+  }
 }

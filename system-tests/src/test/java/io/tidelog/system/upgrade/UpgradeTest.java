@@ -80,11 +80,7 @@ class UpgradeTest {
     // Only the upgrade from 0.1.0 has no rollback, and so needs no finish-upgrade.
     try (var admin = cluster.createClusterAdmin()) {
       assertEquals(
-          switch (fixture.getFileName().toString()) {
-            case "format-1" -> FeatureLevel.getSupportedLevel();
-            case "format-2" -> FeatureLevel.INITIAL;
-            default -> 1;
-          },
+          fixture.endsWith("format-1") ? FeatureLevel.getSupportedLevel() : FeatureLevel.MINIMUM,
           ActiveFeatureLevel.getLevel(admin.fetchView().entries()));
     }
   }
