@@ -1,7 +1,9 @@
 # J40: a lasting forward step of most clocks, and a slow broker's INVALID_TIMESTAMP
 
-**State:** open.
-**Expected-to-fail test:** `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks`
+**State:** fixed.
+**Test:** `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks`
+
+The [stored time](../decisions/stored-time.md) follows a step of over an hour only after `tidelog confirm-time`. The rest of this file describes release 0.3.0.
 
 **Found by** the fault test's clock faults and by reading. Both were documented as limits.
 

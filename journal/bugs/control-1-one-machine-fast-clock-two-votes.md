@@ -1,7 +1,9 @@
 # control-1: one machine's fast clock had two votes
 
-**State:** open. Fixed for one broker per machine.
-**Expected-to-fail test:** `ClockAgreementTest.countsAHostWithTwoBrokersOnceWithDefaultHostIds`
+**State:** fixed.
+**Test:** `ClockAgreementTest.countsAHostWithTwoBrokersOnceWithDefaultHostIds`
+
+No number of votes steps the [stored time](../decisions/stored-time.md). The rest of this file describes release 0.3.0.
 
 **Found by** the independent test of the fix of [coordinators-12](coordinators-12-one-clock-ahead-deleted-all-records.md), which caused it.
 

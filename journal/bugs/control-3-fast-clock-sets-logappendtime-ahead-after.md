@@ -1,7 +1,9 @@
 # control-3: a fast clock sets LogAppendTime ahead after a full stop (open)
 
-**State:** open.
-**Expected-to-fail test:** `findings/control/fast_clock_blocks_retention.py`
+**State:** fixed.
+**Test:** `ClockAgreementTest.storesNoFutureTimeIfAFastBrokerStartsBeforeTheOthers`
+
+The [stored time](../decisions/stored-time.md) decides between the two clocks. After a stop of over an hour it agrees with neither, and the later one still counts, which keeps the data. The rest of this file describes release 0.3.0.
 
 **Found by** the independent test of the fix of [coordinators-3](coordinators-3-one-clock-behind-expired-new-data.md), which caused it.
 

@@ -1,7 +1,9 @@
 # coordinators-3: one clock that is behind expired new data
 
-**State:** open.
-**Expected-to-fail test:** `ClockAgreementTest.storesNoEarlyTimeIfASlowHostStartsAlone`
+**State:** fixed.
+**Test:** `ClockAgreementTest.keepsSafeTimesIfAHostWithAWrongClockStartsAlone`
+
+No timestamp is earlier than the [stored time](../decisions/stored-time.md), which does not jump when the clock is corrected. The rest of this file describes release 0.3.0.
 
 **Found by** the independent test of the coordinators, and for records by those of the history (history-4) and of the clients' record (record-4).
 

@@ -1,7 +1,10 @@
 # operator-1: One outdated settings file shortened the retention
 
-**State:** open. One case remains: see [control-4](control-4-one-outdated-settings-file-shortened-retention.md).
-**Expected-to-fail test:** `CommandAdmissionTest.keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults`
+**State:** fixed.
+**Test:** `CommandAdmissionTest.keepsRecordsIfTheLastRegisteredBrokerRestartsWithOutdatedDefaults`
+
+From feature level 2, the cluster adopts no value of a settings file that removes more records, once a topic exists. That needs the Admin API.
+Using the files only at the cluster's creation was rejected: it would ignore a longer retention too, and delete what the operator meant to keep. The rest of this file describes release 0.3.0.
 
 Found by the independent test of the operator's tools. A broker with 24 hours registered first, or remained alone for 5
 minutes. Its value stayed after brokers with 720 hours had registered, and all records were deleted.

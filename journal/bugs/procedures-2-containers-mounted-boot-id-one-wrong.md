@@ -1,7 +1,9 @@
 # procedures-2: in containers with a mounted boot id, one wrong clock of three stopped retention
 
-**State:** open. Partly fixed, with a proof for its script.
-**Expected-to-fail test:** `ClockAgreementTest.ignoresOneWrongClockOfThreeHostsWithMountedBootIdsThatBootedTogether`
+**State:** fixed.
+**Test:** `ClockAgreementTest.stampsByMostClocksIfOneIsWrongFromTheStart`
+
+With the [stored time](../decisions/stored-time.md), nothing guesses which nodes share a machine. The rest of this file describes release 0.3.0.
 
 **Found by** the independent test of the operator's procedures. The fix of [evidence-4](evidence-4-two-containers-one-machine-outvoted-right.md) caused it. **Fixed if the hosts booted over 30 s apart.**
 

@@ -1,7 +1,9 @@
 # witness-4: a scan of a cut-off owner received a deleted key's value and no tombstone
 
-**State:** open. Partly fixed: see [coordinators-10](coordinators-10-re-created-topic-inherited-offset-retention.md) and [witness-4](witness-4-scan-cut-off-owner-received-deleted.md).
-**Expected-to-fail test:** `CorrectedShardTest.hidesAnOffsetWithoutTopicIdAtTheInitialFeatureLevel`, `JobTimeCheckTest.learnsOfAnOutageOfTwoHoursAfterEveryNodeHasRestarted`
+**State:** fixed.
+**Test:** `JobTimeCheckTest.expiresNoHorizonOfAnOutageAfterEveryNodeHasRestarted`, `JobTimeCheckTest.keepsAnObservedOutageOfTwoHoursAfterEveryNodeHasRestarted`
+
+The outages are part of the [stored time](../decisions/stored-time.md), every pass assumes a cut that is too short to notice, and a broker of 0.2.0 can no longer run a pass. The rest of this file describes release 0.3.0.
 
 **Found by** the independent test that checks a record against the promises. Two of three brokers lost only their controllers for 65 s and kept serving.
 The third compacted their partitions twice. A scan of 9 s across the end of the cut kept a deleted key, with `delete.retention.ms=20000`.

@@ -28,3 +28,5 @@ effect at once, because another, steady clock confirms it.
 
 A broker that is more than 15 minutes off could still have stopped retention, since S3 refuses its signatures. It now
 signs with the store's time, and a failed job passes to the next broker.
+
+The [stored time](stored-time.md) has replaced this design.

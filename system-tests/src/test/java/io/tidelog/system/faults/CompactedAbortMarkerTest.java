@@ -38,6 +38,7 @@ class CompactedAbortMarkerTest {
           "history.poll.interval.ms", "200",
           "history.compaction.interval.ms", "200",
           "history.index.interval.ms", "200",
+          "history.delete.delay.ms", "2000",
           "balancer.enabled", "false");
 
   @Test
