@@ -1,6 +1,5 @@
 package io.tidelog.broker.forwarding;
 
-
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.metadata.model.ClusterView;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
