@@ -20,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -77,23 +78,56 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
     directory = Directories.createDirectory(dataDirectory.resolve("volumes"));
   }
 
-  /** Opens the existing volumes, and deletes the files of interrupted creations and deletions. */
+  /**
+   * Opens the intact volumes, quarantines the others, and deletes the files of interrupted
+   * creations and deletions.
+   */
   List<VolumeState> loadVolumes() throws IOException {
     var states = new ArrayList<VolumeState>();
     var orphanFiles = new HashSet<>(Directories.listFiles(directory));
     for (Path file : List.copyOf(orphanFiles)) {
       if (file.toString().endsWith(STATE_SUFFIX)) {
         VolumeState state = VolumeStateFile.readState(file);
-        openDataFile(state.volumeId());
-        states.add(state);
+        String fileName = String.valueOf(file.getFileName());
+        String volumeId = fileName.substring(0, fileName.length() - STATE_SUFFIX.length());
+        Path dataFile = getDataFile(volumeId);
+        if (state == null
+            || Files.notExists(dataFile)
+            || Files.size(dataFile) < state.capacityBytes()) {
+          quarantineVolume(
+              volumeId,
+              state == null
+                  ? "its state file is damaged"
+                  : "its data file is missing or truncated");
+        } else {
+          openDataFile(volumeId);
+          states.add(state);
+        }
         orphanFiles.remove(file);
-        orphanFiles.remove(getDataFile(state.volumeId()));
+        orphanFiles.remove(dataFile);
       }
     }
     for (Path file : orphanFiles) {
       Files.delete(file);
     }
     return states;
+  }
+
+  /** Moves the data file first, since one without a state file would be deleted after a crash. */
+  private void quarantineVolume(String volumeId, String reason) throws IOException {
+    Path target = Directories.createDirectory(directory.resolveSibling("damaged"));
+    LOG.error(
+        "volumeId={} no longer exists for clients, because {}. Its files move to {}; delete them once `tidelog status` shows no problem",
+        volumeId,
+        reason,
+        target);
+    for (Path file : List.of(getDataFile(volumeId), getStateFile(volumeId))) {
+      if (Files.exists(file)) {
+        Files.move(file, target.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        Directories.syncDirectory(target);
+        Directories.syncDirectory(directory);
+      }
+    }
   }
 
   @Override

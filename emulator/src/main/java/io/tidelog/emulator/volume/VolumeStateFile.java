@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /// The file that holds a [VolumeState], big-endian:
 ///
@@ -54,16 +55,21 @@ final class VolumeStateFile {
     Directories.syncDirectory(requireNonNull(file.getParent()));
   }
 
-  static VolumeState readState(Path file) throws IOException {
+  /** Returns null if the file is truncated or has a wrong checksum. */
+  static @Nullable VolumeState readState(Path file) throws IOException {
     byte[] content = Files.readAllBytes(file);
-    ByteBuffer header = ByteBuffer.wrap(content);
-    if (content.length < HEADER_SIZE_BYTES || !FormatVersion.isReadable(header.getInt())) {
-      throw new IOException(
-          file + " is not a volume state with formatVersion=" + FormatVersion.CURRENT);
+    if (content.length <= HEADER_SIZE_BYTES) {
+      return null;
     }
+    ByteBuffer header = ByteBuffer.wrap(content);
+    int formatVersion = header.getInt();
     byte[] body = Arrays.copyOfRange(content, HEADER_SIZE_BYTES, content.length);
     if (header.getInt() != computeChecksum(body)) {
-      throw new IOException(file + " has a wrong checksum");
+      return null;
+    }
+    if (!FormatVersion.isReadable(formatVersion)) {
+      throw new IOException(
+          file + " is not a volume state with formatVersion=" + FormatVersion.CURRENT);
     }
     return CODEC.decodeValue(body);
   }

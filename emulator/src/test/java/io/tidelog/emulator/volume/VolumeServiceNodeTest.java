@@ -1,6 +1,7 @@
 package io.tidelog.emulator.volume;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -35,6 +36,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the contract on two service nodes with real sockets and files. */
 class VolumeServiceNodeTest extends VolumeContractTest {
@@ -157,20 +160,47 @@ class VolumeServiceNodeTest extends VolumeContractTest {
     assertFails(Kind.UNAVAILABLE, manager.listVolumes());
   }
 
-  @Test
-  void refusesToStartWithCorruptState() throws IOException {
-    setUpVolume();
-    stopNodes();
-    try (Stream<Path> files = Files.walk(directory)) {
-      Path stateFile =
-          files.filter(file -> file.endsWith(volumeId + ".state")).findAny().orElseThrow();
-      byte[] content = Files.readAllBytes(stateFile);
-      content[content.length - 1] ^= 1;
-      Files.write(stateFile, content);
+  @ParameterizedTest
+  @ValueSource(strings = {"state checksum", "empty state", "truncated data", "missing data"})
+  void startsWithoutADamagedVolumeAndKeepsItsFiles(String damage) throws IOException {
+    Path stateFile = createVolumeAndStopNodes();
+    Path dataFile = stateFile.resolveSibling(volumeId + ".data");
+    switch (damage) {
+      case "state checksum" -> invertBit(stateFile, Math.toIntExact(Files.size(stateFile)) - 1);
+      case "empty state" -> Files.write(stateFile, new byte[0]);
+      case "truncated data" -> Files.write(dataFile, new byte[BLOCK_SIZE_BYTES]);
+      default -> Files.delete(dataFile);
     }
+    List<Path> files = Stream.of(stateFile, dataFile).filter(Files::exists).toList();
+
+    startNodes();
+
+    assertFalse(awaitResult(manager.hasVolume(volumeId)));
+    Path quarantine = stateFile.getParent().resolveSibling("damaged");
+    files.forEach(file -> assertTrue(Files.exists(quarantine.resolve(file.getFileName()))));
+  }
+
+  @Test
+  void refusesToStartWithAnUnknownFormatVersion() throws IOException {
+    invertBit(createVolumeAndStopNodes(), 0);
     assertTrue(
         assertThrows(ConfigurationException.class, this::startNodes)
             .getMessage()
-            .contains("wrong checksum"));
+            .contains("formatVersion"));
+  }
+
+  /** Returns the volume's state file. */
+  private Path createVolumeAndStopNodes() throws IOException {
+    setUpVolume();
+    stopNodes();
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.endsWith(volumeId + ".state")).findAny().orElseThrow();
+    }
+  }
+
+  private static void invertBit(Path file, int byteIndex) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[byteIndex] ^= 1;
+    Files.write(file, content);
   }
 }
