@@ -1,7 +1,9 @@
 # levels-1: J27 returned in a cluster that was upgraded from 0.1.0
 
-**State:** open. Fixed as reported.
-**Expected-to-fail test:** `GroupCoordinatorTest.expiresASilentMemberAtTheInitialFeatureLevel`
+**State:** fixed.
+**Test:** `UpgradeTest.opensWhatAReleaseStored`
+
+The remaining case needed feature level 0, and a leader now activates level 1 by itself. The rest of this file describes release 0.3.0.
 
 **Found by** the independent check of the fixes of [lifecycle-3](lifecycle-3-after-rollback-consumer-lag-disappeared.md) and [lifecycle-4](lifecycle-4-controller-previous-release-ran-led-after.md). The fix of lifecycle-3 caused it.
 A new member had no partition after 60 s while its coordinator kept moving.

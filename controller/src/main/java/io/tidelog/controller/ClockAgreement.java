@@ -131,7 +131,7 @@ final class ClockAgreement implements AutoCloseable {
       return CompletableFuture.completedFuture(
           createResult(
               Status.INVALID,
-              "The nodes' clocks read %s, which is over an hour from the confirmed time %s. Correct the wrong clocks first."
+              "The nodes' clocks read %s, which is over an hour from the confirmed time %s. Correct the wrong clocks first"
                   .formatted(formatTime(wallTimeMs), formatTime(confirmedTimeMs)),
               0));
     }

@@ -9,7 +9,6 @@ import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.EmbeddedGroups;
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
@@ -131,15 +130,6 @@ class GroupCoordinatorTest {
     }
 
     assertEquals(Errors.UNKNOWN_MEMBER_ID, awaitHeartbeat(sendHeartbeat(groups, "silent", -1)));
-  }
-
-  @Test
-  @ExpectedFailure(bug = "levels-1")
-  void expiresASilentMemberAtTheInitialFeatureLevel() {
-    cluster.submitCommand(
-        new TopicCommand.UpdateEntries(
-            ActiveFeatureLevel.createEntry(FeatureLevel.INITIAL), List.of()));
-    assertOnlySilentMemberExpiresDuringMoves();
   }
 
   @ParameterizedTest
