@@ -130,6 +130,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
     System.out.print("\n" + TextFormats.formatTable(rows));
     printUnderReplicatedWals(report);
+    if (report.cluster() != null) {
+      report.cluster().notices().forEach(notice -> System.out.println("\n" + notice));
+    }
     report.problems().forEach(problem -> System.out.println("\n" + problem.formatText()));
     report.warnings().forEach(System.err::println);
   }

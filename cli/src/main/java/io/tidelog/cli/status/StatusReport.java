@@ -99,14 +99,15 @@ public record StatusReport(
     }
   }
 
-  /** Counts over the whole cluster. */
+  /** Counts over the whole cluster, and notices that are no problems. */
   public record Totals(
       String clusterId,
       int topicCount,
       int partitionCount,
       int unavailablePartitionCount,
       int movingPartitionCount,
-      int desiredBrokerCount) {
+      int desiredBrokerCount,
+      List<String> notices) {
     public static Totals of(ClusterStatus status) {
       return new Totals(
           status.clusterId(),
@@ -114,7 +115,8 @@ public record StatusReport(
           status.partitionCount(),
           status.unavailablePartitionCount(),
           status.movingPartitionCount(),
-          status.desiredBrokerCount());
+          status.desiredBrokerCount(),
+          status.notices());
     }
   }
 

@@ -84,6 +84,7 @@ class ProblemFinderTest {
             List.of(wals),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
     return ProblemFinder.findProblems(
         new HealthSample(

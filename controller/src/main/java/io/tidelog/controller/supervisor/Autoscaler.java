@@ -84,7 +84,7 @@ final class Autoscaler {
     return desiredBrokerCount;
   }
 
-  List<String> listWarnings() {
+  List<String> listNotices() {
     List<Broker> retained = homes.listBrokersUpToLastHome();
     Demand demand = recentDemands.peekFirst();
     return demand == null || clampBrokerCount(retained.size()) <= demand.brokerCount()

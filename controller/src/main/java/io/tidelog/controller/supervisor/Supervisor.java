@@ -306,10 +306,10 @@ public final class Supervisor implements AutoCloseable {
                 uploads.listWarnings(),
                 networkCuts.listWarnings(),
                 stateRings.listWarnings(),
-                autoscaler.listWarnings(),
                 status.warnings())
             .flatMap(List::stream)
-            .toList());
+            .toList(),
+        autoscaler.listNotices());
   }
 
   private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {

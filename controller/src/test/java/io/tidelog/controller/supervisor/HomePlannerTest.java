@@ -92,12 +92,13 @@ class HomePlannerTest {
     assertEquals(
         List.of(
             "The load needs 3 brokers, but autoscaling keeps 6, because broker 5 is the home of connected clients. Stop those clients for two minutes, or drain that broker."),
-        fleet.describeCluster().warnings());
+        fleet.describeCluster().notices());
+    assertEquals(List.of(), fleet.describeCluster().warnings());
 
     homeIdBySlot.clear();
     runClients(fleet, 30);
     assertEquals(3, fleet.describeCluster().desiredBrokerCount());
-    assertEquals(List.of(), fleet.describeCluster().warnings());
+    assertEquals(List.of(), fleet.describeCluster().notices());
   }
 
   private void connectClients(int firstSlot, int endSlot) {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param movingPartitionCount partitions with a handoff attempt
  * @param events the most recent first
  * @param warnings the conditions of the fleet on which an operator should act, as sentences
+ * @param notices explanations of a healthy fleet, as sentences
  */
 public record ClusterStatus(
     String clusterId,
@@ -24,7 +25,8 @@ public record ClusterStatus(
     List<WalStatus> wals,
     List<Volume> volumes,
     List<Event> events,
-    List<String> warnings) {
+    List<String> warnings,
+    List<String> notices) {
   public List<WalStatus> listUnderReplicatedWals() {
     return wals.stream().filter(wal -> wal.missingReplicaCount() > 0).toList();
   }

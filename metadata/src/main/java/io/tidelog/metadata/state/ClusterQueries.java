@@ -81,7 +81,8 @@ final class ClusterQueries {
         Stream.concat(
                 tables.staticDefaults.listWarnings().stream(),
                 TopicSizes.listWarnings(tables.topics).stream())
-            .toList());
+            .toList(),
+        List.of());
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {

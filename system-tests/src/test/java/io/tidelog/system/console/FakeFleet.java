@@ -188,6 +188,7 @@ final class FakeFleet implements ConsoleBackend {
                                 index % BROKER_COUNT,
                                 333)))
             .toList(),
+        List.of(),
         List.of());
   }
 
