@@ -274,16 +274,14 @@ final class TransactionShard implements ShardTable.Shard {
   }
 
   /**
-   * The expiry time may be days late, so the timeout counts by the clock that stamped the start. An
-   * excess of over an hour may be a step of that clock, which must not abort the transaction.
+   * The start is an upper bound of the time, so the lower bound never ends the timeout early. While
+   * that bound lags, a load restarts the timeout.
    */
   private long getRemainingMs(TransactionRecord loaded) {
-    long deadlineMs = loaded.startTimeMs() + loaded.timeoutMs();
-    long timeMs = context.clock().getTimeMs();
-    if (timeMs - deadlineMs > ClusterClock.MAX_UNCONFIRMED_STEP_MS) {
-      timeMs = context.clock().getAgreedTimeMs();
-    }
-    return Math.clamp(deadlineMs - timeMs, 0, loaded.timeoutMs());
+    return Math.clamp(
+        loaded.startTimeMs() + loaded.timeoutMs() - context.clock().getAgreedTimeMs(),
+        0,
+        loaded.timeoutMs());
   }
 
   /** Starts the timeout of an ongoing transaction, or the markers of a prepared one. */
