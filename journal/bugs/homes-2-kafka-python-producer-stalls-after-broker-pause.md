@@ -1,0 +1,11 @@
+# homes-2: a kafka-python producer stalls after its broker is paused
+
+**State:** open.
+
+**Found by** the [independent test of homes](../reports/homes-and-sequences.md). Each of three brokers got SIGSTOP for 4 or 5 s in turn.
+In two runs, all four transactional producers of kafka-python 2.3.0 stalled, and both with `retries=0` did not finish `flush()`.
+In the longer run, the transaction was aborted and the batches expired after 120 s, which exceeds W10's 90 s. No acknowledged record was lost.
+
+**Controls.** Neither kind stalled when the paused broker was not its home. On 0.3.0, three of four stalled, so homes are not the cause.
+
+**Cause.** Unknown. It may be the client's defect, as in X12; Apache Kafka was not tried.

@@ -1,0 +1,44 @@
+# Independent test of homes, sequences, clocks and access
+
+A model that wrote none of the code ran local clusters with one controller, one volume service and two to five brokers, at a load average
+of up to 124 on 32 cores. The fault, upgrade and access runs used `7de8522a`. The move, clock and repeated pause runs used `38b32266`.
+**Nothing ran on `376b8f07`, in which a home assigns producer ids, or later.** Each scenario ran once unless stated.
+
+The clients were Java 4.4, confluent-kafka 2.14.0, kcat, KafkaJS 2.2.4, kafka-python 2.3.0, @platformatic/kafka 2.12.1, Sarama `5e10cf98` and
+kafka-go `f64dcf2`. Java and librdkafka also used a `home` listener. In the fault runs, each producer recorded every outcome, and a group consumer of its library
+every record. A checker compared both with a final `read_committed` scan: losses, duplicates, order, gaps, reported offsets, skipped records, and partial or aborted transactions.
+
+## What held
+
+| Scenario | Promises | Result |
+|---|---|---|
+| 16 client variants; a broker that is no home is killed and paused for 6 s; resize from 4 to 5 to 3 | B1, B2, P1, P9, P10, W7 | No violation for idempotent and transactional producers. No consumer skipped a record |
+| The same clients; each of three homes is paused for 5 s, and then killed | The same | The same, apart from the stalls below |
+| librdkafka through a home with `retries=0`, `acks=0` or idempotence, and kcat that exits after its `acks=0` sends; 12 reassignments of 16 partitions, and a scale-in | B5, W2, G1, W8 | 161,080 records stored once and in order. In 573 commits, no stale position and no decreasing end offset |
+| Through a home: six records of 20 MB, 3,000 partitions, a backlog of 300 MB | K12 | All records read once. `kcat -e` took 15 s for the 3,000 partitions |
+| kafka-python with TLS and SCRAM through a home: DENY ACLs, a changed password, a re-created topic | S6, S9, S10, P12 | Access ended, and the new topic had only new records. A Fetch that already waits at the DENY still returns records once, on an `owner` listener too |
+| Full restarts with all clocks a year ahead, a year behind, and correct | G3, H11, P10 | No record or offset expired early, open transactions timed out, and `status` reported the skew |
+| One of two brokers has `log.retention.ms=1000` | K15 | Nothing deleted, and `status` reported it. With the setting on both, the records expired |
+
+## Finds
+
+| Find | Evidence | Control |
+|---|---|---|
+| [homes-1](../bugs/homes-1-kafkajs-loses-records-before-finish-upgrade.md): KafkaJS loses records in a rolling upgrade | Idempotent: 12 acknowledged records. `acks: 0`: 6,286 | A rolling restart of 0.3.0 lost 6 and 9,302 |
+| [homes-2](../bugs/homes-2-kafka-python-producer-stalls-after-broker-pause.md): kafka-python stalls after its broker is paused | 6 of 6 transactional or `retries=0` producers in two runs | 3 of 4 on 0.3.0. None if the paused broker is no home |
+| Batches without idempotence, when an owner behind a home is killed or paused | 2 to 12 duplicates for each of four clients that retry; KafkaJS with `acks: 0` lost 46 | Documented at that commit. `376b8f07` addresses it |
+| The same when the home itself is paused or killed | 7 to 46 duplicates; `acks: 0` lost 1,224, of which 1,164 around one pause | X9 allows it |
+
+## Seen once, and not explained
+
+- A transactional librdkafka producer without a home needed 60 s for an abort after a pause: two messages timed out in `BeginAbort`.
+  It resembles frameworks-5. Six producers through three further pauses did not repeat it, but one of them had a failed transaction, against none on 0.3.0.
+- `LogAppendTime` records from the period with all clocks a year ahead, and those behind them, outlived a retention of 1 s after the correction.
+- The @platformatic/kafka consumer stopped during the rolling upgrade, before homes start, with 8,072 records unread. X24 has such a case. It did not stop in the control run.
+- kafka-python with TLS did not finish sending six records of 20 MB within 40 s, at the highest load. librdkafka without TLS needed 1.1 s.
+
+## Not tried
+
+franz-go; quotas through a home (the command that sets them did not start); client certificates and OAUTHBEARER; offsets in transactions; replicated WALs;
+a rolling restart with homes; growth of the set of homes; overlapping KafkaJS calls; one wrong clock among correct ones; `confirm-time`.
+By reading only: a home holds an `acks=0` batch for the longer of 8 s and its request's timeout, so a full WAL or a long quota delay may drop it silently.
