@@ -150,6 +150,42 @@ class MirrorReplicationTest {
   }
 
   @Test
+  void aReplacementDuringAnOutageOfTwoServicesSurvivesTheLossOfTheThird() {
+    assertDecision(100);
+    getNode(0).restartProcess();
+    cluster.runUntil(
+        "a replacement is due", () -> !getLog().getStatus().redundancyProblem().isEmpty());
+    cluster.getVolumes().stopNode(1, false);
+    cluster.getVolumes().stopNode(2, false);
+    cluster.getScheduler().runFor(100_000);
+    List<String> volumeIds = getLog().getVolumeIds();
+    cluster.getVolumes().startNode(1);
+    cluster.getVolumes().startNode(2);
+    cluster.runUntil("the set is replaced", () -> !getLog().getVolumeIds().equals(volumeIds));
+
+    List<String> serviceIds =
+        getLog().getVolumeIds().stream().map(cluster.getVolumes()::getServiceId).toList();
+    assertEquals(serviceIds.stream().distinct().toList(), serviceIds);
+    injectFault(Fault.EMPTY_DISK);
+    assertDecision(10_000);
+  }
+
+  @Test
+  void aReplacementWaitsForAThirdServiceThatReturnsSoon() {
+    List<String> volumeIds = getLog().getVolumeIds();
+    getNode(0).restartProcess();
+    cluster.runUntil(
+        "a replacement is due", () -> !getLog().getStatus().redundancyProblem().isEmpty());
+    cluster.getVolumes().stopNode(2, false);
+    cluster.getScheduler().runFor(3_000);
+    cluster.getVolumes().startNode(2);
+
+    cluster.runUntil("the set is replaced", () -> !getLog().getVolumeIds().equals(volumeIds));
+
+    assertEquals(3, getLog().getVolumeIds().size());
+  }
+
+  @Test
   void anOverrideLetsRestartedControllersServeWithoutTheThirdService() {
     assertDecision(100);
     controller.deposeLeader(0);

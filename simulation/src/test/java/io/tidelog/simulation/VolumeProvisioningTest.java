@@ -178,7 +178,8 @@ class VolumeProvisioningTest {
     startCluster(1, 1);
     List<String> firstVolumeIds = getMirrorVolumeIds();
     volumes.destroyVolume(firstVolumeIds.getFirst());
-    cluster.runUntil("the first pair is deleted", () -> !hasVolume(firstVolumeIds.getLast()));
+    cluster.runUntil(
+        "the first set is deleted", () -> firstVolumeIds.stream().noneMatch(this::hasVolume));
     String prefix = "mirror-" + cluster.getState().getFleet().getClusterId();
     List<String> volumeIds =
         Stream.of(

@@ -4,6 +4,7 @@ import io.tidelog.cloud.volume.FailureDomains;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.FeatureLevel;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,18 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
   int countDomains(VolumeSet volumeSet) {
     return getDomains()
         .countDomains(volumeSet.volumeIds().stream().map(manager::getServiceId).toList());
+  }
+
+  /** Returns the services that share a domain with any of {@code volumeIds}. */
+  Set<String> listServicesInDomainsOf(Collection<String> volumeIds) {
+    FailureDomains domains = getDomains();
+    Set<String> serviceIds = getServiceIds();
+    serviceIds.removeIf(
+        serviceId ->
+            volumeIds.stream()
+                .allMatch(
+                    id -> domains.countDomains(List.of(serviceId, manager.getServiceId(id))) > 1));
+    return serviceIds;
   }
 
   private FailureDomains getDomains() {

@@ -9,18 +9,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Provides the volumes of one new set. A creation, an attachment or I/O may fail permanently, so
  * after each timeout another volume races the earlier ones, and the first ones are used. {@link
  * MirrorAuditor} deletes the others. If the third failure domain provides no volume, two suffice.
- * Confined to the scheduler.
+ * With three domains, a replacement waits rather than put two volumes in one. Confined to the
+ * scheduler.
  */
 final class SetCreation {
   /** Allows one repetition of a call that hangs. Doubles with each further volume. */
   private static final long INITIAL_TIMEOUT_MS = TaskScope.CLOUD_TIMEOUT_MS * 3 / 2;
 
   private static final long THIRD_DOMAIN_TIMEOUT_MS = 10_000;
+  private static final long LISTING_INTERVAL_MS = 1_000;
 
   private final MirrorContext context;
   private final TaskScope scope;
@@ -31,6 +34,8 @@ final class SetCreation {
   private long nextTokenNumber;
   private int volumeCount;
   private boolean attachesVolumes;
+  private boolean requiresDistinctDomains;
+  private long thirdDomainDeadlineNs;
 
   SetCreation(MirrorContext context, TaskScope scope, MirroredState state, long generationNumber) {
     this.context = context;
@@ -41,17 +46,40 @@ final class SetCreation {
 
   /** The racing volumes ignore {@code avoidedServiceIds}, since the other services may fail too. */
   CompletableFuture<VolumeSet> createSet(long minSetNumber, Set<String> avoidedServiceIds) {
+    // A generation's first set has no predecessor that could stay in use.
+    requiresDistinctDomains =
+        minSetNumber > 0 && placement.getTargetDomainCount() > VolumeSet.READ_QUORUM;
     if (placement.getTargetDomainCount() == 1) {
       startVolumes(
           minSetNumber, Collections.nCopies(placement.maxVolumeCount(), avoidServices(Set.of())));
     } else {
-      // The listing tells the manager which services are unavailable.
-      scope.onSuccess(
-          scope.retryCall(
-              "list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes),
-          _ -> startVolumes(minSetNumber, selectPlacements(minSetNumber, avoidedServiceIds)));
+      // An avoided service has already failed for longer than that timeout.
+      long timeoutMs = avoidedServiceIds.isEmpty() ? THIRD_DOMAIN_TIMEOUT_MS : 0;
+      thirdDomainDeadlineNs = scope.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+      startAfterListing(minSetNumber, avoidedServiceIds);
     }
     return result;
+  }
+
+  /** The listing tells the manager which services are unavailable. */
+  private void startAfterListing(long minSetNumber, Set<String> avoidedServiceIds) {
+    scope.onSuccess(
+        scope.retryCall(
+            "list volumes", TaskScope.CLOUD_TIMEOUT_MS, context.volumeManager()::listVolumes),
+        _ -> {
+          int minDomainCount =
+              scope.getTimeNs() - thirdDomainDeadlineNs < 0
+                  ? placement.getTargetDomainCount()
+                  : VolumeSet.READ_QUORUM;
+          if (requiresDistinctDomains
+              && placement.selectServiceIds(minSetNumber, avoidedServiceIds).size()
+                  < minDomainCount) {
+            // An avoided service may be the next to recover.
+            scope.scheduleMs(LISTING_INTERVAL_MS, () -> startAfterListing(minSetNumber, Set.of()));
+          } else {
+            startVolumes(minSetNumber, selectPlacements(minSetNumber, avoidedServiceIds));
+          }
+        });
   }
 
   private List<VolumePlacement> selectPlacements(long setNumber, Set<String> avoidedServiceIds) {
@@ -60,7 +88,7 @@ final class SetCreation {
       // Tokens that end in consecutive numbers select different nodes of the volume service.
       return Collections.nCopies(VolumeSet.READ_QUORUM, avoidServices(avoidedServiceIds));
     }
-    // Two volumes may fall back to one service, but two of three must not.
+    // Two volumes may fall back to another service, but two of three must not share one.
     return serviceIds.stream()
         .map(
             serviceId ->
@@ -93,7 +121,7 @@ final class SetCreation {
         timeoutMs,
         () -> {
           if (!result.isDone()) {
-            startVolume(avoidServices(Set.of()));
+            startVolume(avoidServices(listExcludedServiceIds()));
             acceptTwoVolumes();
             scheduleRace(2 * timeoutMs);
           }
@@ -147,7 +175,17 @@ final class SetCreation {
                 : MirrorVolume.probeVolume(context, volumeId).thenApply(_ -> volumeId));
   }
 
+  private Set<String> listExcludedServiceIds() {
+    return requiresDistinctDomains
+        ? placement.listServicesInDomainsOf(volumeIdByTokenNumber.values())
+        : Set.of();
+  }
+
   private void addVolume(long tokenNumber, String volumeId) {
+    if (result.isDone()
+        || listExcludedServiceIds().contains(context.volumeManager().getServiceId(volumeId))) {
+      return;
+    }
     volumeIdByTokenNumber.put(tokenNumber, volumeId);
     if (volumeIdByTokenNumber.size() == VolumeSet.READ_QUORUM) {
       scope.scheduleMs(THIRD_DOMAIN_TIMEOUT_MS, this::acceptTwoVolumes);
