@@ -313,7 +313,13 @@ final class VolumeDriver {
     CallKey key = call.key();
     logFailure(key, error);
     context.metrics.volumeCallFailures.inc();
-    operation.nextCallTimeMs = Math.min(operation.nextCallTimeMs, nowMs + RETRY_DELAY_MS);
+    // Calls for volumes that stay missing must leave the rate limit to those of lower priority.
+    boolean missing = VolumeException.hasKind(error, Kind.NOT_FOUND);
+    operation.nextCallTimeMs =
+        missing
+            ? nowMs
+                + Math.clamp(nowMs - operation.startTimeMs, RETRY_DELAY_MS, MAX_REPEAT_INTERVAL_MS)
+            : Math.min(operation.nextCallTimeMs, nowMs + RETRY_DELAY_MS);
     operation.failed |= !VolumeException.hasKind(error, Kind.REJECTED);
     if (key.action() == Action.CREATE && call.volume().phase() == Volume.Phase.RELEASED) {
       // VolumeAuditor finds anything that the calls have created by its client token.

@@ -12,6 +12,7 @@ import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collection;
 import java.util.Collections;
@@ -80,6 +81,21 @@ class WalRedundancyTest {
         () ->
             fleet.state.getFleet().getVolumes().stream()
                 .noneMatch(volume -> volume.phase() == Volume.Phase.RELEASED));
+  }
+
+  @Test
+  void attachmentsOfMissingVolumesDoNotExhaustTheRateLimit() {
+    SimulatedFleet fleet = createFleet(8, "a", 1);
+    listWals(fleet).forEach(wal -> fleet.volumes.destroyVolume(wal.volumeId()));
+    fleet.replaceLeader(Map.of("volume.standby.count", "5"));
+    fleet.scheduler.runFor(120_000);
+    String hostId = fleet.state.getFleet().getActiveBrokers().getFirst().hostId();
+    long volumeNumber = fleet.state.getFleet().getSpareVolumes(hostId).getFirst().volumeNumber();
+
+    fleet.applyCommand(new SupervisorCommand.ReleaseVolume(volumeNumber));
+
+    long durationMs = fleet.runUntil(() -> fleet.state.getFleet().findVolume(volumeNumber) == null);
+    assertTrue(durationMs < 20_000, "durationMs=" + durationMs);
   }
 
   @Test
