@@ -13,6 +13,8 @@ import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.WalLayout;
 import io.tidelog.wal.WalWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +193,9 @@ final class WriterWal extends HeldWal implements WalWriter.Listener {
     if (retired) {
       return;
     }
+    // No write precedes this, so these replicas have no frame.
+    Set<String> unopenedVolumeIds = new TreeSet<>(wal.getVolumeIds());
+    unopenedVolumeIds.removeAll(writer.getWrittenVolumeIds());
     appender = new WalAppender(context, tails, writer, commitTracker);
     GroupCommitter<?> committer = appender.getCommitter();
     segmentLoader =
@@ -202,7 +207,12 @@ final class WriterWal extends HeldWal implements WalWriter.Listener {
             committer::getConfirmedPosition,
             committer::getFramePosition);
     writable = true;
-    context.submitUntilDecided(new BrokerCommand.OpenWal(wal.walEpoch()), () -> writable, _ -> {});
+    context.submitUntilDecided(
+        unopenedVolumeIds.isEmpty()
+            ? new BrokerCommand.OpenWal(wal.walEpoch())
+            : new BrokerCommand.OpenDegradedWal(wal.walEpoch(), unopenedVolumeIds),
+        () -> writable,
+        _ -> {});
     context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
   }
 

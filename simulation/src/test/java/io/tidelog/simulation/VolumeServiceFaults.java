@@ -3,14 +3,8 @@ package io.tidelog.simulation;
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
 import io.tidelog.cloud.service.FakeVolumeService;
-import io.tidelog.cloud.volume.BlockVolume;
-import io.tidelog.emulator.volume.model.VolumeState;
-import io.tidelog.metadata.model.Wal;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -63,10 +57,9 @@ final class VolumeServiceFaults {
     listRestartableNodes().forEach(this::killNode);
   }
 
-  /** Does nothing if a WAL has no other replica, or one that has not stored its initial markers. */
+  /** Does nothing if the WALs have no other replica. */
   void failDisk() {
-    if (nodes.size() == 1
-        || !cluster.getState().getFleet().getWals().stream().allMatch(this::toleratesDiskFault)) {
+    if (nodes.size() == 1) {
       return;
     }
     if (damagesBlocks) {
@@ -82,7 +75,7 @@ final class VolumeServiceFaults {
           .getTrace()
           .printMessage(
               "Replacing the disk of nodeIndex=" + nodes.indexOf(faultyNode) + ", empty=" + empty);
-      faultyNode.restartProcess(addMirrorVolumes(empty ? DiskImage.EMPTY : oldDisk));
+      faultyNode.restartProcess(empty ? DiskImage.EMPTY : oldDisk);
       killNode(faultyNode);
     }
   }
@@ -90,27 +83,6 @@ final class VolumeServiceFaults {
   /** Selects the present as the state to which the faulty disk may return. */
   void captureDisk() {
     oldDisk = faultyNode.captureDisk();
-  }
-
-  /** Returns {@code image} with the present contents of the controllers' mirror. */
-  private DiskImage addMirrorVolumes(DiskImage image) {
-    Set<String> walVolumeIds = new HashSet<>();
-    cluster
-        .getState()
-        .getFleet()
-        .getVolumes()
-        .forEach(volume -> walVolumeIds.add(volume.volumeId()));
-    Map<String, VolumeState> states = new TreeMap<>();
-    image.states().forEach(state -> states.put(state.volumeId(), state));
-    Map<String, Map<Long, byte[]>> blocks = new TreeMap<>(image.blocksByVolumeId());
-    DiskImage present = faultyNode.captureDisk();
-    for (VolumeState state : present.states()) {
-      if (!walVolumeIds.contains(state.volumeId())) {
-        states.put(state.volumeId(), state);
-        blocks.put(state.volumeId(), present.blocksByVolumeId().get(state.volumeId()));
-      }
-    }
-    return new DiskImage(List.copyOf(states.values()), blocks);
   }
 
   private List<FakeVolumeNode> listRestartableNodes() {
@@ -121,17 +93,6 @@ final class VolumeServiceFaults {
     cluster.getTrace().printMessage("Killing the volume service nodeIndex=" + nodes.indexOf(node));
     node.killProcess();
     scheduleRepair.accept(node::restartProcess);
-  }
-
-  private boolean toleratesDiskFault(Wal wal) {
-    return wal.getVolumeIds().stream()
-        .allMatch(
-            volumeId ->
-                isOnFaultyDisk(volumeId)
-                    || volumes
-                        .getStorage()
-                        .getBlocks(volumeId)
-                        .containsKey((long) BlockVolume.BLOCK_SIZE_BYTES));
   }
 
   private boolean isOnFaultyDisk(String volumeId) {

@@ -1,6 +1,7 @@
 package io.tidelog.wal;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.volume.VolumeException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 ///     otherwise                                                     corruption
 ///
 /// A confirmed frame was on a write quorum, so the fourth row misses it only if all of those
-/// replicas have lost it.
+/// replicas have lost it. A replica that missed the opening has confirmed nothing, so it counts as
+/// ABSENT even without a marker, or if it is lost.
 final class EndVote {
   private enum Choice {
     HAS_FRAME,
@@ -74,13 +76,22 @@ final class EndVote {
   }
 
   private void countUntrustedBallots(Map<WalReplica, Ballot> ballotsByReplica) {
+    if (ballotsByReplica.keySet().stream().allMatch(store::isUnopened)) {
+      throw new VolumeException(VolumeException.Kind.NOT_FOUND, "Every written replica is lost");
+    }
     Collection<Ballot> ballots = ballotsByReplica.values();
     String answers =
         ballotsByReplica.entrySet().stream()
             .map(entry -> entry.getKey().getVolumeId() + "=" + entry.getValue().choice())
             .collect(Collectors.joining(", "));
+    long missingUnopenedCount =
+        store.listUnopenedReplicas().stream()
+            .filter(replica -> !ballotsByReplica.containsKey(replica))
+            .count();
     if (countBallots(ballots, Choice.DAMAGED) > 0
-        || countBallots(ballots, Choice.ABSENT) + countBallots(ballots, Choice.UNTRUSTED_ABSENT)
+        || countBallots(ballots, Choice.ABSENT)
+                + countBallots(ballots, Choice.UNTRUSTED_ABSENT)
+                + missingUnopenedCount
             < store.getReadQuorum()) {
       throw new CorruptWalException(
           "Invalid frame at position=%d, which may have been confirmed; replicaCount=%d, and those"
@@ -121,6 +132,8 @@ final class EndVote {
             : markers.highest().stateEndPosition();
     if (Frames.isComplete(frame, 0, ring, position)) {
       return CompletableFuture.completedFuture(Choice.HAS_FRAME);
+    } else if (store.isUnopened(replica)) {
+      return CompletableFuture.completedFuture(Choice.ABSENT);
     } else if (position < markedPosition) {
       return CompletableFuture.completedFuture(Choice.DAMAGED);
     } else if (markers.validBlockCount() == 0 && store.hasInitialMarkers()) {

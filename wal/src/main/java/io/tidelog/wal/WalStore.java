@@ -102,7 +102,7 @@ public final class WalStore implements AutoCloseable {
   public CompletableFuture<MarkerSet> readMarkers() {
     return pollReplicas(
             ReplicaPoll.Policy.ALL_REPLICAS,
-            WalStore::readTrustedMarkers,
+            this::readTrustedMarkers,
             answers -> answers.stream().filter(TrustedMarkers::trusted).count() >= getReadQuorum())
         .thenApply(
             answers -> {
@@ -124,6 +124,15 @@ public final class WalStore implements AutoCloseable {
 
   int getReadQuorum() {
     return replicas.size() - getWriteQuorum() + 1;
+  }
+
+  /** Returns whether the writer has left {@code replica} out, so that it has no write to lose. */
+  boolean isUnopened(WalReplica replica) {
+    return wal.getUnopenedVolumeIds().contains(replica.getVolumeId());
+  }
+
+  List<WalReplica> listUnopenedReplicas() {
+    return replicas.stream().filter(this::isUnopened).toList();
   }
 
   <T> CompletableFuture<Map<WalReplica, T>> pollReadQuorum(
@@ -148,13 +157,14 @@ public final class WalStore implements AutoCloseable {
     return new ReplicaPoll<>(candidates, scheduler, policy, operation, isSufficient).startPoll();
   }
 
-  private static CompletableFuture<TrustedMarkers> readTrustedMarkers(WalReplica replica) {
+  private CompletableFuture<TrustedMarkers> readTrustedMarkers(WalReplica replica) {
     return replica
         .readMarkers()
         .thenCompose(
             markers ->
                 replica
                     .isTrusted(markers)
-                    .thenApply(trusted -> new TrustedMarkers(markers, trusted)));
+                    .thenApply(
+                        trusted -> new TrustedMarkers(markers, trusted || isUnopened(replica))));
   }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,6 +87,17 @@ class EndVoteTest {
     ends.forEach(end -> assertInstanceOf(CorruptWalException.class, end.exceptionNow()));
   }
 
+  @Test
+  @ExpectedFailure(bug = "redundancy-4")
+  void reportsTheLossOfAnOldAndAnEmptyCopy() {
+    injectFault(0, Fault.OLD_DISK);
+    injectFault(1, Fault.MISSING);
+    CompletableFuture<Long> end = recoverRing(dataRing);
+    fixture.runReplicas(0, 1, 2);
+
+    assertEquals(CompletableFuture.State.FAILED, end.state());
+  }
+
   @ParameterizedTest
   @EnumSource
   void losesNothingInAPowerLossWithOneFault(Fault fault) {
@@ -100,7 +112,7 @@ class EndVoteTest {
   @Test
   void takesADeclaredLossForAnAnswer() {
     fixture.readerVolumes.forEach(SteppedVolume::markAsRestarted);
-    wal = wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), Set.of(), Set.of("0")));
+    wal = wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), Set.of(), Set.of("0"), Set.of()));
     CompletableFuture<Long> end = recoverRing(dataRing);
     fixture.runReplicas(1, 2);
 

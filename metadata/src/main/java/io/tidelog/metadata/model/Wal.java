@@ -59,18 +59,23 @@ public record Wal(
    * @param droppedVolumeIds those known to receive no more frames. Only a hint, since the writer
    *     does not wait until a drop is recorded
    * @param lostVolumeIds those whose contents an operator has declared permanently lost
+   * @param unopenedVolumeIds those that missed the opening, so that the writer sends them no frame
    */
   @Since(FeatureLevel.REPLICATED_WAL)
   public record Replicas(
-      List<String> volumeIds, Set<String> droppedVolumeIds, Set<String> lostVolumeIds) {
+      List<String> volumeIds,
+      Set<String> droppedVolumeIds,
+      Set<String> lostVolumeIds,
+      Set<String> unopenedVolumeIds) {
     public Replicas {
       droppedVolumeIds = Collections.unmodifiableSet(new TreeSet<>(droppedVolumeIds));
       lostVolumeIds = Collections.unmodifiableSet(new TreeSet<>(lostVolumeIds));
+      unopenedVolumeIds = Collections.unmodifiableSet(new TreeSet<>(unopenedVolumeIds));
     }
 
     /** Creates replicas of which none has failed. */
     public Replicas(List<String> volumeIds) {
-      this(volumeIds, Set.of(), Set.of());
+      this(volumeIds, Set.of(), Set.of(), Set.of());
     }
   }
 
@@ -176,6 +181,10 @@ public record Wal(
 
   public Set<String> getLostVolumeIds() {
     return replicas == null ? Set.of() : replicas.lostVolumeIds();
+  }
+
+  public Set<String> getUnopenedVolumeIds() {
+    return replicas == null ? Set.of() : replicas.unopenedVolumeIds();
   }
 
   /** Returns the volumes that are neither dropped nor declared lost. */

@@ -62,6 +62,11 @@ public sealed interface BrokerCommand extends Command {
   @Tag(102)
   record OpenWal(long walEpoch) implements BrokerCommand {}
 
+  /** Like {@link OpenWal}, from a writer that never sends a frame to {@code unopenedVolumeIds}. */
+  @Tag(150)
+  @Since(FeatureLevel.REPLICATED_WAL)
+  record OpenDegradedWal(long walEpoch, Set<String> unopenedVolumeIds) implements BrokerCommand {}
+
   /**
    * Moves an ASSIGNED or OPEN WAL to RETIRED and aborts the attempts that target it. Unless {@code
    * failed}, the volume is only slow, and this is refused while no other WAL can take partitions.

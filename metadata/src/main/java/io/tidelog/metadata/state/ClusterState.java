@@ -246,6 +246,8 @@ public final class ClusterState {
         return new HandoffTransitions(tables).commitHandoffs(commit);
       }
       case BrokerCommand.OpenWal(long walEpoch) -> new WalTransitions(tables).openWal(walEpoch);
+      case BrokerCommand.OpenDegradedWal(long walEpoch, Set<String> unopenedVolumeIds) ->
+          new WalTransitions(tables).openDegradedWal(walEpoch, unopenedVolumeIds);
       case BrokerCommand.RetireWal(long walEpoch, boolean failed) ->
           new WalTransitions(tables).retireWal(walEpoch, failed);
       case BrokerCommand.RetireSlowWal(long walEpoch) ->

@@ -101,6 +101,29 @@ final class WalTransitions {
     return volume;
   }
 
+  void openDegradedWal(long walEpoch, Set<String> unopenedVolumeIds) {
+    Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
+    requireCondition(
+        wal.replicas() != null
+            && wal.getVolumeIds().containsAll(unopenedVolumeIds)
+            && wal.getVolumeIds().size() - unopenedVolumeIds.size() >= wal.getWriteQuorum(),
+        Status.INVALID,
+        "unopenedVolumeIds=%s are not a minority of the replicas of walEpoch=%d",
+        new TreeSet<>(unopenedVolumeIds),
+        walEpoch);
+    openWal(walEpoch);
+    if (wal.phase() == Wal.Phase.ASSIGNED) {
+      fleet.putWal(
+          wal.withPhase(Wal.Phase.OPEN)
+              .withReplicas(
+                  new Wal.Replicas(
+                      wal.getVolumeIds(),
+                      wal.getDroppedVolumeIds(),
+                      wal.getLostVolumeIds(),
+                      unopenedVolumeIds)));
+    }
+  }
+
   void dropReplicas(long walEpoch, Set<String> volumeIds) {
     Wal wal = fleet.requireHeldWal(walEpoch, walEpoch);
     requireCondition(
@@ -115,7 +138,8 @@ final class WalTransitions {
               new Wal.Replicas(
                   wal.getVolumeIds(),
                   mergeVolumeIds(wal, wal.getDroppedVolumeIds(), volumeIds),
-                  wal.getLostVolumeIds())));
+                  wal.getLostVolumeIds(),
+                  wal.getUnopenedVolumeIds())));
     }
   }
 
@@ -137,7 +161,8 @@ final class WalTransitions {
                 new Wal.Replicas(
                     wal.getVolumeIds(),
                     mergeVolumeIds(wal, wal.getDroppedVolumeIds(), lostIds),
-                    lostIds));
+                    lostIds,
+                    wal.getUnopenedVolumeIds()));
         if (wal.awaitsRecovery()) {
           replaceHolder(updated, wal.holderBrokerId(), wal.endPosition());
         } else {

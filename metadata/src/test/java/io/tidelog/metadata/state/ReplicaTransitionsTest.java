@@ -41,6 +41,22 @@ class ReplicaTransitionsTest {
   }
 
   @Test
+  void recordsAMinorityOfUnopenedReplicasOnlyAtTheOpening() {
+    long walEpoch = fixture.applyCommand(createAssignment(volumeNumbers, predecessorEpoch));
+    for (Set<String> volumeIds : List.of(Set.of("a", "b"), Set.of("unknown"))) {
+      fixture.assertRefused(Status.INVALID, new BrokerCommand.OpenDegradedWal(walEpoch, volumeIds));
+    }
+
+    fixture.applyCommand(new BrokerCommand.OpenDegradedWal(walEpoch, Set.of("a")));
+    fixture.applyCommand(new BrokerCommand.OpenDegradedWal(walEpoch, Set.of("b")));
+    fixture.applyCommand(new BrokerCommand.DropWalReplicas(walEpoch, Set.of("b")));
+    fixture.applyCommand(new OperatorCommand.DeclareVolumesLost(Set.of("c")));
+
+    assertEquals(Wal.Phase.OPEN, fixture.getWal(walEpoch).phase());
+    assertEquals(Set.of("a"), fixture.getWal(walEpoch).getUnopenedVolumeIds());
+  }
+
+  @Test
   void aRecovererNeedsAMajorityOfAttachmentsAndRestartsOnceAfterADeclaredLoss() {
     long walEpoch = fixture.applyCommand(createAssignment(volumeNumbers, predecessorEpoch));
     fixture.startBroker(1);
