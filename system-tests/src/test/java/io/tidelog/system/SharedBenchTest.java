@@ -2,6 +2,7 @@ package io.tidelog.system;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.broker.partition.ProduceStage;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,10 @@ final class SharedBenchTest {
         assertTrue(
             output.matches("(?s).*Records +[1-9]\\d* acknowledged.*Verification +passed.*"),
             output);
+        for (ProduceStage stage : ProduceStage.values()) {
+          assertTrue(output.contains("Stage " + stage.getLabel()), output);
+        }
+        assertTrue(output.matches("(?s).*CPU broker.*Steal time.*Volume traffic.*"), output);
       }
     }
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -162,7 +163,10 @@ final class CompareCommand implements Callable<Integer> {
     List<CoreAssignment> assignments =
         CoreAssignment.divideCores(cores, parallel ? 2 : 1, serverCoreCount);
     ComparisonRunner runner = createRunner();
-    List<Run> runs = new ArrayList<>();
+    List<Run> runs = new CopyOnWriteArrayList<>();
+    // A hook reports the finished runs also after a failure or a signal.
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> printReport(List.copyOf(runs)), "report"));
     try {
       for (var step : ComparisonRunner.planSteps(roundCount, assignments)) {
         List<Run> newRuns = runner.runStep(step);
@@ -173,13 +177,15 @@ final class CompareCommand implements Callable<Integer> {
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot run the comparison: " + e, e);
-    } finally {
-      if (!runs.isEmpty()) {
-        System.out.print(
-            "\n" + ComparisonFormatter.formatComparison(ComparisonResult.summarizeRuns(runs)));
-      }
     }
     return runs.stream().allMatch(run -> run.result().verified()) ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static void printReport(List<Run> runs) {
+    if (!runs.isEmpty()) {
+      System.out.print(
+          "\n" + ComparisonFormatter.formatComparison(ComparisonResult.summarizeRuns(runs)));
+    }
   }
 
   private void validateOptions() {

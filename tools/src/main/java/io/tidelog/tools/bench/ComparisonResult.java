@@ -50,7 +50,7 @@ record ComparisonResult(int formatVersion, List<Figure> figures, List<Run> runs)
     }
     boolean verified =
         runs.stream().allMatch(run -> run.side() == Side.FLOOR || run.result().verified());
-    int roundCount = runs.stream().mapToInt(Run::round).max().orElse(0);
+    int roundCount = (int) runs.stream().filter(run -> run.side() == Side.B).count();
     List<Figure> figures = new ArrayList<>();
     valuesByName.forEach(
         (name, values) ->
