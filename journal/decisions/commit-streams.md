@@ -20,3 +20,20 @@ after the read: it would end no stream. The service therefore opens none on a vo
 (`VolumeContractTest.opensNoStreamWhileAFenceIsBeingWritten`).
 
 The service still makes two synchronous disk writes in turn. Only the round trips and two of the three modeled delays are saved.
+
+## Three replicas against 0.3.0 at 75 MB/s
+
+A is `3b8ad6b3` with one volume service. B is `f332fc11` with three services, three replicas and commit streams.
+[The benchmarks page](../../docs/benchmarks.md#three-wal-replicas) has the command. The runs are in order, and all were verified.
+
+| Run | Server s/GB | Volume services | Object service | p50, ms | p99 | p99.9 | End-to-end p99 | Volume writes; reads, MB/s | Operations/s | Steal, cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A1 | 22.77 | 9.25 | 5.96 | 10.05 | 18.05 | 22.91 | 31.87 | 91.7; 11.4 | 2,082 | 0.011 |
+| B1 | 24.96 | 23.65 | 6.04 | 8.58 | 14.66 | 19.84 | 27.78 | 275.8; 26.2 | 2,375 | 0.022 |
+| A2 | 22.07 | 4.65 | 2.00 | 9.86 | 16.51 | 20.74 | 30.72 | 91.8; 11.4 | 2,082 | 0.015 |
+| B2 | 24.19 | 9.60 | 2.32 | 8.32 | 13.70 | 17.54 | 26.24 | 275.3; 25.3 | 2,375 | 0.031 |
+| A3 | 22.27 | 4.91 | 2.13 | 9.98 | 17.15 | 21.50 | 31.49 | 91.7; 11.6 | 2,082 | 0.073 |
+| B3 | 24.50 | 10.24 | 2.29 | 8.45 | 14.08 | 17.66 | 27.01 | 275.8; 25.9 | 2,379 | 0.093 |
+
+One round trip more than repays the quorum in latency, but not in CPU. The 10% include every other change since 0.3.0:
+one replica and `volume.commit.streams=false` were not run at this load with Java clients. A time limit ended the command during the floor run.
