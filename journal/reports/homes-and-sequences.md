@@ -32,7 +32,7 @@ every record. A checker compared both with a final `read_committed` scan: losses
 ## Seen once, and not explained
 
 - A transactional librdkafka producer without a home needed 60 s for an abort after a pause: two messages timed out in `BeginAbort`.
-  It resembles frameworks-5. Six producers through three further pauses did not repeat it, but one of them had a failed transaction, against none on 0.3.0.
+  It resembles frameworks-5. Six producers through three further pauses did not repeat it, but one of them got a fatal error in an abort ([homes-3](../bugs/homes-3-librdkafka-abort-fatal-after-coordinator-pause.md)).
 - `LogAppendTime` records from the period with all clocks a year ahead, and those behind them, outlived a retention of 1 s after the correction.
 - The @platformatic/kafka consumer stopped during the rolling upgrade, before homes start, with 8,072 records unread. X24 has such a case. It did not stop in the control run.
 - kafka-python with TLS did not finish sending six records of 20 MB within 40 s, at the highest load. librdkafka without TLS needed 1.1 s.
