@@ -72,8 +72,6 @@ class BadInputTest {
       new ProtocolFixture(
           1,
           Map.of(
-              "kafka.listener.routing.map",
-              "DEFAULT:owner",
               "kafka.request.memory.bytes",
               "" + REQUEST_MEMORY_BYTES,
               "kafka.response.memory.bytes",

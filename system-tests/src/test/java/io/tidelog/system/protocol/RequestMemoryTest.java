@@ -30,13 +30,7 @@ class RequestMemoryTest {
 
   @AutoClose
   private final ProtocolFixture fixture =
-      new ProtocolFixture(
-          1,
-          Map.of(
-              "kafka.listener.routing.map",
-              "DEFAULT:owner",
-              "kafka.request.memory.bytes",
-              Integer.toString(LIMIT_BYTES)));
+      new ProtocolFixture(1, Map.of("kafka.request.memory.bytes", Integer.toString(LIMIT_BYTES)));
 
   private final List<WireClient> clients = new ArrayList<>();
 

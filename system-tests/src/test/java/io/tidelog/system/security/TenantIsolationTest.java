@@ -72,8 +72,6 @@ class TenantIsolationTest {
           1,
           false,
           Map.of(
-              "kafka.listener.routing.map",
-              "DEFAULT:owner",
               "kafka.sasl.mechanisms",
               "PLAIN,SCRAM-SHA-256",
               "kafka.admin.password",
