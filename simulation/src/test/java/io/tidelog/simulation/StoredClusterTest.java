@@ -326,6 +326,15 @@ class StoredClusterTest {
           .getScheduler()
           .awaitResult(cluster.createTopic(name, 1, Map.of("retention.ms", "-1"), List.of(0)));
     }
+    // The random workload may abort no transaction.
+    for (ReferenceLog reference : cluster.getReferences()) {
+      var producer =
+          new SimulatedProducer(cluster, reference, SimulatedProducer.Mode.TRANSACTIONAL, 1000);
+      producer.produceBatch(20);
+      cluster.runUntil("the batch is stored", producer::isIdle);
+      producer.bumpEpoch();
+      cluster.runUntil("the transaction is aborted", producer::isIdle);
+    }
     var workload = new Workload(cluster, 50, 60);
     cluster.getScheduler().runFor(6_000);
     // Uploads fail from now on, and reads succeed.
