@@ -18,7 +18,9 @@ A request's last commit stands for all its commits. `CommitTracker` therefore nu
 them in that order. A stalled predecessor delays its successor, so the leader retires it at the first stall report.
 
 The first version began with rounds of 32 partitions. At 15 MB/s, the slowest acknowledgement took 100 to 104 ms in a process's first
-replacement, and at most 36 ms in later ones. Rounds now start with the least loaded partition and double. That change has not been timed by itself.
+replacement, and at most 36 ms in later ones. Rounds now start with the least loaded partition and double. That change has not been timed by itself, and it is not enough:
+at 30 MB/s with 1,000 partitions and three groups, a cluster's first event still took 177 and 180 ms, and the later ones 57 to 88 ms. Code that
+is not yet compiled is the likely cause; it was not profiled.
 
 ## Placement
 
