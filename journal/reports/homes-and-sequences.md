@@ -2,7 +2,7 @@
 
 A model that wrote none of the code ran local clusters with one controller, one volume service and two to five brokers, at a load average
 of up to 124 on 32 cores. The fault, upgrade and access runs used `7de8522a`. The move, clock and repeated pause runs used `38b32266`.
-**Nothing ran on `376b8f07`, in which a home assigns producer ids, or later.** Each scenario ran once unless stated.
+**Only the last section covers `376b8f07`, in which a home assigns producer ids.** Each scenario ran once unless stated.
 
 The clients were Java 4.4, confluent-kafka 2.14.0, kcat, KafkaJS 2.2.4, kafka-python 2.3.0, @platformatic/kafka 2.12.1, Sarama `5e10cf98` and
 kafka-go `f64dcf2`. Java and librdkafka also used a `home` listener. In the fault runs, each producer recorded every outcome, and a group consumer of its library
@@ -42,3 +42,21 @@ every record. A checker compared both with a final `read_committed` scan: losses
 franz-go; quotas through a home (the command that sets them did not start); client certificates and OAUTHBEARER; offsets in transactions; replicated WALs;
 a rolling restart with homes; growth of the set of homes; overlapping KafkaJS calls; one wrong clock among correct ones; `confirm-time`.
 By reading only: a home holds an `acks=0` batch for the longer of 8 s and its request's timeout, so a full WAL or a long quota delay may drop it silently.
+
+## Producers without idempotence, on `9d1059ba`
+
+Another model that wrote none of the code later tested the sequences that a home assigns. Clusters had four brokers, and only the broker that is no home failed.
+No record that a broker had acknowledged was missing or had a wrong offset, and no producer stalled because of a fault.
+
+| Scenario | Result |
+|---|---|
+| 11 variants of Java, librdkafka, KafkaJS, kafka-python, @platformatic/kafka, Sarama and kafka-go, three of them with `acks=0`; gzip, Snappy, LZ4 and Zstandard. Two kills, two pauses, six reassignments and a scale-in | 213,263 records stored once, in order, and read. The slowest send took 1.5 s |
+| [assigned_sequences.py](../../findings/homes/assigned_sequences.py): librdkafka and kafka-python with only a Write ACL, TLS, SCRAM and `producer.id.expiration.ms=3000`. No fault, two pauses and a kill | Held |
+| The same with recompression and `LogAppendTime`, or after 7 or 50 s without a batch | Held. The producers' expiry itself was not observed |
+| The same after the topic's re-creation | Held. Records sent around the deletion are not checked: in a first run, kafka-python's retries reordered two of them (X9) |
+| The same with an oversized or keyless batch | Held without a fault. With one, [homes-4](../bugs/homes-4-refused-batch-disables-assigned-sequences.md) |
+
+kafka-python 2.3.0 with `acks=0` reported success but stored nothing in most runs, without a fault and on an `owner` listener too:
+[homes-5](../bugs/homes-5-kafka-python-does-not-send-with-acks-0.md), a client defect.
+
+Not tried: the limits on producer state, over 1,024 partitions on a connection, quotas, and a failure of the home.

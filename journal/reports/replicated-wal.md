@@ -85,3 +85,14 @@ Each is the slowest acknowledgement of a default Java or idempotent librdkafka p
 - A leader sometimes stepped down at a cluster's first start and after a zone's loss, "because controller N reaches the mirror and this one does not". That costs a second election.
 - In two of six `overlap` rounds, `status --check` needed 23 and 31 s instead of 3 s. The cause was not examined.
 - After one zone's loss, a default Java Admin client made no progress for 60 s while it reconnected to the dead broker. After two old disks, a Java acknowledgement took 27 s, possibly because of the next fault.
+
+## Repetition on `9d1059ba`
+
+Another model that wrote none of the code ran each of these once, at a load average of 53 to 83. The commit includes `e17939cc`. No later commit was tested.
+
+| Run | Result |
+|---|---|
+| `zone_loss zone_loss crash:old:0 restore:volume-service-2` | Held: 113,953 send events and 156,734 read events. `status --check` passed after each fault, and `history verify` at the end |
+| `keyed_records.py` | Held: each group received exactly the 470,751 acknowledged records |
+
+After both zone losses, the default Java Admin client was the last to resume, after 61 and 62 s. That repeats the lead above and is within W10's 90 s. The cause was not examined.
