@@ -44,6 +44,9 @@ public final class GroupCommitter<T> {
   private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
   private static final int MAX_SPANNING_ENTRY_SIZE_BYTES = (64 << 20) + Long.BYTES;
 
+  /** An entry's optional digest does not count against the largest batch. */
+  private static final int DIGEST_SIZE_BYTES = Long.BYTES;
+
   private final WalWriter writer;
   private final Ring ring;
   private final Scheduler scheduler;
@@ -86,7 +89,7 @@ public final class GroupCommitter<T> {
     return (int)
         Math.max(
             ring.segmentSizeBytes() - Frames.HEADER_SIZE_BYTES,
-            Math.min(MAX_SPANNING_ENTRY_SIZE_BYTES, ring.getSizeBytes() / 4));
+            Math.min(MAX_SPANNING_ENTRY_SIZE_BYTES, ring.getSizeBytes() / 4) + DIGEST_SIZE_BYTES);
   }
 
   /**
