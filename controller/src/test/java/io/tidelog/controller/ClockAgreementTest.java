@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ClusterClock;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -449,29 +450,45 @@ final class ClockAgreementTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void containsTheTrueTimeThroughDelaysElectionsAndRestarts(int seed) {
-    assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1));
+    assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1), false);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void containsTheTrueTimeThroughFaultsWithDefaultHostIds(int seed) {
     // One broker could be on the only controller's host, so the bounds may stay wide without both.
-    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1));
+    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1), false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "clocks-1")
+  void containsTheTrueTimeIfAClockIsWrongFromTheStart() {
+    for (int seed = 0; seed < 100; seed++) {
+      assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1), true);
+      assertSafeBoundsUnderFaults(
+          seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1), true);
+    }
   }
 
   private void assertSafeBoundsUnderFaults(
       int seed,
       BiFunction<Integer, int[], ClockFixture> fixtureFactory,
-      List<Integer> recoveredBrokerIds) {
+      List<Integer> recoveredBrokerIds,
+      boolean wrongFromStart) {
     var random = new Random(seed * 7919L);
     int controllerCount = random.nextBoolean() ? 1 : 3;
     int firstHostIndex = random.nextBoolean() ? 0 : controllerCount;
     int[] hostIndexes =
         IntStream.range(firstHostIndex, firstHostIndex + random.nextInt(2, 4)).toArray();
     fixture = fixtureFactory.apply(controllerCount, hostIndexes);
-    fixture.createTopic();
+    if (!wrongFromStart) {
+      fixture.createTopic();
+    }
     int wrongIndex = random.nextInt(firstHostIndex + hostIndexes.length);
     fixture.skewsMs[wrongIndex] = random.nextInt(-1, 2) * DAY_MS;
+    if (wrongFromStart) {
+      fixture.createTopic();
+    }
     assertSafeBoundsFor(5000, 0);
     fixture.messageDelayMs = () -> random.nextInt(random.nextInt(10) == 0 ? 8000 : 20);
     for (int step = 0; step < 60; step++) {
@@ -490,6 +507,11 @@ final class ClockAgreementTest {
     recoveredBrokerIds.forEach(brokerId -> fixture.startBroker(brokerId, hostIndexes[brokerId]));
     fixture.electLeader(0);
     fixture.scheduler.runFor(30_000);
+    if (wrongFromStart) {
+      // An expiry time that started late stays late until an operator confirms the step.
+      assertSafeBoundsFor(5000, 0);
+      return;
+    }
     for (ClusterClock clock : fixture.getClocks()) {
       assertEquals(fixture.scheduler.getWallTimeMs(), clock.getTimeMs());
       assertEquals((double) clock.getTimeMs(), (double) clock.getAgreedTimeMs(), 1000);
