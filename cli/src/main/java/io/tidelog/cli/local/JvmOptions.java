@@ -48,10 +48,8 @@ public final class JvmOptions {
   }
 
   private static List<String> listMemoryOptions(BrokerMemory memory) {
-    long heapMib = memory.getHeapBytes() >> 20;
     return List.of(
-        "-Xmx" + heapMib + "m",
-        "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m",
+        "-Xmx" + (memory.getHeapBytes() >> 20) + "m",
         "-XX:MaxDirectMemorySize=" + memory.getDirectBytes());
   }
 }
