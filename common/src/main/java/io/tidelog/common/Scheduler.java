@@ -34,6 +34,14 @@ public interface Scheduler extends Executor {
   }
 
   /**
+   * Returns a reusable task. A network thread runs it at {@code stage} of its cycle, without an
+   * allocation. Any thread may call this.
+   */
+  default Step createStep(CycleStage stage, Runnable action) {
+    return new TaskStep(this, action);
+  }
+
+  /**
    * Runs {@code action} within the current task, for a caller whose future would capture an
    * exception. An exception stops the node: at once if the implementation can, and otherwise in a
    * later task.

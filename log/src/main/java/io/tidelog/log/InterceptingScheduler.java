@@ -1,6 +1,8 @@
 package io.tidelog.log;
 
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.Step;
 import java.util.function.Consumer;
 
 /** A scheduler that passes each task to {@code taskRunner}, which runs it. */
@@ -24,6 +26,11 @@ record InterceptingScheduler(Scheduler scheduler, Consumer<Runnable> taskRunner)
   @Override
   public Timer scheduleNs(long delayNs, Runnable task) {
     return scheduler.scheduleNs(delayNs, () -> taskRunner.accept(task));
+  }
+
+  @Override
+  public Step createStep(CycleStage stage, Runnable action) {
+    return scheduler.createStep(stage, () -> taskRunner.accept(action));
   }
 
   @Override

@@ -87,6 +87,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable DirectSocket socket;
 
   private boolean reading = true;
+  private boolean readsDeferred;
+  private boolean autoRead = true;
 
   // The API of the last request, which is usually that of the next.
   private @Nullable ApiKeys lastApiKey;
@@ -262,6 +264,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       socket = DirectSocket.attachConnection(this);
     }
     ByteBuf received = (ByteBuf) message;
+    if (!received.hasMemoryAddress()) {
+      ByteBuf original = received;
+      received = context.alloc().directBuffer(original.readableBytes()).writeBytes(original);
+      original.release();
+    }
     try {
       processReceived(received);
     } finally {
@@ -303,6 +310,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     if (requestStartedSinceCheck || !isReceivingLargeRequest()) {
       receiveStartNs = nowNs;
+    }
+    if (readsDeferred && !activeSinceCheck) {
+      readsDeferred = false;
+      wakeUp();
     }
     activeSinceCheck = false;
     recentCost /= 2;
@@ -370,6 +381,30 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * Leaves the next request in the socket until {@link #resumeReads}, a move or an idle second.
+   * Call it while writing a response. Returns false if this connection cannot defer reads.
+   */
+  public boolean deferReads() {
+    readsDeferred = socket != null && targetLoop == null;
+    return readsDeferred;
+  }
+
+  public boolean areReadsDeferred() {
+    return readsDeferred;
+  }
+
+  /**
+   * Ends a deferral, and reads and starts what has arrived. Must not be called from within this
+   * connection's own work.
+   */
+  public void resumeReads() {
+    if (!betweenLoops && loop.getEventLoop().inEventLoop() && readsDeferred) {
+      readsDeferred = false;
+      readSocket();
+    }
+  }
+
   boolean isReceivingLargeRequest() {
     return input.getPendingInput().capacity() > RequestInput.SMALL_BUFFER_BYTES && reading;
   }
@@ -385,6 +420,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Starts no further request on this loop, and continues on {@code target}. */
   public void moveToLoop(NetworkLoop target) {
     targetLoop = target;
+    readsDeferred = false;
     wakeUp();
   }
 
@@ -579,7 +615,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         arrivalTimes.recordResumedReading(getTimeNs());
       }
       reading = readable;
-      channel.config().setAutoRead(readable);
+    }
+    if (autoRead != (reading && !readsDeferred) && !finishing) {
+      autoRead = !autoRead;
+      channel.config().setAutoRead(autoRead);
     }
     if (targetLoop != null && pendingResponses.isEmpty() && !output.isDraining() && !betweenLoops) {
       leaveLoop(targetLoop);

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.NativeMemory;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ public final class WireReader {
   private static final int CLIENT_ID_POSITION = 8;
 
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+
+  /** Is 0 for a heap or composite buffer, such as a forwarded response. */
+  private long bufferAddress;
+
   private boolean refusesCostlyRequests;
   private int startIndex;
   private int index;
@@ -42,9 +48,14 @@ public final class WireReader {
   private int unknownTopicCount;
   private int unknownNameBytes;
 
-  /** Starts at {@code startIndex}, with the encoding of non-flexible versions. */
+  /**
+   * Starts at {@code startIndex}, with the encoding of non-flexible versions. The buffer must not
+   * be released or resized while it is read.
+   */
   public void wrapBuffer(ByteBuf buffer, int startIndex, int sizeBytes) {
+    Objects.checkFromIndexSize(startIndex, sizeBytes, buffer.capacity());
     this.buffer = buffer;
+    bufferAddress = buffer.hasMemoryAddress() ? buffer.memoryAddress() : 0;
     this.startIndex = startIndex;
     index = startIndex;
     endIndex = startIndex + sizeBytes;
@@ -110,6 +121,11 @@ public final class WireReader {
     return buffer;
   }
 
+  /** Returns the address of the byte at {@code bufferIndex}. A connection's buffers have one. */
+  public long getAddress(int bufferIndex) {
+    return bufferAddress + bufferIndex;
+  }
+
   public int getStartIndex() {
     return startIndex;
   }
@@ -130,19 +146,31 @@ public final class WireReader {
   }
 
   public byte readByte() {
-    return buffer.getByte(skipBytes(Byte.BYTES));
+    int fieldIndex = skipBytes(Byte.BYTES);
+    return bufferAddress != 0
+        ? NativeMemory.getByte(bufferAddress + fieldIndex)
+        : buffer.getByte(fieldIndex);
   }
 
   public short readShort() {
-    return buffer.getShort(skipBytes(Short.BYTES));
+    int fieldIndex = skipBytes(Short.BYTES);
+    return bufferAddress != 0
+        ? NativeMemory.getShort(bufferAddress + fieldIndex)
+        : buffer.getShort(fieldIndex);
   }
 
   public int readInt() {
-    return buffer.getInt(skipBytes(Integer.BYTES));
+    int fieldIndex = skipBytes(Integer.BYTES);
+    return bufferAddress != 0
+        ? NativeMemory.getInt(bufferAddress + fieldIndex)
+        : buffer.getInt(fieldIndex);
   }
 
   public long readLong() {
-    return buffer.getLong(skipBytes(Long.BYTES));
+    int fieldIndex = skipBytes(Long.BYTES);
+    return bufferAddress != 0
+        ? NativeMemory.getLong(bufferAddress + fieldIndex)
+        : buffer.getLong(fieldIndex);
   }
 
   /** Returns the length of an array or of bytes, which is negative for null. */

@@ -20,6 +20,19 @@ public final class WireWriter {
     return buffer;
   }
 
+  /**
+   * Makes room for {@code maxBytes}, and returns the address at which to write them. It is valid
+   * until {@link #advanceTo}, which must precede any other write.
+   */
+  public long reserveBytes(int maxBytes) {
+    return buffer.ensureWritable(maxBytes).memoryAddress() + buffer.writerIndex();
+  }
+
+  /** Ends the bytes that were written after {@link #reserveBytes} at {@code endAddress}. */
+  public void advanceTo(long endAddress) {
+    buffer.writerIndex((int) (endAddress - buffer.memoryAddress()));
+  }
+
   /** Writes a response's size field and header, and returns the index for {@link #endResponse}. */
   public int beginResponse(int correlationId) {
     int startIndex = buffer.writerIndex();
