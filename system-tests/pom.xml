@@ -77,8 +77,10 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Most test classes start a cluster, so one class runs per five cores, and at least one. -->
-          <forkCount>0.2C</forkCount>
+          <!-- Most test classes start a cluster, so 32 cores run nine classes at once, and few cores one. -->
+          <forkCount>0.3C</forkCount>
+          <!-- The longest classes are in the package `upgrade`, and must not start last. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <tidelog.version>${project.version}</tidelog.version>
           </systemPropertyVariables>

@@ -88,7 +88,9 @@ public final class ObjectServiceAdmin implements AutoCloseable {
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, clients.getRegion().id()))
             .request();
-    return httpClient.prepareRequest(HttpExecuteRequest.builder().request(signed).build()).call();
+    // Nothing retries these requests, and a pooled connection would not survive a node's restart.
+    SdkHttpRequest closing = signed.toBuilder().putHeader("Connection", "close").build();
+    return httpClient.prepareRequest(HttpExecuteRequest.builder().request(closing).build()).call();
   }
 
   @CanIgnoreReturnValue

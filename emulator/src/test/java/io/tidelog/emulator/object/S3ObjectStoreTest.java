@@ -97,6 +97,17 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void reachesARestartedServiceWithTheSameAdminClient() {
+    putObject("key", createContent(9));
+    ObjectUsage usage = admin.getUsage();
+
+    service.close();
+    service.startNodes();
+
+    assertEquals(usage, admin.getUsage());
+  }
+
+  @Test
   void classifiesInjectedFaultsAndRecovers() {
     byte[] content = createContent(100_000);
     putObject("a", content);

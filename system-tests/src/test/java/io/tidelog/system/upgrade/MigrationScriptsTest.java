@@ -1,4 +1,4 @@
-package io.tidelog.system.compatibility;
+package io.tidelog.system.upgrade;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;

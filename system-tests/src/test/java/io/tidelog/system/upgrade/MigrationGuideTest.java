@@ -1,4 +1,4 @@
-package io.tidelog.system.compatibility;
+package io.tidelog.system.upgrade;
 
 import static io.tidelog.system.KafkaClients.createConsumer;
 import static io.tidelog.system.KafkaClients.createProducer;
