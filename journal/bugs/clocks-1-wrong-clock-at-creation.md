@@ -1,7 +1,7 @@
 # clocks-1: a clock that is wrong at the first topic's creation can expire data early
 
-**State:** open.
-**Expected-to-fail test:** `ClockAgreementTest.containsTheTrueTimeIfAClockIsWrongFromTheStart`
+**State:** fixed.
+**Test:** `ClockAgreementTest.containsTheTrueTimeIfAClockIsWrongFromTheStart`
 
 **Found by** the [check of the changed tests](../reports/changed-tests-0.4.0.md). It is a regression of the stored time. `ClockAgreementTest` had been changed to make a clock wrong only after the first topic's creation.
 In the former order, 13 of 257 cases fail with one wrong host: in 3 the expiry time is a day ahead, in 5 timestamps are early, and in 5 expiry is late.
@@ -17,4 +17,6 @@ Three small changes were tried, and none was kept:
 
 The third suggests that the median of the first clocks causes the early expiry, because default host ids count one host twice.
 The early timestamps probably need a stored upper bound too: only the lower one survives the departure of the right hosts.
-`finish-upgrade` is listed as a trigger by reading only.
+
+**Fix.** The stored time is an interval, which narrows only on the evidence of two machines. See [the decision](../decisions/stored-time.md#the-first-time-is-an-interval).
+The seeded test now also starts at feature level 1, and requires exact times once the clock is corrected, without `confirm-time`.

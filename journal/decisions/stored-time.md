@@ -28,10 +28,29 @@ The seeded test of delays, elections and restarts (200 cases) found each of thes
   stamped up to 94 s early in 26 cases. A wrong guess was that the nodes carried the lowered expiry time instead of the stored one; changing that fixed only 2 others.
 - The rate followed reports to which their possible delay had been added, and expiry was up to 81 ms early in 4 cases.
 
+## The first time is an interval
+
+The first version stored the median of the first clocks. That discarded the only evidence of a disagreement, so one wrong host could
+expire data early or, once the right hosts had left, stamp it early ([clocks-1](../bugs/clocks-1-wrong-clock-at-creation.md), with three failed patches).
+
+| Option | Verdict |
+|---|---|
+| Count machines by boot id, as 0.3.0 did | Rejected: containers defeated it twice |
+| Expire nothing until all clocks agree | Rejected: one wrong clock among 120 would stop retention |
+| Store both bounds, and intersect them with later readings | Chosen. All 400 seeded runs keep the true time inside, and end exact |
+
+A reading narrows the interval if its clocks are on two machines, or are as many as at first and all nodes report. Readings over an hour
+outside the interval are ignored, so a step of all clocks still needs `confirm-time`.
+
+Narrowing before the adoption of the nodes' steady time failed 3 of 100 seeds: the interval's end still lacked the time without a leader, and stamps were up to 27 s early.
+Letting the end grow with each step would avoid that too, but a few milliseconds of width could then follow a wrong step at the rate of the queries.
+
+The cost: with three default host ids, one fast clock now sets `LogAppendTime` ahead until it is corrected. The two others may be one machine.
+
 ## What cannot be told apart
 
 - Two fast nodes on one machine and a right one read the same as two right machines and a slow one. If that holds from the cluster's creation,
-  expiry follows the earliest clock, and `status` names it. Release 0.3.0 told these apart by boot ids. Once three clocks have agreed, the stored time decides.
+  and they have default host ids, the interval spans both, and `status` says so. Release 0.3.0 told these apart by boot ids.
 - After a stop of over an hour, two clocks that disagree are both plausible. The later one stamps.
 - Clocks that are slow by the length of the stop look right. What they stamp is safe until an operator confirms the step.
 

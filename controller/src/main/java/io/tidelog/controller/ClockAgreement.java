@@ -141,7 +141,7 @@ final class ClockAgreement implements AutoCloseable {
     long newTimeMs = Math.min(wallTimeMs, confirmedTimeMs);
     long stepMs = newTimeMs - expiryClock.getTimeMs();
     LOG.info("An operator confirmed the expiry time {}: stepMs={}", formatTime(newTimeMs), stepMs);
-    expiryClock.setTime(newTimeMs);
+    expiryClock.confirmTime(newTimeMs);
     agreement = null;
     return storeTime(expiryClock)
         .thenApply(result -> createResult(result.status(), result.message(), stepMs));
@@ -241,9 +241,11 @@ final class ClockAgreement implements AutoCloseable {
 
   /** Returns the time of a new cluster, or of one whose feature level stores none. */
   private StoredTime createInitialTime(ClockReadings clocks) {
-    long timeMs = getLowerMedian(clocks.getWallTimesMs());
+    TimeBounds bounds = clocks.computeBounds();
+    int clockCount = clocks.getWallTimesMs().size();
+    long timeMs = bounds.lowerMs();
     if (newCluster) {
-      return new StoredTime(timeMs, 0, List.of());
+      return new StoredTime(timeMs, bounds.upperMs() - timeMs, clockCount, 0, List.of());
     }
     long jobTimeMs = state.getLatestJobTimeMs();
     if (clocks.getSteadyTimeMs() > 0) {
@@ -252,8 +254,14 @@ final class ClockAgreement implements AutoCloseable {
       timeMs = jobTimeMs;
     }
     timeMs = Math.max(timeMs, jobTimeMs);
+    long upperTimeMs = Math.max(timeMs, clocks.getSteadyTimeMs());
+    // A larger step of all clocks must not enter the interval, which narrows without confirmation.
+    if (bounds.lowerMs() - timeMs <= MAX_UNCONFIRMED_STEP_MS) {
+      upperTimeMs = Math.max(upperTimeMs, bounds.upperMs());
+    }
     // The earlier outages are unknown.
-    return new StoredTime(timeMs, 0, List.of(new StoredTime.Outage(0, timeMs)));
+    return new StoredTime(
+        timeMs, upperTimeMs - timeMs, clockCount, 0, List.of(new StoredTime.Outage(0, timeMs)));
   }
 
   private boolean haveReported(Predicate<Broker> isExpected, long maxAgeMs) {
@@ -277,7 +285,13 @@ final class ClockAgreement implements AutoCloseable {
     long wallTimeMs =
         Math.min(getUpperMedian(current.clocks().getWallTimesMs()), current.bounds().upperMs());
     long lagMs = expiryClock == null ? 0 : wallTimeMs - expiryClock.getTimeMs();
-    if (Math.abs(lagMs) > MAX_UNCONFIRMED_STEP_MS) {
+    if (expiryClock != null && expiryClock.getUncertaintyMs() > ClockReadings.MAX_SKEW_MS) {
+      problems.add(
+          "The first clocks disagreed, so data expires by %s and is stamped with at least %s. Correct the wrong clocks. If this report remains, run `tidelog confirm-time`."
+              .formatted(
+                  formatTime(expiryClock.getTimeMs()),
+                  formatTime(expiryClock.getTimeMs() + expiryClock.getUncertaintyMs())));
+    } else if (Math.abs(lagMs) > MAX_UNCONFIRMED_STEP_MS) {
       problems.add(
           "The expiry time is %s, %d minutes %s the nodes' clocks, which read %s. %s If the clocks are right, run `tidelog confirm-time`; otherwise correct them."
               .formatted(

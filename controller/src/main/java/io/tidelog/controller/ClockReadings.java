@@ -2,13 +2,16 @@ package io.tidelog.controller;
 
 import io.tidelog.common.ClusterClock;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** The clocks of at least one host, at one moment. Every list of times is in ascending order. */
 final class ClockReadings {
-  private static final long MAX_SKEW_MS = 60_000;
+  static final long MAX_SKEW_MS = 60_000;
+  private static final Pattern DEFAULT_HOST_ID = Pattern.compile("(broker|controller)-\\d+");
 
   private final Map<String, Long> wallTimesMsByHostId;
   private final List<Long> wallTimesMs;
@@ -32,6 +35,24 @@ final class ClockReadings {
 
   List<Long> getWallTimesMs() {
     return wallTimesMs;
+  }
+
+  /** Returns how many of these clocks are certain to be on at least two machines. */
+  int getIndependentCount() {
+    return wallTimesMsByHostId.keySet().stream().anyMatch(DEFAULT_HOST_ID.asMatchPredicate())
+        ? ExpiryClock.MIN_INDEPENDENT_CLOCK_COUNT
+        : 2;
+  }
+
+  /**
+   * Returns bounds that contain the true time unless several machines are wrong, or the only one.
+   * Each bound omits a clock only if a majority on at least two machines contradicts it.
+   */
+  TimeBounds computeBounds() {
+    int clockCount = wallTimesMs.size();
+    int quorumSize = Math.min(clockCount, Math.max(clockCount / 2 + 1, getIndependentCount()));
+    return new TimeBounds(
+        wallTimesMs.get(clockCount - quorumSize), wallTimesMs.get(quorumSize - 1));
   }
 
   /** Returns by how much a wall time may be ahead of its clock, to allow for a delayed report. */

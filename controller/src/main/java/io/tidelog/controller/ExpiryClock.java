@@ -5,12 +5,14 @@ import static io.tidelog.controller.ClockReadings.getLowerMedian;
 import static io.tidelog.controller.ClockReadings.getUpperMedian;
 
 import io.tidelog.metadata.model.StoredTime;
+import io.tidelog.metadata.protocol.ClockQuery.TimeBounds;
 import java.util.List;
 
 /**
  * Continues a {@link StoredTime} during one term. It advances with monotonic time, and the wall
- * clocks change only its rate, so their number and their errors do not matter for its safety. Free
- * of I/O, and not thread-safe.
+ * clocks change only its rate, so their number and their errors do not matter for its safety. If
+ * the first clocks disagreed, it is an interval, whose start expires data and whose end stamps it.
+ * Free of I/O, and not thread-safe.
  */
 final class ExpiryClock {
   /** Two host ids may be the default ones of a controller and a broker that share a clock. */
@@ -20,7 +22,9 @@ final class ExpiryClock {
   private static final int SLEW_DIVISOR = 10;
 
   private final BrokerOutages outages;
+  private final int initialClockCount;
   private long timeMs;
+  private long uncertaintyMs;
   private int agreedClockCount;
 
   /** Whether most clocks have agreed in this term, which rules out a stop of all nodes since. */
@@ -30,16 +34,23 @@ final class ExpiryClock {
 
   ExpiryClock(StoredTime stored) {
     timeMs = stored.expiryTimeMs();
+    uncertaintyMs = stored.uncertaintyMs();
+    initialClockCount = stored.initialClockCount();
     agreedClockCount = stored.agreedClockCount();
     outages = new BrokerOutages(stored.outages(), timeMs);
   }
 
   StoredTime createStoredTime() {
-    return new StoredTime(timeMs, agreedClockCount, outages.listOutages());
+    return new StoredTime(
+        timeMs, uncertaintyMs, initialClockCount, agreedClockCount, outages.listOutages());
   }
 
   long getTimeMs() {
     return timeMs;
+  }
+
+  long getUncertaintyMs() {
+    return uncertaintyMs;
   }
 
   /**
@@ -61,12 +72,15 @@ final class ExpiryClock {
     long limitMs =
         plausibleTimesMs.isEmpty() && !slews ? Long.MAX_VALUE : selectTimestampMs(clocks);
     timeMs = Math.clamp(clocks.getSteadyTimeMs(), timeMs, limitMs);
+    if (uncertaintyMs > 0 && includesRightClock(clocks, allNodesReported)) {
+      narrowInterval(clocks);
+    }
 
     long maxSlewMs = (slewRemainderMs + elapsedMs) / SLEW_DIVISOR;
     slewRemainderMs = (slewRemainderMs + elapsedMs) % SLEW_DIVISOR;
     if (slews) {
       long nearestTimeMs = Math.clamp(timeMs, targetTimeMs - clocks.getMaxErrorMs(), targetTimeMs);
-      setTime(Math.clamp(nearestTimeMs, timeMs - maxSlewMs, timeMs + maxSlewMs));
+      stepTime(Math.clamp(nearestTimeMs, timeMs - maxSlewMs, timeMs + maxSlewMs));
     }
 
     int agreeingCount = clocks.listAgreeingTimesMs(timeMs).size();
@@ -76,14 +90,38 @@ final class ExpiryClock {
     }
   }
 
+  /** With fewer clocks than at first, the only right host may have left. */
+  private boolean includesRightClock(ClockReadings clocks, boolean allNodesReported) {
+    int clockCount = clocks.getWallTimesMs().size();
+    return clockCount >= clocks.getIndependentCount()
+        || (allNodesReported && clockCount >= initialClockCount);
+  }
+
+  /** Intersects the interval with the bounds of {@code clocks}, unless all of them have stepped. */
+  private void narrowInterval(ClockReadings clocks) {
+    TimeBounds bounds = clocks.computeBounds();
+    long upperTimeMs = timeMs + uncertaintyMs;
+    if (bounds.lowerMs() > upperTimeMs + MAX_UNCONFIRMED_STEP_MS
+        || bounds.upperMs() < timeMs - MAX_UNCONFIRMED_STEP_MS) {
+      return;
+    }
+    stepTime(Math.clamp(bounds.lowerMs() - clocks.getMaxErrorMs(), timeMs, upperTimeMs));
+    uncertaintyMs = Math.clamp(bounds.upperMs() - timeMs, 0, upperTimeMs - timeMs);
+  }
+
   /** Returns whether enough clocks have agreed with this time to overrule one that does not. */
   private boolean isVerified(ClockReadings clocks) {
     return agreedClockCount
-        >= Math.min(clocks.getWallTimesMs().size(), MIN_INDEPENDENT_CLOCK_COUNT);
+        >= Math.min(clocks.getWallTimesMs().size(), clocks.getIndependentCount());
   }
 
-  /** Steps to {@code newTimeMs}, in either direction. */
-  void setTime(long newTimeMs) {
+  /** Replaces the interval with {@code confirmedTimeMs}, which may be earlier or later. */
+  void confirmTime(long confirmedTimeMs) {
+    stepTime(confirmedTimeMs);
+    uncertaintyMs = 0;
+  }
+
+  private void stepTime(long newTimeMs) {
     outages.applyStep(newTimeMs - timeMs);
     timeMs = newTimeMs;
   }
@@ -100,16 +138,18 @@ final class ExpiryClock {
     return Math.min(timeMs, agreedInTerm ? wallTimesMs.getLast() : getUpperMedian(wallTimesMs));
   }
 
-  /** Returns the time for timestamps that protect data, which is never before the expiry time. */
+  /**
+   * Returns the time for timestamps that protect data, which is never before the interval's end.
+   */
   long selectTimestampMs(ClockReadings clocks) {
     List<Long> plausibleTimesMs = clocks.listPlausibleTimesMs(timeMs);
     if (plausibleTimesMs.isEmpty()) {
-      return timeMs;
+      return timeMs + uncertaintyMs;
     }
     List<Long> agreeingTimesMs = clocks.listAgreeingTimesMs(timeMs);
     int requiredCount = agreedInTerm ? 1 : Math.ceilDiv(plausibleTimesMs.size(), 2);
     return Math.max(
-        timeMs,
+        timeMs + uncertaintyMs,
         isVerified(clocks) && agreeingTimesMs.size() >= requiredCount
             ? getLowerMedian(agreeingTimesMs)
             : getUpperMedian(plausibleTimesMs));

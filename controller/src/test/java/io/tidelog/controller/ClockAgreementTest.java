@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ClusterClock;
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -30,14 +29,20 @@ final class ClockAgreementTest {
   /** The age of the stored time when {@link ClockFixture#createTopic} returns. */
   private static final long UNSTORED_MS = 2000;
 
+  private enum SkewStart {
+    BEFORE_CREATION,
+    BEFORE_UPGRADE,
+    AFTER_CREATION
+  }
+
   private ClockFixture fixture;
 
   @ParameterizedTest
   @CsvSource({"2, 0, 8", "2, 0, -8", "2, 1, 8", "2, 1, -8", "3, 1, 8", "3, 3, -8", "5, 0, 8"})
   void ignoresOneWrongClockAmongThreeOrMore(int brokerCount, int wrongIndex, long skewDays) {
     fixture = new ClockFixture(1, IntStream.rangeClosed(1, brokerCount).toArray());
-    fixture.createTopic();
     fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
+    fixture.createTopic();
     fixture.scheduler.runFor(300);
     for (int term = 0; term < 4; term++) {
       fixture.electLeader(0);
@@ -62,8 +67,8 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void countsTheClocksOfFollowersAndEachHostOnce(long skewDays) {
     fixture = new ClockFixture(3, 0, 1);
-    fixture.createTopic();
     fixture.skewsMs[0] = skewDays * DAY_MS;
+    fixture.createTopic();
     fixture.fenceBroker(1);
     fixture.scheduler.runFor(300);
 
@@ -89,8 +94,8 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void doesNotTrustTheLastOfSeveralHosts(long skewDays) {
     fixture = new ClockFixture(1, 0, 1);
-    fixture.createTopic();
     fixture.skewsMs[0] = skewDays * DAY_MS;
+    fixture.createTopic();
     assertSafeBoundsFor(3000, 0);
     fixture.fenceBroker(1);
     assertSafeBoundsFor(300_000, 0);
@@ -155,8 +160,8 @@ final class ClockAgreementTest {
   @ValueSource(longs = {8, -8})
   void recoversOnceOneOfTwoClocksIsCorrectedWithDefaultHostIds(long skewDays) {
     fixture = ClockFixture.createWithDefaultHostIds(1, 1);
-    fixture.createTopic();
     fixture.skewsMs[1] = skewDays * DAY_MS;
+    fixture.createTopic();
     assertSafeBoundsFor(10_000, 0);
     fixture.skewsMs[1] = 0;
     fixture.scheduler.runFor(5000);
@@ -370,16 +375,47 @@ final class ClockAgreementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 0, 8, 0", "2, 2, 8, 0", "3, 0, -8, 0", "3, 2, -8, 0", "2, 2, -8, -8"})
-  void stampsByMostClocksIfOneIsWrongFromTheStart(
-      int brokerCount, int wrongIndex, long skewDays, long expiryErrorDays) {
+  @CsvSource({"3, 0, 8", "3, 2, 8", "3, 0, -8", "3, 2, -8"})
+  void ignoresOneOfFourClocksFromTheStartWithDefaultHostIds(
+      int brokerCount, int wrongIndex, long skewDays) {
     fixture =
         ClockFixture.createWithDefaultHostIds(1, IntStream.rangeClosed(1, brokerCount).toArray());
     fixture.skewsMs[wrongIndex] = skewDays * DAY_MS;
     fixture.createTopic();
 
-    assertErrorsFor(15_000, expiryErrorDays * DAY_MS, 0);
+    assertErrorsFor(15_000, 0, 0);
     assertEquals(1, listProblems().size());
+  }
+
+  /** The two clocks that agree could be those of one wrong machine. */
+  @ParameterizedTest
+  @CsvSource({"0, 8", "2, 8", "0, -8", "2, -8"})
+  void spansThreeClocksWithDefaultHostIdsUntilTheWrongOneIsCorrected(
+      int wrongIndex, long skewDays) {
+    fixture = ClockFixture.createWithDefaultHostIds(1, 1, 2);
+    long skewMs = skewDays * DAY_MS;
+    fixture.skewsMs[wrongIndex] = skewMs;
+    fixture.createTopic();
+    assertErrorsFor(15_000, Math.min(skewMs, 0), Math.max(skewMs, 0));
+    assertTrue(listProblems().getFirst().contains("clocks disagreed"));
+
+    fixture.skewsMs[wrongIndex] = 0;
+    fixture.scheduler.runFor(5000);
+    assertErrorsFor(15_000, 0, 0);
+    assertEquals(List.of(), listProblems());
+  }
+
+  @Test
+  void keepsTheIntervalThroughAStepOfAllClocks() {
+    fixture = new ClockFixture(1, 1);
+    fixture.skewsMs[1] = DAY_MS;
+    fixture.createTopic();
+
+    Arrays.fill(fixture.skewsMs, 365 * DAY_MS);
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(60_000);
+
+    assertErrorsAbout(0, 365 * DAY_MS);
   }
 
   @Test
@@ -450,23 +486,24 @@ final class ClockAgreementTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void containsTheTrueTimeThroughDelaysElectionsAndRestarts(int seed) {
-    assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1), false);
+    assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1), SkewStart.AFTER_CREATION);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void containsTheTrueTimeThroughFaultsWithDefaultHostIds(int seed) {
     // One broker could be on the only controller's host, so the bounds may stay wide without both.
-    assertSafeBoundsUnderFaults(seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1), false);
+    assertSafeBoundsUnderFaults(
+        seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1), SkewStart.AFTER_CREATION);
   }
 
-  @Test
-  @ExpectedFailure(bug = "clocks-1")
-  void containsTheTrueTimeIfAClockIsWrongFromTheStart() {
-    for (int seed = 0; seed < 100; seed++) {
-      assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1), true);
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void containsTheTrueTimeIfAClockIsWrongFromTheStart(int seed) {
+    for (SkewStart start : List.of(SkewStart.BEFORE_CREATION, SkewStart.BEFORE_UPGRADE)) {
+      assertSafeBoundsUnderFaults(seed, ClockFixture::new, List.of(1), start);
       assertSafeBoundsUnderFaults(
-          seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1), true);
+          seed, ClockFixture::createWithDefaultHostIds, List.of(0, 1), start);
     }
   }
 
@@ -474,20 +511,25 @@ final class ClockAgreementTest {
       int seed,
       BiFunction<Integer, int[], ClockFixture> fixtureFactory,
       List<Integer> recoveredBrokerIds,
-      boolean wrongFromStart) {
+      SkewStart skewStart) {
     var random = new Random(seed * 7919L);
     int controllerCount = random.nextBoolean() ? 1 : 3;
     int firstHostIndex = random.nextBoolean() ? 0 : controllerCount;
     int[] hostIndexes =
         IntStream.range(firstHostIndex, firstHostIndex + random.nextInt(2, 4)).toArray();
     fixture = fixtureFactory.apply(controllerCount, hostIndexes);
-    if (!wrongFromStart) {
+    if (skewStart == SkewStart.AFTER_CREATION) {
       fixture.createTopic();
     }
     int wrongIndex = random.nextInt(firstHostIndex + hostIndexes.length);
     fixture.skewsMs[wrongIndex] = random.nextInt(-1, 2) * DAY_MS;
-    if (wrongFromStart) {
+    if (skewStart == SkewStart.BEFORE_CREATION) {
       fixture.createTopic();
+    } else if (skewStart == SkewStart.BEFORE_UPGRADE) {
+      fixture.createTopicAtLevel(1);
+      fixture.electLeader(controllerCount - 1);
+      assertSafeBoundsFor(5000, 0);
+      fixture.state.assignFeatureLevel(FeatureLevel.STORED_TIME);
     }
     assertSafeBoundsFor(5000, 0);
     fixture.messageDelayMs = () -> random.nextInt(random.nextInt(10) == 0 ? 8000 : 20);
@@ -507,11 +549,6 @@ final class ClockAgreementTest {
     recoveredBrokerIds.forEach(brokerId -> fixture.startBroker(brokerId, hostIndexes[brokerId]));
     fixture.electLeader(0);
     fixture.scheduler.runFor(30_000);
-    if (wrongFromStart) {
-      // An expiry time that started late stays late until an operator confirms the step.
-      assertSafeBoundsFor(5000, 0);
-      return;
-    }
     for (ClusterClock clock : fixture.getClocks()) {
       assertEquals(fixture.scheduler.getWallTimeMs(), clock.getTimeMs());
       assertEquals((double) clock.getTimeMs(), (double) clock.getAgreedTimeMs(), 1000);
