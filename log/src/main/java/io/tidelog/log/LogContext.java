@@ -34,6 +34,7 @@ final class LogContext {
   final Scheduler scheduler;
   final long hotCacheBytes;
   final BatchIndex batchIndex;
+  final PublishedOffsets publishedOffsets;
   final LogEffects effects;
   final ReaderSegmentCache readerSegments;
 
@@ -75,6 +76,7 @@ final class LogContext {
     this.getHeldWalCount = getHeldWalCount;
     hotCacheBytes = dependencies.settings().getValue(LogSettings.HOT_CACHE_BYTES);
     batchIndex = new BatchIndex(hotCacheBytes);
+    publishedOffsets = new PublishedOffsets();
     effects = new LogEffects();
     readerSegments = new ReaderSegmentCache(new LoadBudget(getColdBytes() / 2, scheduler));
     uploadBudget = new LoadBudget(getColdBytes(), scheduler);
@@ -102,6 +104,7 @@ final class LogContext {
     getHeldWalCount = parent.getHeldWalCount;
     hotCacheBytes = parent.hotCacheBytes;
     batchIndex = parent.batchIndex;
+    publishedOffsets = parent.publishedOffsets;
     effects = parent.effects;
     readerSegments = parent.readerSegments;
     uploadBudget = parent.uploadBudget;

@@ -20,19 +20,16 @@ import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link LeaderPartition} over an incoming or open tail of a WAL that this broker writes. Only
- * the log's thread changes it, and it publishes what readers need in volatile fields.
+ * the log's thread changes it, and it publishes what readers need in volatile fields and in its row
+ * of the {@link PublishedOffsets}.
  */
 final class OwnedPartition implements LeaderPartition {
-  private static final AtomicLongFieldUpdater<OwnedPartition> FETCHED_BYTES =
-      AtomicLongFieldUpdater.newUpdater(OwnedPartition.class, "fetchedBytes");
-
   /**
    * With more aborted transactions, which count against the producer budget, uploaded batches are
    * read from the objects.
@@ -46,15 +43,20 @@ final class OwnedPartition implements LeaderPartition {
   private final HotCache hotCache;
   private final long partitionId;
   private final int leaderEpoch;
+  private final PublishedOffsets published;
+  private final int slot;
 
   private volatile Status status = Status.PAUSED;
   private volatile long pauseStartNs;
   private volatile long logStartOffset;
   private volatile List<LostRange> lostRanges = List.of();
   private volatile long minHotOffset;
-  private volatile long lastEntryId;
-  private volatile long highWatermark;
-  private volatile long lastStableOffset;
+  private volatile long version;
+
+  // The row's last values, for a CLOSED partition. The write of its status publishes them.
+  private long finalEntryId;
+  private long finalHighWatermark;
+  private long finalStableOffset;
 
   /** The commit of the last append. */
   private long lastCommitSequence;
@@ -62,7 +64,6 @@ final class OwnedPartition implements LeaderPartition {
   // The traffic since takeLoad.
   private long appendedBytes;
   private long appendedBatchCount;
-  private volatile long fetchedBytes;
   private boolean hasHadTraffic;
 
   OwnedPartition(LogContext context, WalAppender appender, WalTail tail) {
@@ -74,7 +75,10 @@ final class OwnedPartition implements LeaderPartition {
     partitionId = tail.key.partitionId();
     leaderEpoch = tail.key.leaderEpoch();
     pauseStartNs = context.scheduler.getTimeNs();
+    published = context.publishedOffsets;
+    slot = published.allocateSlot(hotCache);
     publishOffsets();
+    version = published.advanceVersion(slot);
   }
 
   WalTail getTail() {
@@ -91,12 +95,13 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Returns an entry of the {@link BatchIndex} from which every confirmed batch is linked. */
   long getLastEntryId() {
-    return lastEntryId;
+    long entryId = published.getField(slot, PublishedOffsets.LAST_ENTRY_ID);
+    return status == Status.CLOSED ? finalEntryId : entryId;
   }
 
   /** Loads the first, a middle and the last field in the object's layout. */
   long prefetchFields() {
-    return partitionId + fetchedBytes + lostRanges.size();
+    return partitionId + version + lostRanges.size();
   }
 
   long getEndOffset() {
@@ -114,7 +119,7 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Loads what {@link #confirmOffsets} needs. */
   long prefetchOffsets() {
-    return highWatermark + state.getLastStableOffset() + tail.hotBatches.getLastEntryId();
+    return getHighWatermark() + state.getLastStableOffset() + tail.hotBatches.getLastEntryId();
   }
 
   void confirmOffsets(long confirmedOffset) {
@@ -124,6 +129,7 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Returns the rates since the previous call, or null if no client has used the partition. */
   @Nullable PartitionLoad takeLoad(long elapsedMs) {
+    long fetchedBytes = published.takeFetchedBytes(slot);
     hasHadTraffic |= appendedBytes > 0 || fetchedBytes > 0;
     if (!hasHadTraffic) {
       return null;
@@ -132,7 +138,7 @@ final class OwnedPartition implements LeaderPartition {
         new PartitionLoad(
             partitionId,
             appendedBytes * 1000 / elapsedMs,
-            FETCHED_BYTES.getAndSet(this, 0) * 1000 / elapsedMs,
+            fetchedBytes * 1000 / elapsedMs,
             Math.ceilDiv(appendedBatchCount * 1000, elapsedMs));
     appendedBytes = 0;
     appendedBatchCount = 0;
@@ -143,6 +149,7 @@ final class OwnedPartition implements LeaderPartition {
   boolean updateStatus(Status newStatus, @Nullable Partition partition) {
     long newLogStartOffset = partition == null ? 0 : partition.logStartOffset();
     boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
+    List<LostRange> previousLostRanges = lostRanges;
     if (partition != null && tail.isLast()) {
       limitHotReads(partition);
       lostRanges = partition.lostRanges();
@@ -152,6 +159,9 @@ final class OwnedPartition implements LeaderPartition {
     }
     logStartOffset = newLogStartOffset;
     status = newStatus;
+    if (changed || !lostRanges.equals(previousLostRanges)) {
+      version = published.advanceVersion(slot);
+    }
     return changed;
   }
 
@@ -159,12 +169,12 @@ final class OwnedPartition implements LeaderPartition {
     // Key compaction rewrites only objects, so the cache may still have records that it removed.
     if (minHotOffset < tail.getUploadedOffset()
         && requireNonNull(context.getView().findTopic(partitionId)).mayBeCompacted()) {
-      minHotOffset = tail.getUploadedOffset();
+      setMinHotOffset(tail.getUploadedOffset());
     }
     long uploadedOffset = partition.tails().getFirst().startOffset();
     if (state.getAbortedTransactionCount() > MAX_CACHED_ABORTED_COUNT
         && minHotOffset < uploadedOffset) {
-      minHotOffset = uploadedOffset;
+      setMinHotOffset(uploadedOffset);
     }
     if (state.getAbortedTransactionCount() > 0) {
       state.removeAbortedTransactions(
@@ -174,14 +184,37 @@ final class OwnedPartition implements LeaderPartition {
     }
   }
 
+  private void setMinHotOffset(long offset) {
+    minHotOffset = offset;
+    published.setMinHotOffset(slot, offset);
+  }
+
   private void publishOffsets() {
-    lastEntryId = tail.hotBatches.getLastEntryId();
-    highWatermark = state.getHighWatermark();
-    lastStableOffset = state.getLastStableOffset();
+    if (status != Status.CLOSED) {
+      published.publishOffsets(
+          slot,
+          tail.hotBatches.getLastEntryId(),
+          state.getHighWatermark(),
+          state.getLastStableOffset());
+    }
   }
 
   void close() {
+    finalEntryId = getLastEntryId();
+    finalHighWatermark = getHighWatermark();
+    finalStableOffset = getLastStableOffset();
     status = Status.CLOSED;
+    published.releaseSlot(slot);
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
   }
 
   @Override
@@ -206,12 +239,14 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public long getHighWatermark() {
-    return highWatermark;
+    long offset = published.getField(slot, PublishedOffsets.HIGH_WATERMARK);
+    return status == Status.CLOSED ? finalHighWatermark : offset;
   }
 
   @Override
   public long getLastStableOffset() {
-    return Math.max(logStartOffset, lastStableOffset);
+    long offset = published.getField(slot, PublishedOffsets.LAST_STABLE_OFFSET);
+    return Math.max(logStartOffset, status == Status.CLOSED ? finalStableOffset : offset);
   }
 
   @Override
@@ -226,7 +261,7 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public void recordFetch(int sizeBytes) {
-    FETCHED_BYTES.addAndGet(this, sizeBytes);
+    published.addFetchedBytes(slot, sizeBytes);
   }
 
   @Override

@@ -26,6 +26,15 @@ public interface ReadablePartition {
 
   long getPartitionId();
 
+  /** Returns a small index, which another partition may get once this one is CLOSED. */
+  int getSlot();
+
+  /**
+   * Returns a positive number that identifies the status, the log start offset and the lost ranges,
+   * among all partitions. Read it before them.
+   */
+  long getVersion();
+
   int getLeaderEpoch();
 
   Status getStatus();
