@@ -2,6 +2,7 @@ package io.tidelog.tools.failover;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
@@ -16,6 +17,7 @@ import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.bench.VerifiedRecords;
 import io.tidelog.tools.bench.traffic.Payload;
 import io.tidelog.tools.harness.ClusterHarness;
+import io.tidelog.tools.harness.LocalZones;
 import io.tidelog.tools.harness.VirtualNetwork;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +25,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +108,11 @@ final class BrokerFailureScenario implements Scenario {
   public void prepareRun(ClusterHarness harness) {
     int brokerCount = options.brokerCount + options.drainingCount;
     harness.getCluster().scaleBrokers(brokerCount);
+    if (options.withLeader) {
+      harness.getCluster().startCluster();
+    }
     harness.waitUntilSettled(brokerCount);
+    new IdlePartitions(options).restoreOwners(harness);
     List<Long> victimPartitionIds = assignPartitions(harness, brokerCount);
     if (options.backlogMb > 0) {
       harness.setObjectStoreAvailable(false);
@@ -130,6 +138,16 @@ final class BrokerFailureScenario implements Scenario {
     figures.addFigure(
         "unuploaded data of the broker, MB",
         status.brokers().get(victimId).unuploadedBytes() / 1e6);
+    Set<Long> failedWalEpochs =
+        status.wals().stream()
+            .map(ClusterStatus.WalStatus::wal)
+            .filter(
+                held ->
+                    held.walEpoch() == wal.walEpoch()
+                        || options.furtherVictimIds.contains(held.holderBrokerId()))
+            .map(Wal::walEpoch)
+            .collect(Collectors.toSet());
+    List<LocalNode> furtherVictims = listFurtherVictims(harness);
     harness.setObjectStoreAvailable(!options.objectStoreDown);
     if (options.drainingCount > 0) {
       harness.getAdmin().requestDrain(listDrainingIds());
@@ -139,6 +157,7 @@ final class BrokerFailureScenario implements Scenario {
     long startTimeNs = System.nanoTime();
     long startTimeMs = System.currentTimeMillis();
     Runnable endFault = injectFault(victim, harness, wal);
+    LocalZones.killNodes(furtherVictims);
     if (fault == Fault.PAUSE) {
       Polling.sleepFor(PAUSE_DURATION);
       endFault.run();
@@ -146,16 +165,10 @@ final class BrokerFailureScenario implements Scenario {
       return;
     }
     Polling.sleepFor(FAULT_DURATION);
-    Polling.waitUntil(
-        "every partition has a new owner", ClusterHarness.TIMEOUT, () -> harness.isEvacuated(wal));
     figures.addFigure(
         "failure to all partitions writable, ms",
-        Measurements.measureUntilEvent(
-            harness,
-            fault == Fault.STALL
-                ? ClusterStatus.EventType.EVACUATION
-                : ClusterStatus.EventType.TAKEOVER,
-            startTimeMs));
+        Measurements.measureTakeovers(
+            harness, failed -> failedWalEpochs.contains(failed.walEpoch()), startTimeMs));
     endFault.run();
   }
 
@@ -168,9 +181,24 @@ final class BrokerFailureScenario implements Scenario {
       backlog.deleteRecords();
     }
     harness.setObjectStoreAvailable(true);
-    if (options.drainingCount > 0) {
-      harness.getCluster().drainBrokers(listDrainingIds());
+    List<Integer> drainingIds = new ArrayList<>(listDrainingIds());
+    drainingIds.removeAll(options.furtherVictimIds);
+    if (!drainingIds.isEmpty()) {
+      harness.getCluster().drainBrokers(drainingIds);
     }
+  }
+
+  private List<LocalNode> listFurtherVictims(ClusterHarness harness) {
+    List<LocalNode> nodes = new ArrayList<>();
+    options.furtherVictimIds.forEach(
+        id -> nodes.add(harness.getCluster().getNode(Role.BROKER, id)));
+    if (options.withLeader) {
+      nodes.add(
+          harness
+              .findControllerLeader()
+              .orElseThrow(() -> new OperationException("No controller leads.")));
+    }
+    return nodes;
   }
 
   /** Returns the task that ends the fault. The next run restarts a killed broker. */

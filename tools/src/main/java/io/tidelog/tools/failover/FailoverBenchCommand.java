@@ -41,7 +41,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "EVENT",
       description =
-          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller, pause-volume-service, kill-volume-service, lose-zone, crash-empty-disk, crash-old-disk, resize, or one of the partial faults client-cut, peer-cut, controller-cut, lossy-link, congested-link, stalled-volumes and slow-volumes.")
+          "move, kill, freeze, pause, cut-off, stall, kill-controller, freeze-controller, pause-volume-service, kill-volume-service, lose-zone, crash-empty-disk, crash-old-disk, restart-cluster, resize, or one of the partial faults client-cut, peer-cut, controller-cut, lossy-link, congested-link, stalled-volumes and slow-volumes.")
   private String eventName = "";
 
   @Parameters(
@@ -83,6 +83,9 @@ public final class FailoverBenchCommand implements Callable<Integer> {
     if (options.haproxy != null && (!eventName.equals("cut-off") || options.bootstrapAll)) {
       throw new ConfigurationException(
           "--haproxy applies only to cut-off, without --bootstrap-all.");
+    }
+    if (!eventName.equals("kill") && (options.withLeader || !options.furtherVictimIds.isEmpty())) {
+      throw new ConfigurationException("--with-leader and --with-brokers apply only to kill.");
     }
     Scenario scenario = createScenario();
     var runner = new ScenarioRunner(scenario, options, loadArguments);
@@ -135,6 +138,7 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       case "congested-link" -> createPartialScenario(PartialFault.CONGESTED_LINK);
       case "stalled-volumes" -> createPartialScenario(PartialFault.STALLED_VOLUMES);
       case "slow-volumes" -> createPartialScenario(PartialFault.SLOW_VOLUMES);
+      case "restart-cluster" -> new RestartScenario(options);
       case "resize" -> new ResizeScenario(options);
       default ->
           throw new ConfigurationException(

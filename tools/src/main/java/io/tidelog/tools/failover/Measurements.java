@@ -4,19 +4,25 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.harness.ClusterHarness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The measurements that several scenarios take. */
 final class Measurements {
   static final String TOPIC_PREFIX = "telemetry";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+  private static final Set<ClusterStatus.EventType> TAKEOVER_TYPES =
+      Set.of(ClusterStatus.EventType.TAKEOVER, ClusterStatus.EventType.EVACUATION);
 
   private Measurements() {}
 
@@ -54,6 +60,33 @@ final class Measurements {
         ClusterHarness.TIMEOUT,
         () -> findEndTimeMs.get().isPresent());
     return (double) (findEndTimeMs.get().orElseThrow() - startTimeMs);
+  }
+
+  /**
+   * Returns the milliseconds from {@code startTimeMs} until the last of the failed WALs has lost
+   * its partitions. The controller's events have that time, because frequent polls would double its
+   * work.
+   */
+  static double measureTakeovers(
+      ClusterHarness harness, Predicate<Wal> isFailed, long startTimeMs) {
+    while (true) {
+      ClusterStatus status = harness.getAdmin().describeCluster();
+      OptionalLong endTimeMs =
+          status.events().stream()
+              .filter(event -> TAKEOVER_TYPES.contains(event.type()))
+              .mapToLong(event -> event.startTimeMs() + event.durationMs())
+              .filter(timeMs -> timeMs >= startTimeMs)
+              .max();
+      if (endTimeMs.isPresent()
+          && status.wals().stream()
+              .noneMatch(wal -> isFailed.test(wal.wal()) && wal.partitionCount() > 0)) {
+        return (double) (endTimeMs.orElseThrow() - startTimeMs);
+      }
+      if (System.currentTimeMillis() - startTimeMs > ClusterHarness.TIMEOUT.toMillis()) {
+        throw new OperationException("Timed out waiting until every partition has a new owner.");
+      }
+      Polling.sleepFor(STATUS_INTERVAL);
+    }
   }
 
   /** Moves a partition to the broker after its owner, among the first {@code brokerCount}. */

@@ -2,6 +2,8 @@ package io.tidelog.tools.failover;
 
 import io.tidelog.common.settings.ConfigurationException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -44,6 +46,25 @@ final class ScenarioOptions {
       description =
           "Creates the idle partitions on the failing broker instead, which loses them in the first run.")
   boolean idleOnVictim;
+
+  @Option(
+      names = "--idle-with-data",
+      description =
+          "Writes one batch to each idle partition, and gives the failing broker an even share of them in every run.")
+  boolean idleWithData;
+
+  @Option(
+      names = "--with-leader",
+      description = "For kill: the controller leader is killed at the same time.")
+  boolean withLeader;
+
+  @Option(
+      names = "--with-brokers",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "For kill: these brokers are killed at the same time. Draining ones have the highest ids.")
+  List<Integer> furtherVictimIds = List.of();
 
   @Option(
       names = "--initial-load-seconds",
@@ -96,6 +117,15 @@ final class ScenarioOptions {
     if (drainingCount < 0 || backlogMb < 0 || idlePartitionCount < 0 || faultSeconds < 0) {
       throw new ConfigurationException(
           "--draining, --backlog-mb, --idle-partitions and --fault-seconds must not be negative.");
+    }
+    if (furtherVictimIds.stream().anyMatch(id -> id < 0 || id >= brokerCount + drainingCount)
+        || IntStream.range(0, brokerCount - 1).allMatch(furtherVictimIds::contains)) {
+      throw new ConfigurationException(
+          "--with-brokers must list ids from 0 to "
+              + (brokerCount + drainingCount - 1)
+              + ", and omit one below "
+              + (brokerCount - 1)
+              + ".");
     }
   }
 }

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.log.LogSettings;
-import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.tools.bench.BenchOptions;
 import io.tidelog.tools.bench.BenchResult;
 import io.tidelog.tools.bench.Benchmark;
@@ -17,11 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class ScenarioRunner implements Scenario.Figures {
   private static final String COMMON_LOAD_ARGUMENTS =
       "--warmup 4 --commit-interval-ms 100 --consumers 2 --idle-producers 1000";
-  private static final int IDLE_TOPIC_PARTITION_COUNT = 1000;
 
   private final Scenario scenario;
   private final ScenarioOptions options;
@@ -50,28 +46,7 @@ final class ScenarioRunner implements Scenario.Figures {
   /** Creates the topics and their producer state, with a load that also warms up every JVM. */
   void prepareCluster(ClusterHarness target) {
     runLoad(target, "--warmup 0 --duration " + options.initialLoadSeconds);
-    List<Integer> owners =
-        IntStream.range(0, IDLE_TOPIC_PARTITION_COUNT)
-            .mapToObj(
-                index ->
-                    options.idleOnVictim
-                        ? options.brokerCount - 1
-                        : index % (options.brokerCount - 1))
-            .toList();
-    for (int index = 0; index < options.idlePartitionCount; index += owners.size()) {
-      int count = Math.min(owners.size(), options.idlePartitionCount - index);
-      target
-          .getAdmin()
-          .submitCommand(
-              new TopicCommand.CreateTopics(
-                  List.of(
-                      new TopicCommand.NewTopic(
-                          UUID.randomUUID(),
-                          "idle-" + index,
-                          count,
-                          Map.of(),
-                          owners.subList(0, count)))));
-    }
+    new IdlePartitions(options).createPartitions(target);
     if (options.idlePartitionCount > 0) {
       // The first event should not find the brokers still creating these partitions.
       runLoad(target, "--warmup 0 --duration 10 --idle-producers 0");
