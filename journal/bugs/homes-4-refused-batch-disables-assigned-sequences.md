@@ -1,6 +1,9 @@
 # homes-4: after a refused batch, an owner's failure loses or reorders valid batches without idempotence
 
-**State:** open.
+**State:** fixed.
+**Test:** `ProduceForwarderTest.storesEachBatchOnceAndInOrderWhileOwnersAndViewsChange` (seeds with invalid batches) and `repeatsTheFirstBatchOfEachConnectionWithOneProducerId`
+
+The home now [leases a producer for each partition](../decisions/home-brokers.md#a-pool-of-producers), and assigns a sequence when it sends a batch. The rest of this page describes `9d1059ba`.
 
 **Found by** the [independent test of homes](../reports/homes-and-sequences.md), on `9d1059ba`.
 

@@ -75,6 +75,22 @@ It costs two checksums at the home and the owner's hash of the records, which wa
 
 The first design let an unchanged batch follow one with a sequence in the same pipeline. It would have been stored first if that sequence was refused, so it now waits.
 
+## A pool of producers
+
+That design left three holes: a connection's first eight batches, the eight after each error, and the batches behind an invalid one whose owner failed
+([homes-4](../bugs/homes-4-refused-batch-disables-assigned-sequences.md)). Each connection with nine batches also took producer state for a day.
+
+| Option | Assessment |
+|---|---|
+| An id for each connection, from its first batch | Not built. Short-lived connections would reach a partition's limit at 20 a second |
+| Reuse the ids of closed connections | Not built. 1,000 sparse writers of 40,000 partitions would still take 40 million entries |
+| A few ids for the whole home, with epochs for each partition | Not built. The home could never forget a partition's epoch without risking a false duplicate |
+| Validate batches at the home, so that no gap arises | Not built. It decompresses twice, and the two brokers' topic settings can differ |
+| **Lease a producer for one partition while the connection has incomplete batches** (`ProducerPool`) | State follows the concurrent writers. Each has its own id, so discarding one is always safe |
+
+Sequences are assigned when a batch is sent. An owner stores only a prefix of an epoch, so once it has refused one sequence, that batch and all later ones are known to be absent,
+whatever happened to earlier attempts. They get sequences of a new epoch, which also fences delayed copies. The cost is one allocation of an id before a home's first batch for a partition.
+
 ## What remains
 
 **`KafkaJsRacks` and `GrowingTopicLists` stay** for feature level 1. A broker of 0.3.0 accepts no tunnel, and without either remedy the prototype's moves lost 51 records.

@@ -1,10 +1,8 @@
 package io.tidelog.broker.forwarding;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tidelog.broker.forwarding.SequenceAssigner.ProducerFields;
+import io.tidelog.broker.forwarding.PooledProducer.Sequence;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.protocol.WireReader;
@@ -53,12 +51,14 @@ final class ForwardedProduce {
     /** Why the latest attempt failed. */
     Errors error = Errors.NOT_LEADER_OR_FOLLOWER;
 
-    @Nullable ProducerFields assignedFields;
+    /** Replaces the client's producer fields. */
+    @Nullable Sequence assignedSequence;
 
     private byte @Nullable [] resultBytes;
 
-    /** What the client sent, while the batch has the fields of a {@link SequenceAssigner}. */
-    private @Nullable ProducerFields clientFields;
+    // What the client sent, while the batch has an assigned sequence.
+    private short clientEpoch;
+    private int clientSequence;
 
     private Batch(WireTopic topic, int partitionIndex, int position, int sizeBytes) {
       this.topic = topic;
@@ -78,42 +78,46 @@ final class ForwardedProduce {
           && RecordBatches.getBaseSequence(bytes, position) >= 0;
     }
 
-    /** Leaves anything but one batch without a producer id unchanged, for the owner to validate. */
-    void assignSequence(SequenceAssigner assigner, SequenceAssigner.PartitionSequences sequences) {
-      if (partitionId < 0
-          || transactionalId != null
-          || sizeBytes < RecordBatches.HEADER_SIZE_BYTES
-          || RecordBatches.getSizeBytes(bytes, position) != sizeBytes
-          || bytes.getByte(position + RecordBatches.MAGIC_OFFSET) != RecordBatch.MAGIC_VALUE_V2
-          || RecordBatches.getProducerId(bytes, position) != RecordBatch.NO_PRODUCER_ID
-          || RecordBatches.isTransactional(bytes, position)) {
-        return;
-      }
-      ProducerFields fields =
-          assigner.assignFields(sequences, RecordBatches.getOffsetCount(bytes, position));
-      if (fields != null) {
-        clientFields =
-            new ProducerFields(
-                RecordBatch.NO_PRODUCER_ID,
-                RecordBatches.getProducerEpoch(bytes, position),
-                RecordBatches.getBaseSequence(bytes, position));
-        assignedFields = fields;
-        writeFields(fields);
-      }
+    /** Anything but one batch without a producer id stays unchanged, for the owner to validate. */
+    boolean needsSequence() {
+      return partitionId >= 0
+          && transactionalId == null
+          && sizeBytes >= RecordBatches.HEADER_SIZE_BYTES
+          && RecordBatches.getSizeBytes(bytes, position) == sizeBytes
+          && bytes.getByte(position + RecordBatches.MAGIC_OFFSET) == RecordBatch.MAGIC_VALUE_V2
+          && RecordBatches.getProducerId(bytes, position) == RecordBatch.NO_PRODUCER_ID
+          && !RecordBatches.isTransactional(bytes, position)
+          && getOffsetCount() > 0
+          && getOffsetCount() <= PooledProducer.MAX_SEQUENCE;
+    }
+
+    int getOffsetCount() {
+      return RecordBatches.getOffsetCount(bytes, position);
+    }
+
+    void assignSequence(Sequence sequence) {
+      clientEpoch = RecordBatches.getProducerEpoch(bytes, position);
+      clientSequence = RecordBatches.getBaseSequence(bytes, position);
+      assignedSequence = sequence;
+      RecordBatches.replaceProducerFields(
+          bytes,
+          position,
+          sequence.epoch().producerId,
+          sequence.epoch().producerEpoch,
+          sequence.baseSequence());
     }
 
     boolean hasAssignedSequence() {
-      return assignedFields != null;
+      return assignedSequence != null;
     }
 
+    /** The batch must not be stored with that sequence. */
     void removeAssignedSequence() {
-      writeFields(requireNonNull(clientFields));
-      assignedFields = null;
-    }
-
-    private void writeFields(ProducerFields fields) {
       RecordBatches.replaceProducerFields(
-          bytes, position, fields.producerId(), fields.producerEpoch(), fields.baseSequence());
+          bytes, position, RecordBatch.NO_PRODUCER_ID, clientEpoch, clientSequence);
+      assignedSequence = null;
+      mayBeStored = false;
+      error = Errors.NOT_LEADER_OR_FOLLOWER;
     }
 
     /** Without {@code ownerResult}, the client gets the error of the latest attempt. */

@@ -23,7 +23,7 @@ record ForwardingContext(
     LongFunction<@Nullable PartitionRoute> findRoute,
     PartitionOutages outages,
     Supplier<CompletableFuture<Void>> awaitRetry,
-    Supplier<CompletableFuture<Long>> allocateProducerId,
+    ProducerPool producers,
     Consumer<Throwable> onFailure) {
   /** Runs {@code task} on the forwarding loop. Thread-safe. */
   void submitTask(Runnable task) {

@@ -20,6 +20,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.HomeLoad;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -28,15 +29,19 @@ import org.jspecify.annotations.Nullable;
 /** Produce and Fetch for the clients that use this broker as their home. Thread-safe. */
 public final class HomeService {
   private static final long SAMPLE_INTERVAL_MS = 1000;
+  private static final long POOL_CLEANUP_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
 
   private final RequestForwarder forwarder;
   private final PartitionDirectory directory;
   private final FenceCheck fenceCheck;
   private final BrokerSecurity security;
-  private final Supplier<CompletableFuture<Long>> allocateProducerId;
+  private final ProducerPool producers;
   private final HomeTraffic traffic;
   private final HomeFetchProcessor.SharedLimits fetchLimits;
   private final PartitionOutages outages = new PartitionOutages();
+
+  /** Confined to the forwarder's scheduler. */
+  private long poolCleanupTimeNs = System.nanoTime();
 
   public HomeService(
       Settings settings,
@@ -47,7 +52,7 @@ public final class HomeService {
       FetchEntryBudget fetchEntryBudget,
       Supplier<CompletableFuture<Long>> allocateProducerId,
       PrometheusRegistry metrics) {
-    this.allocateProducerId = allocateProducerId;
+    producers = new ProducerPool(allocateProducerId);
     this.forwarder = forwarder;
     this.directory = directory;
     this.fenceCheck = fenceCheck;
@@ -93,6 +98,10 @@ public final class HomeService {
                       : List.of(),
                   nowNs);
               outages.removeOldOutages(nowNs);
+              if (nowNs - poolCleanupTimeNs > POOL_CLEANUP_INTERVAL_NS) {
+                poolCleanupTimeNs = nowNs;
+                producers.removeIdleProducers(nowNs);
+              }
               startSampling(server);
             });
   }
@@ -126,7 +135,7 @@ public final class HomeService {
             this::findRoute,
             outages,
             () -> forwarder.awaitRetry(forwarder.getView()),
-            allocateProducerId,
+            producers,
             connection.getChannel().pipeline()::fireExceptionCaught);
     DataRequestAuthorizer quota = security.createDataAuthorizer(connection, apiKey);
     return apiKey == ApiKeys.PRODUCE

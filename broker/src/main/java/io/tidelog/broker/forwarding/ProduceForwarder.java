@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.forwarding.ForwardedProduce.Batch;
 import io.tidelog.broker.forwarding.ForwardedProduce.Result;
+import io.tidelog.broker.forwarding.PooledProducer.Sequence;
 import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.metadata.model.Broker;
 import java.util.ArrayDeque;
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 ///   [RequestOrigin#RESUMING_CORRELATION_ID].
 /// - Refused batches are repeated once none is unanswered, before any later one.
 ///
-/// A batch whose outcome is unknown is repeated only if it is idempotent, by its client or by the
-/// [SequenceAssigner].
+/// A batch whose outcome is unknown is repeated only if it is idempotent, by its client or by a
+/// [PooledProducer]. That assigns a sequence when the batch is sent, and another one only once the
+/// batch is known not to be stored with the first.
 final class ProduceForwarder {
   /** An owner recognizes the duplicates of a producer's last five batches. */
   private static final int MAX_IDEMPOTENT_IN_FLIGHT_COUNT = 5;
@@ -48,7 +50,6 @@ final class ProduceForwarder {
   private static final class PartitionQueue {
     final ArrayDeque<Batch> refused = new ArrayDeque<>(1);
     final ArrayDeque<Batch> unsent = new ArrayDeque<>(1);
-    final SequenceAssigner.PartitionSequences sequences = new SequenceAssigner.PartitionSequences();
     long lastArrivalNs;
     int inFlightCount;
     int ownerId = Broker.NO_BROKER;
@@ -56,14 +57,27 @@ final class ProduceForwarder {
     /** Whether {@code ownerId} accepted the last answered batch. */
     boolean confirmed;
 
-    /** Those of the last batch that was sent. */
-    SequenceAssigner.@Nullable ProducerFields assignedFields;
+    /** Leased until the queue is idle. */
+    @Nullable PooledProducer producer;
+
+    /** That of the last batch that was sent. */
+    PooledProducer.@Nullable Epoch assignedEpoch;
 
     /** The latest request with a batch of this partition that the client is expected to repeat. */
     @Nullable ForwardedProduce failedRequest;
 
     boolean isIdle() {
       return inFlightCount == 0 && refused.isEmpty() && unsent.isEmpty();
+    }
+
+    /** After refusing a sequence, an owner refuses only the later ones of the same epoch. */
+    boolean mayOvertake(Batch batch) {
+      if (assignedEpoch == null) {
+        return false;
+      }
+      return batch.assignedSequence != null
+          ? !assignedEpoch.equals(batch.assignedSequence.epoch())
+          : !batch.needsSequence() || !assignedEpoch.canAppend(batch.getOffsetCount());
     }
 
     /** Returns whether a batch from {@code arrivalNs} would overtake the client's retry. */
@@ -76,7 +90,6 @@ final class ProduceForwarder {
   private record Destination(int brokerId, boolean resuming) {}
 
   private final ForwardingContext context;
-  private final SequenceAssigner assigner;
   private final Long2ObjectHashMap<PartitionQueue> queuesByPartitionId = new Long2ObjectHashMap<>();
 
   /** In the order of arrival. */
@@ -88,7 +101,6 @@ final class ProduceForwarder {
 
   ProduceForwarder(ForwardingContext context) {
     this.context = context;
-    assigner = new SequenceAssigner(context.allocateProducerId());
   }
 
   void startRequest(ForwardedProduce request) {
@@ -98,7 +110,6 @@ final class ProduceForwarder {
       PartitionQueue queue =
           queuesByPartitionId.computeIfAbsent(batch.partitionId, (long _) -> new PartitionQueue());
       queue.lastArrivalNs = request.arrivalNs;
-      batch.assignSequence(assigner, queue.sequences);
       queue.unsent.add(batch);
     }
     unsentCount += request.batches.size();
@@ -141,6 +152,9 @@ final class ProduceForwarder {
   /** Returns where the oldest unsent batch of {@code queue} goes, or null if it waits or fails. */
   private @Nullable Destination dispatchBatch(Batch batch, PartitionQueue queue, long nowNs) {
     ForwardedProduce request = batch.getRequest();
+    if (batch.assignedSequence != null && batch.assignedSequence.followsGap()) {
+      batch.removeAssignedSequence();
+    }
     PartitionRoute route = context.findRoute().apply(batch.partitionId);
     boolean offline = route != null && !route.hasOwner();
     if (request.cancelled
@@ -159,19 +173,36 @@ final class ProduceForwarder {
     // ACLs.
     int ownerId = route == null ? context.brokerId() : route.ownerId();
     boolean confirmed = queue.confirmed && ownerId == queue.ownerId;
-    // After refusing a sequence, an owner refuses only the later ones of the same epoch.
-    boolean mayOvertake =
-        queue.assignedFields != null && !queue.assignedFields.hasSameEpoch(batch.assignedFields);
     if (batch.partitionId >= 0
-        && queue.inFlightCount >= (confirmed && !mayOvertake ? getMaxInFlightCount(batch) : 1)) {
+        && queue.inFlightCount
+            >= (confirmed && !queue.mayOvertake(batch) ? getMaxInFlightCount(batch) : 1)) {
+      return null;
+    }
+    if (batch.needsSequence() && !tryAssignSequence(batch, queue, nowNs)) {
+      scheduleRetry();
       return null;
     }
     removeUnsent(queue);
     queue.inFlightCount++;
     queue.ownerId = ownerId;
     queue.confirmed = confirmed;
-    queue.assignedFields = batch.assignedFields;
+    queue.assignedEpoch = batch.assignedSequence == null ? null : batch.assignedSequence.epoch();
     return new Destination(ownerId, !confirmed);
+  }
+
+  /** Returns false if the batch must wait for a producer id. */
+  private boolean tryAssignSequence(Batch batch, PartitionQueue queue, long nowNs) {
+    if (queue.producer == null) {
+      queue.producer = context.producers().leaseProducer(batch.partitionId);
+    }
+    if (queue.producer.awaitProducerId(nowNs, () -> context.submitTask(this::scheduleDispatch))) {
+      return false;
+    }
+    Sequence sequence = queue.producer.assignSequence(batch.getOffsetCount(), nowNs);
+    if (sequence != null) {
+      batch.assignSequence(sequence);
+    }
+    return true;
   }
 
   /** An owner does not refuse the batches that follow one whose transaction it failed to verify. */
@@ -221,14 +252,18 @@ final class ProduceForwarder {
     queue.confirmed = error == Errors.NONE;
     batch.error = error;
     batch.mayBeStored |= error == Errors.REQUEST_TIMED_OUT;
-    // The client must get no error about a sequence that it did not send.
-    boolean sequenceRefused = batch.hasAssignedSequence() && isProducerError(error);
-    if (sequenceRefused) {
-      batch.removeAssignedSequence();
+    boolean repeats;
+    Sequence sequence = batch.assignedSequence;
+    if (sequence != null && isProducerError(error)) {
+      // The client must get no error about a sequence that it did not send.
       batch.error = Errors.NOT_LEADER_OR_FOLLOWER;
-      queue.sequences.restartSequences();
+      repeats =
+          requireNonNull(queue.producer)
+              .recordRefusal(sequence, error, batch.mayBeStored, context.scheduler().getTimeNs());
+    } else {
+      repeats = shouldRepeat(batch, error);
     }
-    if (sequenceRefused ? !batch.mayBeStored : shouldRepeat(batch, error)) {
+    if (repeats) {
       queue.refused.add(batch);
       scheduleRetry();
     } else {
@@ -266,13 +301,23 @@ final class ProduceForwarder {
     unsentCount--;
   }
 
-  private static void completeBatch(Batch batch, PartitionQueue queue, @Nullable Result result) {
+  private void completeBatch(Batch batch, PartitionQueue queue, @Nullable Result result) {
     ForwardedProduce request = batch.getRequest();
     if (isRetriable(batch.error)
         && request.acks != 0
         && batch.partitionId >= 0
         && !queue.precedesRetry(request.arrivalNs)) {
       queue.failedRequest = request;
+    }
+    if (batch.assignedSequence != null && batch.error != Errors.NONE) {
+      batch.assignedSequence.recordFailure(batch.mayBeStored && isRetriable(batch.error));
+    }
+    if (queue.producer != null && queue.isIdle()) {
+      context
+          .producers()
+          .releaseProducer(batch.partitionId, queue.producer, context.scheduler().getTimeNs());
+      queue.producer = null;
+      queue.assignedEpoch = null;
     }
     batch.completeBatch(result);
   }

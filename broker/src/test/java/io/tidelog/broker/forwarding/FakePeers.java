@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -52,6 +53,9 @@ final class FakePeers implements PeerTransport {
 
   final List<Integer> endedWaitBrokerIds = new ArrayList<>();
   int leaderEpoch = 5;
+  private long nextProducerId = 7;
+  Supplier<CompletableFuture<Long>> allocateProducerId =
+      () -> CompletableFuture.completedFuture(nextProducerId++);
   final ForwardingContext context =
       new ForwardingContext(
           0,
@@ -68,7 +72,7 @@ final class FakePeers implements PeerTransport {
             scheduler.scheduleMs(20, () -> retry.complete(null));
             return retry;
           },
-          () -> CompletableFuture.completedFuture(7L),
+          new ProducerPool(() -> allocateProducerId.get()),
           error ->
               scheduler.execute(
                   () -> {

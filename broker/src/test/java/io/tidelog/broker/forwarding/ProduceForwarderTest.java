@@ -10,10 +10,13 @@ import io.tidelog.broker.produce.RefusedPartitions;
 import io.tidelog.metadata.model.Broker;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,7 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ProduceForwarderTest {
   private final FakePeers peers = new FakePeers();
-  private final ProduceForwarder forwarder = new ProduceForwarder(peers.context);
+  private ProduceForwarder forwarder = new ProduceForwarder(peers.context);
 
   /** The actual owners, which the forwarder's view follows late or early. */
   private final int[] ownerIds = peers.ownerIds.clone();
@@ -44,7 +47,12 @@ class ProduceForwarderTest {
 
   private final Map<Integer, RefusedPartitions> refusalsByBrokerId = new HashMap<>();
   private final int[] nextSequences = new int[4];
-  private final Map<List<Integer>, Integer> expectedSequences = new HashMap<>();
+  private final Map<List<Long>, Integer> expectedSequences = new HashMap<>();
+  private final Map<Long, Short> epochsByProducerId = new HashMap<>();
+
+  /** The sequences of the batches that the owners reject, in every partition. */
+  private final Set<Long> invalidSequences = new HashSet<>();
+
   private boolean producerStateFull;
 
   @ParameterizedTest(name = "seed={0}")
@@ -53,10 +61,8 @@ class ProduceForwarderTest {
     var random = new SplittableRandom(seed);
     boolean idempotent = seed % 2 == 0;
     boolean losesResponses = seed % 4 != 1;
-    for (int count = 0; count < SequenceAssigner.UNASSIGNED_BATCH_COUNT; count++) {
-      startRequest(idempotent, 0, 1, 2, 3);
-      answerRequest(1, false);
-      answerRequest(2, false);
+    if (seed % 8 == 7) {
+      random.longs(40, 0, 150).forEach(invalidSequences::add);
     }
     List<ForwardedProduce> requests = new ArrayList<>();
     for (int step = 0; step < 1000; step++) {
@@ -80,17 +86,65 @@ class ProduceForwarderTest {
     }
 
     for (int index = 0; index < 4; index++) {
-      assertEquals(LongStream.range(0, nextSequences[index]).boxed().toList(), logs.get(index));
+      assertEquals(
+          LongStream.range(0, nextSequences[index])
+              .filter(sequence -> !invalidSequences.contains(sequence))
+              .boxed()
+              .toList(),
+          logs.get(index));
     }
-    requests.forEach(request -> assertErrors(request, Errors.NONE, Errors.NONE));
+    int[] sequences = new int[4];
+    for (ForwardedProduce request : requests) {
+      assertErrors(
+          request,
+          request.batches.stream()
+              .map(batch -> invalidSequences.contains((long) sequences[batch.partitionIndex]++))
+              .map(invalid -> invalid ? Errors.MESSAGE_TOO_LARGE : Errors.NONE)
+              .toArray(Errors[]::new));
+    }
   }
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 40);
+    return IntStream.range(0, 160);
+  }
+
+  @Test
+  void repeatsTheFirstBatchOfEachConnectionWithOneProducerId() {
+    for (int count = 0; count < 100; count++) {
+      forwarder = new ProduceForwarder(peers.context);
+      ForwardedProduce request = startRequest(false, 0);
+      answerRequest(1, /* losesResponse= */ true);
+      peers.scheduler.runFor(30);
+      answerRequest(1, false);
+      assertErrors(request, Errors.NONE);
+    }
+
+    assertEquals(LongStream.range(0, 100).boxed().toList(), logs.getFirst());
+    assertEquals(1, epochsByProducerId.size());
+  }
+
+  @Test
+  void waitsOneSecondForAProducerId() {
+    var producerId = new CompletableFuture<Long>();
+    peers.allocateProducerId = () -> producerId;
+    ForwardedProduce unchanged = startRequest(false, 0);
+    peers.scheduler.runFor(900);
+    assertEquals(0, peers.getCalls(1).size());
+    peers.scheduler.runFor(200);
+    answerRequest(1, false);
+    assertErrors(unchanged, Errors.NONE);
+
+    ForwardedProduce assigned = startRequest(false, 2);
+    producerId.complete(9L);
+    peers.scheduler.runFor(1);
+    answerRequest(1, false);
+    assertErrors(assigned, Errors.NONE);
+    assertEquals(Set.of(9L), epochsByProducerId.keySet());
   }
 
   @Test
   void failsABatchWithAnUnknownOutcomeAndThoseThatWouldOvertakeItsRetry() {
+    peers.allocateProducerId = () -> CompletableFuture.failedFuture(new IllegalStateException());
     startRequest(false, 0);
     answerRequest(1, false);
     ForwardedProduce first = startRequest(false, 0);
@@ -183,7 +237,9 @@ class ProduceForwarderTest {
       int index = partition.index();
       var result = new ProduceResponseData.PartitionProduceResponse().setIndex(index);
       RecordBatch batch = ((MemoryRecords) partition.records()).firstBatch();
-      if (!refusals.tryAdmitBatch(index, call.header().correlationId())
+      if (invalidSequences.contains(batch.maxTimestamp())) {
+        result.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
+      } else if (!refusals.tryAdmitBatch(index, call.header().correlationId())
           || ownerIds[index] != brokerId) {
         refusals.recordRefusal(index);
         result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
@@ -207,7 +263,10 @@ class ProduceForwarderTest {
   /** Recognizes a duplicate only by its epoch and sequence. */
   private Errors appendBatch(int index, RecordBatch batch) {
     if (batch.hasProducerId()) {
-      List<Integer> key = List.of(index, (int) batch.producerEpoch());
+      if (batch.producerEpoch() < epochsByProducerId.getOrDefault(batch.producerId(), (short) 0)) {
+        return Errors.INVALID_PRODUCER_EPOCH;
+      }
+      List<Long> key = List.of((long) index, batch.producerId(), (long) batch.producerEpoch());
       int expectedSequence = expectedSequences.getOrDefault(key, 0);
       if (batch.baseSequence() < expectedSequence) {
         return batch.producerId() == 1 ? Errors.NONE : Errors.DUPLICATE_SEQUENCE_NUMBER;
@@ -216,6 +275,7 @@ class ProduceForwarderTest {
         return Errors.NOT_ENOUGH_REPLICAS;
       }
       expectedSequences.put(key, expectedSequence + 1);
+      epochsByProducerId.put(batch.producerId(), batch.producerEpoch());
     }
     logs.get(index).add(batch.maxTimestamp());
     return Errors.NONE;

@@ -74,10 +74,6 @@ class HomeBrokerTest {
   @Test
   void hidesAKillAndAFreezeOfOtherBrokers() throws IOException {
     startClients("kills");
-    // The home assigns sequences from a partition's ninth batch on.
-    TestCluster.waitUntil(
-        "each client has made 15 calls",
-        () -> clients.stream().allMatch(client -> client.countAcknowledgements() >= 150));
     int homeId = findHomeId();
     String topic = clients.getFirst().topic;
     fixture.killAndReplaceBroker((homeId + 1) % BROKER_COUNT, topic);
