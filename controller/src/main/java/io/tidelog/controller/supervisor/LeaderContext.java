@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,6 +100,10 @@ final class LeaderContext {
 
   boolean isInternalPartition(long partitionId) {
     return state.isInternalPartition(partitionId);
+  }
+
+  @Nullable Topic findTopic(int topicNumber) {
+    return state.findTopic(topicNumber);
   }
 
   List<Topic> listDeletingTopics() {

@@ -10,12 +10,10 @@ import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +21,6 @@ import org.jspecify.annotations.Nullable;
  * to the supervisor's scheduler.
  */
 final class LoadTracker {
-  /** The time constant of the moving average; brokers report once a second. */
-  private static final int SMOOTHING_SAMPLE_COUNT = 10;
-
-  /** A report covers the last complete window of 2 s, so a new owner's first ones are too low. */
-  private static final int PARTIAL_REPORT_COUNT = 4;
-
   /** Traffic below this mean per broker is mostly noise, and weighs proportionally less. */
   private static final Load MIN_UNIT = new Load(200_000, 600_000, 200, 1);
 
@@ -37,26 +29,6 @@ final class LoadTracker {
 
   /** Uploads begin when a quarter of a volume is used, and producers wait at three quarters. */
   private static final double NEARLY_FULL_WAL_FRACTION = 0.6;
-
-  private static final class Estimate {
-    Load load = Load.IDLE_PARTITION;
-    int sampleCount;
-    long walEpoch;
-    int ownerReportCount;
-    double latestBatches;
-    double batchesBeforeMove;
-    long moveTimeMs;
-    long appendTimeMs = Long.MIN_VALUE;
-  }
-
-  /**
-   * A partition's appends, without smoothing.
-   *
-   * @param batchesBeforeMove per second, in the previous owner's last report
-   * @param moveTimeMs the time of the current owner's first report
-   * @param appendTimeMs the time of the last report with appends
-   */
-  record Activity(long partitionId, double batchesBeforeMove, long moveTimeMs, long appendTimeMs) {}
 
   /** The last report of a registration, with its rates summed and not smoothed. */
   record Report(
@@ -73,16 +45,13 @@ final class LoadTracker {
 
   private final LeaderContext context;
   private final Load brokerCapacity;
-  private final Long2ObjectHashMap<Estimate> estimates = new Long2ObjectHashMap<>();
-  private final Map<Long, Load> loadsByWalEpoch = new HashMap<>();
+  private final PartitionEstimates estimates;
   private final Map<Long, StateReport> stateReportsByWalEpoch = new HashMap<>();
   private final Map<Long, Report> reportsByBrokerEpoch = new HashMap<>();
 
-  /** The sum of the WALs' loads would count a moved partition twice until its source reports. */
-  private Load estimateSum = Load.ZERO;
-
   LoadTracker(LeaderContext context) {
     this.context = context;
+    estimates = new PartitionEstimates(context);
     Settings settings = context.settings;
     brokerCapacity =
         new Load(
@@ -92,24 +61,25 @@ final class LoadTracker {
             settings.getValue(SupervisorSettings.AUTOSCALE_PARTITIONS));
   }
 
-  void recordReport(Broker broker, BrokerLoad report) {
-    var samples = new Long2ObjectHashMap<Load>();
-    Load total = Load.ZERO;
+  PartitionEstimates getEstimates() {
+    return estimates;
+  }
+
+  /** {@code timeMs} is when the report arrived. */
+  void recordReport(Broker broker, BrokerLoad report, long timeMs) {
+    double bytesIn = 0;
+    double bytesOut = 0;
+    double batches = 0;
     for (PartitionLoad partition : report.partitions()) {
-      Load sample =
-          new Load(
-                  (double) partition.bytesInPerSecond(),
-                  (double) partition.bytesOutPerSecond(),
-                  (double) partition.batchesPerSecond(),
-                  1)
-              .raiseTo(Load.ZERO);
-      samples.put(partition.partitionId(), sample);
-      total = total.addLoad(sample);
+      bytesIn += (double) Math.max(0, partition.bytesInPerSecond());
+      bytesOut += (double) Math.max(0, partition.bytesOutPerSecond());
+      batches += (double) Math.max(0, partition.batchesPerSecond());
     }
+    var total = new Load(bytesIn, bytesOut, batches, report.partitions().size());
     reportsByBrokerEpoch.put(
         broker.brokerEpoch(),
         new Report(
-            context.getTimeMs(),
+            timeMs,
             report.unuploadedBytes(),
             report.walUsedBytes(),
             total,
@@ -118,7 +88,7 @@ final class LoadTracker {
             report.homeLoad()));
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
-        updateEstimates(wal.walEpoch(), samples);
+        estimates.addReport(wal.walEpoch(), report.partitions(), timeMs);
         stateReportsByWalEpoch.put(
             wal.walEpoch(), new StateReport(report.meanStateBytes(), report.statePartitionCount()));
       }
@@ -146,41 +116,19 @@ final class LoadTracker {
   }
 
   Load getPartitionLoad(long partitionId) {
-    Estimate estimate = estimates.get(partitionId);
-    return estimate == null ? Load.IDLE_PARTITION : estimate.load;
-  }
-
-  /** Returns the user partitions that the WAL owns and has reported. */
-  List<Activity> listActivities(long walEpoch) {
-    List<Activity> activities = new ArrayList<>();
-    for (long partitionId : context.getPartitions().getOwnedIds(walEpoch)) {
-      Estimate estimate = estimates.get(partitionId);
-      if (estimate != null
-          && estimate.walEpoch == walEpoch
-          && !context.isInternalPartition(partitionId)) {
-        activities.add(
-            new Activity(
-                partitionId,
-                estimate.batchesBeforeMove,
-                estimate.moveTimeMs,
-                estimate.appendTimeMs));
-      }
-    }
-    return activities;
+    return estimates.getPartitionLoad(partitionId);
   }
 
   /** Returns the WAL's rates as of its last report, and its current count of user partitions. */
   Load getWalLoad(long walEpoch) {
-    return loadsByWalEpoch
-        .getOrDefault(walEpoch, Load.ZERO)
-        .withPartitions(context.getUserPartitionCount(walEpoch));
+    return estimates.getWalRates(walEpoch).withPartitions(context.getUserPartitionCount(walEpoch));
   }
 
   /** Returns the rates of all partitions, and the count of user partitions. */
   Load getTotalLoad() {
     int internalCount = context.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum();
-    return estimateSum
-        .raiseTo(Load.ZERO)
+    return estimates
+        .getTotalRates()
         .withPartitions(context.getPartitions().getPartitionCount() - internalCount);
   }
 
@@ -225,55 +173,16 @@ final class LoadTracker {
             (long) report.load().batches());
   }
 
-  /** Drops what belongs to deleted partitions, removed WALs and earlier registrations. */
+  /** Drops what belongs to removed WALs and earlier registrations. */
   void removeObsoleteEntries() {
     FleetTable fleet = context.getFleet();
     stateReportsByWalEpoch
         .keySet()
         .removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
-    loadsByWalEpoch.keySet().removeIf(walEpoch -> fleet.findWal(walEpoch) == null);
     reportsByBrokerEpoch
         .keySet()
         .retainAll(
             fleet.getBrokers().stream().map(Broker::brokerEpoch).collect(Collectors.toSet()));
-    if (estimates.size() > context.getPartitions().getPartitionCount()) {
-      estimates
-          .keySet()
-          .removeIf(partitionId -> context.getPartitions().findPartition(partitionId) == null);
-      estimateSum =
-          estimates.values().stream()
-              .map(estimate -> estimate.load)
-              .reduce(Load.ZERO, Load::addLoad);
-    }
-  }
-
-  private void updateEstimates(long walEpoch, Long2ObjectHashMap<Load> samples) {
-    long nowMs = context.getTimeMs();
-    Load total = Load.ZERO;
-    for (long partitionId : context.getPartitions().getOwnedIds(walEpoch)) {
-      Estimate estimate = estimates.computeIfAbsent(partitionId, _ -> new Estimate());
-      if (estimate.walEpoch != walEpoch) {
-        estimate.walEpoch = walEpoch;
-        estimate.ownerReportCount = 0;
-        estimate.batchesBeforeMove = estimate.latestBatches;
-        estimate.moveTimeMs = nowMs;
-      }
-      Load sample = samples.getOrDefault(partitionId, Load.IDLE_PARTITION);
-      estimate.latestBatches = sample.batches();
-      if (sample.batches() > 0) {
-        estimate.appendTimeMs = nowMs;
-      }
-      if (estimate.ownerReportCount < PARTIAL_REPORT_COUNT) {
-        estimate.ownerReportCount++;
-      } else {
-        estimate.sampleCount = Math.min(estimate.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
-        Load change =
-            sample.subtractLoad(estimate.load).multiplyByFactor(1.0 / estimate.sampleCount);
-        estimate.load = estimate.load.addLoad(change);
-        estimateSum = estimateSum.addLoad(change);
-      }
-      total = total.addLoad(estimate.load);
-    }
-    loadsByWalEpoch.put(walEpoch, total);
+    estimates.removeObsoleteEntries();
   }
 }

@@ -1,13 +1,18 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.controller.supervisor.DegradationDetector.Sample;
+import io.tidelog.controller.supervisor.PartitionEstimates.Estimate;
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Finds a new WAL that has received busy partitions but no request. A client that cannot connect
@@ -20,12 +25,15 @@ final class MissingTrafficDetector {
   /**
    * A producer whose buffer is full resumes after its delivery timeout, by default 2 to 5 minutes.
    */
-  private static final long MAX_MOVE_AGE_MS = 360_000;
+  static final long MAX_MOVE_AGE_MS = 360_000;
 
   /** The time for which reports may still show the traffic of a producer that has finished. */
   private static final long REPORT_LAG_MS = 4_000;
 
   private static final double MIN_EXPECTED_BATCHES_PER_SECOND = 5;
+
+  /** No comparison with the fleet starts after this many estimates were visited in one tick. */
+  private static final int MAX_VISITS_PER_TICK = 100_000;
 
   private static final class Observation {
     final long initialRequestCount;
@@ -39,35 +47,47 @@ final class MissingTrafficDetector {
   }
 
   private final LeaderContext context;
-  private final LoadTracker loads;
+  private final PartitionEstimates estimates;
   private final Map<Long, Observation> observationsByWalEpoch = new HashMap<>();
+  private int remainingVisitCount;
 
   MissingTrafficDetector(LeaderContext context, LoadTracker loads) {
     this.context = context;
-    this.loads = loads;
+    estimates = loads.getEstimates();
   }
 
   /** Must be called on every tick. */
   void updateObservations(List<Sample> samples) {
     observationsByWalEpoch.keySet().removeIf(epoch -> context.getFleet().findWal(epoch) == null);
+    List<Sample> unreached = new ArrayList<>();
     for (Sample sample : samples) {
-      Wal wal = sample.wal();
-      if (wal == null) {
-        continue;
-      }
-      LoadTracker.Report report = sample.report();
-      long requestCount = report.health().requestCount();
-      Observation observation =
-          observationsByWalEpoch.computeIfAbsent(
-              wal.walEpoch(), _ -> new Observation(requestCount));
-      if (observation.reportTimeMs != report.timeMs()) {
-        observation.reportTimeMs = report.timeMs();
+      if (sample.wal() != null) {
+        Observation observation = getObservation(sample);
+        BrokerHealth health = sample.report().health();
         observation.reached |=
-            requestCount > observation.initialRequestCount
-                || report.health().requestsPerSecond() > 0;
-        observation.trafficMissing = !observation.reached && isTrafficExpected(sample, wal);
+            health.requestCount() > observation.initialRequestCount
+                || health.requestsPerSecond() > 0;
+        if (observation.reached) {
+          observation.trafficMissing = false;
+        } else if (observation.reportTimeMs != sample.report().timeMs()) {
+          unreached.add(sample);
+        }
       }
     }
+    unreached.sort(Comparator.comparingLong(sample -> getObservation(sample).reportTimeMs));
+    remainingVisitCount = MAX_VISITS_PER_TICK;
+    for (int index = 0; index < unreached.size() && remainingVisitCount > 0; index++) {
+      Sample sample = unreached.get(index);
+      Observation observation = getObservation(sample);
+      observation.reportTimeMs = sample.report().timeMs();
+      observation.trafficMissing = isTrafficExpected(sample, requireNonNull(sample.wal()));
+    }
+  }
+
+  private Observation getObservation(Sample sample) {
+    return observationsByWalEpoch.computeIfAbsent(
+        requireNonNull(sample.wal()).walEpoch(),
+        _ -> new Observation(sample.report().health().requestCount()));
   }
 
   boolean isTrafficMissing(Sample sample) {
@@ -81,48 +101,60 @@ final class MissingTrafficDetector {
    */
   private boolean isTrafficExpected(Sample sample, Wal wal) {
     long nowMs = sample.report().timeMs();
-    List<LoadTracker.Activity> overdue =
-        loads.listActivities(wal.walEpoch()).stream()
+    List<Estimate> overdue =
+        estimates.getEstimates(wal.walEpoch()).stream()
             .filter(
-                activity ->
-                    activity.batchesBeforeMove() > 0
-                        && nowMs - activity.moveTimeMs() > CLIENT_ARRIVAL_TIMEOUT_MS
-                        && nowMs - activity.moveTimeMs() < MAX_MOVE_AGE_MS)
+                estimate ->
+                    isComparable(estimate)
+                        && estimate.batchesBeforeMove > 0
+                        && nowMs - estimate.moveTimeMs > CLIENT_ARRIVAL_TIMEOUT_MS
+                        && nowMs - estimate.moveTimeMs < MAX_MOVE_AGE_MS)
             .toList();
     if (sample.isOnTrial()) {
       return !overdue.isEmpty();
     }
-    return overdue.stream().mapToDouble(LoadTracker.Activity::batchesBeforeMove).sum()
+    return overdue.stream().mapToDouble(estimate -> estimate.batchesBeforeMove).sum()
             >= MIN_EXPECTED_BATCHES_PER_SECOND
         && hasTrafficContinued(wal, overdue);
   }
 
   /** Compares with the same topics on other WALs, or with all topics if those had no traffic. */
-  private boolean hasTrafficContinued(Wal wal, List<LoadTracker.Activity> overdue) {
+  private boolean hasTrafficContinued(Wal wal, List<Estimate> overdue) {
     long moveTimeMs =
-        overdue.stream().mapToLong(LoadTracker.Activity::moveTimeMs).min().orElseThrow();
+        overdue.stream().mapToLong(estimate -> estimate.moveTimeMs).min().orElseThrow();
+    long arrivalDeadlineMs = moveTimeMs + CLIENT_ARRIVAL_TIMEOUT_MS;
+    if (estimates.getLastAppendTimeMs() <= arrivalDeadlineMs) {
+      return false;
+    }
     long silenceStartMs =
-        overdue.stream()
-            .mapToLong(LoadTracker.Activity::appendTimeMs)
-            .reduce(moveTimeMs, Math::min);
-    Set<Integer> topicNumbers =
-        overdue.stream()
-            .map(activity -> PartitionIds.getTopicNumber(activity.partitionId()))
-            .collect(Collectors.toSet());
-    List<LoadTracker.Activity> others =
-        context.getFleet().getWals().stream()
-            .filter(other -> other.walEpoch() != wal.walEpoch())
-            .flatMap(other -> loads.listActivities(other.walEpoch()).stream())
-            .filter(activity -> activity.appendTimeMs() >= silenceStartMs - REPORT_LAG_MS)
-            .toList();
-    List<LoadTracker.Activity> sameTopics =
-        others.stream()
-            .filter(
-                activity ->
-                    topicNumbers.contains(PartitionIds.getTopicNumber(activity.partitionId())))
-            .toList();
-    return DegradationDetector.holdsForMajority(
-        sameTopics.isEmpty() ? others : sameTopics,
-        activity -> activity.appendTimeMs() > moveTimeMs + CLIENT_ARRIVAL_TIMEOUT_MS);
+        overdue.stream().mapToLong(estimate -> estimate.appendTimeMs).reduce(moveTimeMs, Math::min);
+    var topicNumbers = new IntHashSet();
+    overdue.forEach(
+        estimate -> topicNumbers.add(PartitionIds.getTopicNumber(estimate.partitionId)));
+    // Each partition votes +1 if its traffic has continued, and -1 if it has stopped.
+    int voteSum = 0;
+    int sameTopicVoteSum = 0;
+    boolean hasSameTopic = false;
+    for (Wal other : context.getFleet().getWals()) {
+      if (other.walEpoch() == wal.walEpoch()) {
+        continue;
+      }
+      for (Estimate estimate : estimates.getEstimates(other.walEpoch())) {
+        if (isComparable(estimate) && estimate.appendTimeMs >= silenceStartMs - REPORT_LAG_MS) {
+          int vote = estimate.appendTimeMs > arrivalDeadlineMs ? 1 : -1;
+          voteSum += vote;
+          if (topicNumbers.contains(PartitionIds.getTopicNumber(estimate.partitionId))) {
+            hasSameTopic = true;
+            sameTopicVoteSum += vote;
+          }
+        }
+      }
+    }
+    remainingVisitCount -= estimates.getEstimateCount();
+    return (hasSameTopic ? sameTopicVoteSum : voteSum) > 0;
+  }
+
+  private static boolean isComparable(Estimate estimate) {
+    return estimate.isReportedByOwner() && !estimate.internal;
   }
 }

@@ -31,6 +31,9 @@ final class StandbyZones {
   List<Broker> listCandidates(Volume volume) {
     List<Broker> brokers = context.getFleet().getActiveBrokers();
     Set<String> zones = zonalVolumes ? collectZones(volume, _ -> true) : Set.of();
+    if (zones.size() == 1) {
+      return context.getFleet().getActiveBrokers(zones.iterator().next());
+    }
     return zones.isEmpty()
         ? brokers
         : brokers.stream().filter(broker -> zones.contains(broker.zone())).toList();

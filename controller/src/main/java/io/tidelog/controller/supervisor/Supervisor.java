@@ -137,7 +137,7 @@ public final class Supervisor implements AutoCloseable {
     if (broker != null) {
       detector.recordContact(broker);
       if (load != null) {
-        loads.recordReport(broker, load);
+        loads.recordReport(broker, load, context.getTimeMs());
         coordinatorStates.addReport(load.coordinatorState());
       }
     }
@@ -217,12 +217,24 @@ public final class Supervisor implements AutoCloseable {
         }
         fleetChanged = true;
       }
-      case TopicCommand.BeginTopicDeletions _, TopicCommand.DeleteTopics _ ->
-          deletions.onDeletionsChanged();
+      case TopicCommand.CreateTopics create ->
+          create.topics().stream()
+              .map(topic -> state.findTopicById(topic.topicId()))
+              .filter(Objects::nonNull)
+              .forEach(loads.getEstimates()::recordTopicCreation);
+      case TopicCommand.BeginTopicDeletions _ -> deletions.onDeletionsChanged();
+      case TopicCommand.DeleteTopics _ -> {
+        deletions.onDeletionsChanged();
+        loads.getEstimates().removeDeletedPartitions();
+      }
+      case BrokerCommand.CommitHandoffs commit ->
+          commit
+              .handoffs()
+              .forEach(handoff -> loads.getEstimates().updateOwner(handoff.partitionId()));
       case TopicCommand.UpdateEntries update when PartitionLosses.isLossUpdate(update.updates()) ->
           losses.requireVersion(result.version());
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
-      case BrokerCommand.CommitHandoffs _, BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
+      case BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
     }
     context.requestReconciliation();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -206,19 +207,22 @@ final class VolumeDriver {
     if (volume.phase() == Volume.Phase.RELEASED) {
       return Priority.CLEANUP;
     }
-    List<Broker> brokers = context.getFleet().getActiveBrokers();
     if (volume.phase() == Volume.Phase.IN_USE
-        && brokers.stream().noneMatch(broker -> volume.isAttached(broker.hostId()))) {
+        && volume.attachments().keySet().stream()
+            .filter(volume::isAttached)
+            .allMatch(hostId -> streamActiveBrokers(hostId).findAny().isEmpty())) {
       return Priority.RECOVERY;
     }
     if (volume.phase() == Volume.Phase.SPARE
-        && brokers.stream()
-            .noneMatch(
-                broker ->
-                    broker.hostId().equals(volume.writerHostId()) && replacer.needsWal(broker))) {
+        && streamActiveBrokers(volume.writerHostId()).noneMatch(replacer::needsWal)) {
       return Priority.SPARE;
     }
     return standbyRank == 0 ? Priority.REQUIRED : Priority.SECOND_STANDBY;
+  }
+
+  private Stream<Broker> streamActiveBrokers(String hostId) {
+    return context.getFleet().getHostBrokers(hostId).stream()
+        .filter(broker -> broker.phase() == Broker.Phase.ACTIVE);
   }
 
   private void startCall(Call call, Operation operation) {

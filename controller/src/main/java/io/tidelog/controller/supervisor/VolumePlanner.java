@@ -394,9 +394,8 @@ final class VolumePlanner {
   }
 
   private boolean isHostFenced(String hostId) {
-    return context.getFleet().getBrokers().stream()
-        .anyMatch(
-            broker -> broker.phase() == Broker.Phase.FENCED && broker.hostId().equals(hostId));
+    return context.getFleet().getHostBrokers(hostId).stream()
+        .anyMatch(broker -> broker.phase() == Broker.Phase.FENCED);
   }
 
   /**

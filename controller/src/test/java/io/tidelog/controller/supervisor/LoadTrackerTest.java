@@ -25,11 +25,29 @@ class LoadTrackerTest {
               fleet::submitAsync,
               () -> {}));
 
+  private long timeMs;
+
+  @Test
+  void keepsNoEntryForAnIdlePartition() {
+    recordReports(20, 0);
+    assertEquals(0, loads.getEstimates().getEstimateCount());
+
+    recordReports(1, 1_000_000);
+    assertEquals(100_000, loads.getPartitionLoad(partitionId).bytesIn(), 1);
+    assertEquals(100_000, loads.getTotalLoad().bytesIn(), 1);
+
+    recordReports(400, 0);
+    assertEquals(0, loads.getEstimates().getEstimateCount());
+    assertEquals(0, loads.getTotalLoad().bytesIn(), 1e-6);
+  }
+
   @Test
   void ignoresTheFirstFourReportsOfANewOwner() {
     recordReports(20, 1_000_000);
     fleet.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
     fleet.runUntil(() -> fleet.getOwnerId(partitionId) == 1);
+
+    loads.getEstimates().updateOwner(partitionId);
 
     recordReports(4, 0);
     assertEquals(1_000_000, loads.getPartitionLoad(partitionId).bytesIn(), 1);
@@ -43,7 +61,8 @@ class LoadTrackerTest {
     for (int index = 0; index < reportCount; index++) {
       loads.recordReport(
           fleet.state.getFleet().findBroker(fleet.getOwnerId(partitionId)),
-          new BrokerLoad(List.of(load), 0, 0, BrokerHealth.UNMEASURED));
+          new BrokerLoad(List.of(load), 0, 0, BrokerHealth.UNMEASURED),
+          timeMs += 1000);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The brokers, WALs and volumes. Collections are live views in key order. Only commands mutate. */
@@ -49,6 +50,15 @@ public final class FleetTable {
   /** Null after a change of a broker, until the next read. */
   private @Nullable List<Broker> activeBrokers;
 
+  /** Null after a change of a broker, until the next read. */
+  private @Nullable Map<String, List<Broker>> activeBrokersByZone;
+
+  /** Null after a change of a broker or a WAL, until the next read. */
+  private @Nullable List<Wal> targetWals;
+
+  /** Lacks a WAL after a change of it, its volumes or any broker, until the next read. */
+  private final Map<Long, List<Broker>> standbysByWalEpoch = new HashMap<>();
+
   private String clusterId = "";
   private long lastEpoch;
   private long nextProducerId;
@@ -74,6 +84,16 @@ public final class FleetTable {
               .toList();
     }
     return activeBrokers;
+  }
+
+  /** Returns the ACTIVE brokers of one zone, in id order. */
+  public List<Broker> getActiveBrokers(String zone) {
+    if (activeBrokersByZone == null) {
+      activeBrokersByZone =
+          getActiveBrokers().stream()
+              .collect(Collectors.groupingBy(Broker::zone, Collectors.toUnmodifiableList()));
+    }
+    return activeBrokersByZone.getOrDefault(zone, List.of());
   }
 
   public @Nullable Broker findBroker(int brokerId) {
@@ -121,7 +141,7 @@ public final class FleetTable {
 
   /** Returns whether the broker has an ASSIGNED or OPEN WAL. */
   public boolean hasWritableWal(int brokerId) {
-    return getHeldWals(brokerId).stream().anyMatch(Wal::isWritable);
+    return walsByHolderId.getRows(brokerId).stream().anyMatch(Wal::isWritable);
   }
 
   /** Returns the holder of a WAL that has one. */
@@ -137,10 +157,15 @@ public final class FleetTable {
 
   /** Returns the newest OPEN WAL of each ACTIVE broker: those that should receive partitions. */
   public List<Wal> getTargetWals() {
-    return wals.values().stream()
-        .filter(wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE))
-        .filter(wal -> findSuccessor(wal) == null)
-        .toList();
+    if (targetWals == null) {
+      targetWals =
+          wals.values().stream()
+              .filter(
+                  wal -> wal.phase() == Wal.Phase.OPEN && isHolderInPhase(wal, Broker.Phase.ACTIVE))
+              .filter(wal -> findSuccessor(wal) == null)
+              .toList();
+    }
+    return targetWals;
   }
 
   /** Returns whether the host has attached a majority of the WAL's volumes, or all that remain. */
@@ -155,6 +180,12 @@ public final class FleetTable {
 
   /** Returns the running brokers, other than the holder, with {@link #isQuorumAttached}. */
   public List<Broker> getStandbys(Wal wal) {
+    return wal.equals(wals.get(wal.walEpoch()))
+        ? standbysByWalEpoch.computeIfAbsent(wal.walEpoch(), _ -> listStandbys(wal))
+        : listStandbys(wal);
+  }
+
+  private List<Broker> listStandbys(Wal wal) {
     return getWalVolumes(wal).stream()
         .flatMap(volume -> volume.attachments().keySet().stream())
         .distinct()
@@ -274,18 +305,27 @@ public final class FleetTable {
 
   void putBroker(Broker broker) {
     brokersByHostId.replaceRow(brokers.put(broker.brokerId(), broker), broker);
-    activeBrokers = null;
+    invalidateBrokerViews();
     changes.recordBrokerChange(broker.brokerId());
   }
 
   void removeBroker(int brokerId) {
     brokersByHostId.replaceRow(brokers.remove(brokerId), null);
-    activeBrokers = null;
+    invalidateBrokerViews();
     registrationIds.remove(brokerId);
     changes.removeBroker(brokerId);
   }
 
+  private void invalidateBrokerViews() {
+    activeBrokers = null;
+    activeBrokersByZone = null;
+    targetWals = null;
+    standbysByWalEpoch.clear();
+  }
+
   void putWal(Wal wal) {
+    targetWals = null;
+    standbysByWalEpoch.remove(wal.walEpoch());
     walsByHolderId.replaceRow(wals.put(wal.walEpoch(), wal), wal);
     wal.getVolumeIds().forEach(volumeId -> walsByVolumeId.put(volumeId, wal));
     changes.recordWalChange(wal.walEpoch());
@@ -293,6 +333,8 @@ public final class FleetTable {
 
   void removeWal(long walEpoch) {
     Wal wal = requireNonNull(wals.remove(walEpoch));
+    targetWals = null;
+    standbysByWalEpoch.remove(walEpoch);
     walsByHolderId.replaceRow(wal, null);
     wal.getVolumeIds().forEach(walsByVolumeId::remove);
     changes.recordWalChange(walEpoch);
@@ -302,6 +344,10 @@ public final class FleetTable {
     volumesByWriterHostId.replaceRow(volumes.put(volume.volumeNumber(), volume), volume);
     if (volume.volumeId() != null) {
       volumesById.put(volume.volumeId(), volume);
+      Wal wal = findVolumeWal(volume);
+      if (wal != null) {
+        standbysByWalEpoch.remove(wal.walEpoch());
+      }
     }
   }
 
