@@ -10,6 +10,7 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.s3.ObjectServiceAdmin;
 import io.tidelog.common.Address;
+import io.tidelog.tools.client.KafkaConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,6 +41,8 @@ public final class TestCluster implements AutoCloseable {
           Map.entry("volume.api.calls.per.second", "1000"),
           Map.entry("object.service.latency.ms", "0"),
           Map.entry("object.service.faults.per.million", "0"),
+          // A WireClient with another client id tests the path through a home.
+          Map.entry("kafka.routing.owner.client.ids", KafkaConnection.DEFAULT_CLIENT_ID),
           // Saves a JVM per broker. FrozenBrokerTest enables it.
           Map.entry("watchdog.enabled", "false"),
           // Short runs never repay the optimizing compiler's CPU time.

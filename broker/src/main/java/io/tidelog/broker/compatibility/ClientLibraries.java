@@ -16,9 +16,6 @@ final class ClientLibraries {
   /** The software names of the load generator and of the broker's warm-up. */
   private static final Set<String> OWN_CLIENT_NAMES = Set.of("tidelog-bench", "warm-up");
 
-  /** The connection of Tidelog's checkers, which sends each request to the broker of its choice. */
-  private static final String WIRE_CLIENT_ID = "wire-client";
-
   /** Captures librdkafka's major and minor version in "NAME VERSION". A wrapper may hide them. */
   private static final Pattern LIBRDKAFKA_VERSION =
       Pattern.compile(
@@ -75,9 +72,7 @@ final class ClientLibraries {
   private ClientLibraries() {}
 
   static boolean isDefaultClientId(@Nullable String clientId) {
-    return SARAMA_NAME.equals(clientId)
-        || LIBRDKAFKA_CLIENT_ID.equals(clientId)
-        || WIRE_CLIENT_ID.equals(clientId);
+    return SARAMA_NAME.equals(clientId) || LIBRDKAFKA_CLIENT_ID.equals(clientId);
   }
 
   static EnumSet<ClientTrait> findConnectionTraits(ClientFingerprint client) {
@@ -105,9 +100,6 @@ final class ClientLibraries {
       if (client.nonIdempotentProduceVersion() == KAFKAJS_PRODUCE_VERSION) {
         traits.add(ClientTrait.SKIPS_ANSWERED_BROKERS_IN_RETRY);
       }
-    }
-    if (client.defaultClientId().equals(WIRE_CLIENT_ID)) {
-      traits.add(ClientTrait.ROUTES_TO_OWNER);
     }
     if (!hasHandshake(client)) {
       traits.add(ClientTrait.MAY_PROBE_BROKER_VERSION);

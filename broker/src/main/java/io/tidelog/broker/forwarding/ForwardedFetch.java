@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.protocol.WireReader;
@@ -126,7 +127,8 @@ final class ForwardedFetch {
       int maxWaitMs,
       int ownerMaxBytes,
       ToIntFunction<Position> getLeaderEpoch) {
-    FrameBuilder builder = FrameBuilder.beginRequest(header, 0);
+    FrameBuilder builder =
+        FrameBuilder.beginRequest(header, throttled ? RequestOrigin.THROTTLED_CORRELATION_ID : 0);
     ByteBuf buffer = builder.buffer;
     if (version <= LAST_REPLICA_ID_VERSION) {
       buffer.writeInt(ABSENT);

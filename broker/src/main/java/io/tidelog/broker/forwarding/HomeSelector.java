@@ -14,14 +14,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** Decides whether a client has a home broker, and which. All brokers agree on both. Immutable. */
 public final class HomeSelector {
   private final Map<String, ClientRouting> routingByListener;
+  private final Set<String> ownerClientIds;
 
   public HomeSelector(Settings settings) {
     routingByListener = settings.getValue(ListenerAddressSettings.ROUTING);
+    ownerClientIds = Set.copyOf(settings.getValue(ListenerAddressSettings.OWNER_CLIENT_IDS));
   }
 
   /**
@@ -48,8 +51,15 @@ public final class HomeSelector {
   }
 
   boolean needsHome(ClientState client, RequestHeader header) {
+    ClientRouting routing = getRouting(client);
+    String clientId = header.clientId();
+    boolean routesToOwner =
+        routing == ClientRouting.OWNER
+            || (routing == ClientRouting.AUTO
+                && clientId != null
+                && ownerClientIds.contains(clientId));
     return mayNeedHome(client)
-        && (getRouting(client) != ClientRouting.OWNER
+        && (!routesToOwner
             || client.getProfile().hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER, header));
   }
 

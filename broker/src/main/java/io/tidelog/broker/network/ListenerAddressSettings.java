@@ -5,6 +5,7 @@ import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,6 +52,12 @@ public final class ListenerAddressSettings {
           text ->
               parseEntries(
                   text, ":", mode -> ClientRouting.valueOf(mode.toUpperCase(Locale.ROOT))));
+  public static final Setting<List<String>> OWNER_CLIENT_IDS =
+      Setting.ofList(
+          "kafka.routing.owner.client.ids",
+          "",
+          "The values of client.id, separated by commas, for which a listener in auto mode acts as in owner mode. Name monitoring tools here, so that they see the real leaders.",
+          clientId -> clientId);
 
   private ListenerAddressSettings() {}
 

@@ -19,4 +19,7 @@ public record RequestOrigin(
    * partition. A tunnel's responses are in order, so its correlation ids have no other use.
    */
   public static final int RESUMING_CORRELATION_ID = 1;
+
+  /** Marks a forwarded Fetch request of a client that is over its quota, which reads no records. */
+  public static final int THROTTLED_CORRELATION_ID = 2;
 }

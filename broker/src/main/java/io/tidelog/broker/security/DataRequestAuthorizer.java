@@ -3,6 +3,7 @@ package io.tidelog.broker.security;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.network.Connection;
+import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireReader;
 import org.agrona.collections.Int2IntHashMap;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataRequestAuthorizer {
   private static final int MAX_CACHED_TOPIC_COUNT = 1 << 13;
+  private static final int CORRELATION_ID_POSITION = 2 * Short.BYTES;
 
   // request_percentage is charged an estimate, because a request's work is batched with others'.
   private static final long REQUEST_TIME_NS = 30_000;
@@ -45,6 +47,7 @@ public final class DataRequestAuthorizer {
   private @Nullable WireTopic lastUnknownTopic;
   private boolean lastUnknownTopicAllowed;
   private @Nullable Object aclGeneration;
+  private boolean throttledByHome;
 
   DataRequestAuthorizer(
       AccessControl access, Quotas quotas, Connection connection, ApiKeys apiKey) {
@@ -66,6 +69,10 @@ public final class DataRequestAuthorizer {
               .createContext(new RequestHeader(apiKey, version, reader.peekClientId(), 0));
       session = new Session(context.principal, context.clientAddress);
     }
+    throttledByHome =
+        connection.getClient().isForwarded()
+            && reader.getBuffer().getInt(reader.getStartIndex() + CORRELATION_ID_POSITION)
+                == RequestOrigin.THROTTLED_CORRELATION_ID;
     if (aclsEnabled) {
       Object generation = access.getGeneration();
       if (!generation.equals(aclGeneration)
@@ -121,7 +128,7 @@ public final class DataRequestAuthorizer {
    * this connection for that time. While it is positive, a Fetch must return no records.
    */
   public int checkThrottleTimeMs() {
-    return chargeBytes(0);
+    return throttledByHome ? 1 : chargeBytes(0);
   }
 
   /** Returns the most bytes of one response: what the quota allows in its whole window. */

@@ -536,6 +536,8 @@ class AbandonWalTest {
       admin.submitCommand(
           new TopicCommand.UpdateEntries(
               ActiveFeatureLevel.createEntry(FeatureLevel.INITIAL), List.of()));
+      // The previous release does not know this key.
+      fixture.cluster.getCluster().removeOverride("kafka.routing.owner.client.ids");
       var _ =
           CommandRun.startCommand(
                   new ProcessBuilder(

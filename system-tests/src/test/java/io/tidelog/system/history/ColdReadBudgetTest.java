@@ -39,8 +39,6 @@ final class ColdReadBudgetTest {
   private static final HistoryCluster HISTORY =
       new HistoryCluster(
           Map.of(
-              "kafka.listener.routing.map",
-              "DEFAULT:owner",
               "balancer.enabled",
               "false",
               "history.extent.bytes",

@@ -21,7 +21,7 @@ import org.apache.kafka.common.requests.RequestUtils;
  * or a timeout is an UncheckedIOException. Not thread-safe.
  */
 public class KafkaConnection implements AutoCloseable {
-  /** Brokers give a client with this id no home. */
+  /** To reach each owner without a home, list it in kafka.routing.owner.client.ids. */
   public static final String DEFAULT_CLIENT_ID = "wire-client";
 
   private final Socket socket;

@@ -1,6 +1,7 @@
 package io.tidelog.tools.faults;
 
 import io.tidelog.cli.config.OptionChecks;
+import io.tidelog.tools.client.KafkaConnection;
 import io.tidelog.tools.workload.AgedWorkload;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,6 +128,10 @@ final class FaultTestOptions {
 
   Map<String, String> loadSettings() throws IOException {
     var settings = new HashMap<String, String>();
+    // The checkers choose the broker of each request. Another version may not know this key.
+    if (launcher == null) {
+      settings.put("kafka.routing.owner.client.ids", KafkaConnection.DEFAULT_CLIENT_ID);
+    }
     if (profile != Profile.LOAD) {
       var properties = new Properties();
       try (InputStream input =

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Times full Metadata requests that many connections send at once, as after a move. Parsing every
@@ -30,6 +32,14 @@ final class MetadataScenario {
       for (int index = 0; index < run.options().metadataClientCount; index++) {
         Node broker = brokers.get(index % brokers.size());
         connections.add(new KafkaConnection(broker.host(), broker.port(), TIMEOUT));
+        // Without a name, the response would list a home as every leader.
+        connections
+            .getLast()
+            .callBroker(
+                new ApiVersionsRequestData()
+                    .setClientSoftwareName("tidelog-bench")
+                    .setClientSoftwareVersion("1"),
+                ApiKeys.API_VERSIONS.latestVersion());
       }
       int[] sizesBytes =
           connections.stream()
