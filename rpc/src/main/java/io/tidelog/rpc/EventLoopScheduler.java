@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * threads may enter the same state machine under that lock. An exception that escapes a task halts
  * the process, since the state may be inconsistent. Tasks are dropped once the loop has stopped.
  */
-public final class EventLoopScheduler implements Scheduler {
+public class EventLoopScheduler implements Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
   private static final int HALT_EXIT_CODE = 70;
 
@@ -22,6 +22,15 @@ public final class EventLoopScheduler implements Scheduler {
   public EventLoopScheduler(EventLoop eventLoop, Object lock) {
     this.eventLoop = eventLoop;
     this.lock = lock;
+  }
+
+  /** Logs the exception that escaped a task, and does not return. */
+  public static void haltProcess(Throwable error) {
+    try {
+      LOG.error("Halting after an unexpected error", error);
+    } finally {
+      Runtime.getRuntime().halt(HALT_EXIT_CODE);
+    }
   }
 
   @Override
@@ -80,11 +89,7 @@ public final class EventLoopScheduler implements Scheduler {
             action.run();
           }
         } catch (RuntimeException | Error e) {
-          try {
-            LOG.error("Halting after an unexpected error", e);
-          } finally {
-            Runtime.getRuntime().halt(HALT_EXIT_CODE);
-          }
+          haltProcess(e);
         }
       }
     }

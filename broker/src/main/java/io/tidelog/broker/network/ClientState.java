@@ -1,7 +1,5 @@
 package io.tidelog.broker.network;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.util.NetUtil;
 import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.compatibility.ClientTrait;
@@ -11,10 +9,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -26,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known about the client of one connection, and what it must be told. Thread-safe. */
 public final class ClientState {
+  static final String REVOCATION_REASON = "its password or certificate is no longer valid";
+
   /** After this time the client's own request timeout has had the same effect as a notice. */
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
@@ -52,11 +52,12 @@ public final class ClientState {
   private final InetSocketAddress address;
   private final String listenerName;
   private final LostRangeTracker lostRanges = new LostRangeTracker();
-  private final AtomicReference<ClientProfile> profile =
-      new AtomicReference<>(ClientProfile.UNKNOWN);
-  private final AtomicBoolean refreshPending = new AtomicBoolean();
-  private final AtomicBoolean rebootstrapPending = new AtomicBoolean();
   private final AtomicReference<@Nullable Object> deferredCommit = new AtomicReference<>();
+
+  // Every request reads these, so they are in no object of their own. Writers hold the monitor.
+  private volatile ClientProfile profile = ClientProfile.UNKNOWN;
+  private volatile boolean refreshPending;
+  private volatile boolean rebootstrapPending;
 
   private volatile @Nullable RequestHeader lastHeader;
   private volatile boolean forwarded;
@@ -91,7 +92,7 @@ public final class ClientState {
     forwarded = true;
     protocol = SecurityProtocol.forId(origin.securityProtocolId());
     principal = new KafkaPrincipal(origin.principalType(), origin.principalName());
-    profile.set(new ClientProfile(origin.fingerprint()));
+    profile = new ClientProfile(origin.fingerprint());
   }
 
   public RequestOrigin getOrigin() {
@@ -181,7 +182,7 @@ public final class ClientState {
   /** Adds what {@code header} reveals to the profile. */
   public void recordHeader(RequestHeader header) {
     lastHeader = header;
-    profile.updateAndGet(previous -> previous.withRequestHeader(header));
+    updateProfile(previous -> previous.withRequestHeader(header));
   }
 
   public @Nullable RequestHeader findLastHeader() {
@@ -203,7 +204,7 @@ public final class ClientState {
   }
 
   public ClientProfile getProfile() {
-    return requireNonNull(profile.get());
+    return profile;
   }
 
   public boolean hasTrait(ClientTrait trait) {
@@ -212,8 +213,7 @@ public final class ClientState {
 
   /** Records a valid ApiVersions request. */
   public void recordHandshake(short version, String softwareName, String softwareVersion) {
-    profile.updateAndGet(
-        previous -> previous.withHandshake(version, softwareName, softwareVersion));
+    updateProfile(previous -> previous.withHandshake(version, softwareName, softwareVersion));
   }
 
   void markAsBootstrapConnection() {
@@ -262,7 +262,7 @@ public final class ClientState {
   }
 
   public void markAsNonIdempotentProducer(short produceVersion) {
-    profile.updateAndGet(previous -> previous.withNonIdempotentProduce(produceVersion));
+    updateProfile(previous -> previous.withNonIdempotentProduce(produceVersion));
   }
 
   /** Returns false if the connection's previous deferred commit had the same producer and epoch. */
@@ -274,36 +274,57 @@ public final class ClientState {
     consumer = true;
   }
 
+  boolean isConsumer() {
+    return consumer;
+  }
+
   /**
    * Notes that another broker stopped answering without closing its connections. A metadata refresh
    * releases most clients from it; a Java producer keeps its requests in flight until it
    * rebootstraps.
    */
-  public void requestMetadataRefresh() {
+  public synchronized void requestMetadataRefresh() {
     noticeTimeNs = System.nanoTime();
-    rebootstrapPending.set(!consumer && hasTrait(ClientTrait.REBOOTSTRAPS));
-    refreshPending.set(true);
+    rebootstrapPending = !consumer && hasTrait(ClientTrait.REBOOTSTRAPS);
+    refreshPending = true;
   }
 
   public boolean isRefreshPending() {
-    return refreshPending.get();
+    return refreshPending;
   }
 
   /**
    * Returns, once per notice, that a partition must get an error that forces a metadata refresh.
    */
   public boolean consumeRefreshRequest() {
-    return consumeRequest(refreshPending);
+    if (!refreshPending) {
+      return false;
+    }
+    synchronized (this) {
+      boolean pending = refreshPending;
+      refreshPending = false;
+      return pending && isNoticeRecent();
+    }
   }
 
   /** Returns, once per notice, that Metadata must be answered with REBOOTSTRAP_REQUIRED. */
   public boolean consumeRebootstrapRequest() {
-    return consumeRequest(rebootstrapPending);
+    if (!rebootstrapPending) {
+      return false;
+    }
+    synchronized (this) {
+      boolean pending = rebootstrapPending;
+      rebootstrapPending = false;
+      return pending && isNoticeRecent();
+    }
   }
 
-  private boolean consumeRequest(AtomicBoolean pending) {
-    return pending.get()
-        && pending.getAndSet(false)
-        && System.nanoTime() - noticeTimeNs < NOTICE_LIFETIME_NS;
+  private boolean isNoticeRecent() {
+    return System.nanoTime() - noticeTimeNs < NOTICE_LIFETIME_NS;
+  }
+
+  private synchronized void updateProfile(UnaryOperator<ClientProfile> update) {
+    ClientProfile previous = profile;
+    profile = update.apply(previous);
   }
 }

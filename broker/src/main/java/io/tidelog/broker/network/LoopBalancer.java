@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +17,16 @@ import java.util.stream.IntStream;
 final class LoopBalancer {
   /** A part of one loop's work that another is to take. */
   record Move(int sourceIndex, int targetIndex, double fraction) {}
+
+  static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A loop asks for a sample whenever it has been busy for this long. */
+  static final long BUSY_REPORT_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A sample ends early if a loop has been saturated for this long. */
+  private static final long SATURATION_TIME_NS = TimeUnit.MILLISECONDS.toNanos(75);
+
+  private static final double SATURATED_UTILIZATION = 0.95;
 
   private static final double MAX_SINGLE_UTILIZATION = 0.7;
   private static final double MAX_MEAN_UTILIZATION = 0.6;
@@ -31,14 +42,14 @@ final class LoopBalancer {
   private static final double MIN_IMBALANCE = 0.15;
   private static final int SAMPLES_BEFORE_REDUCTION = 8;
 
-  private final long[] lastCpuTimesNs;
+  private final long[] lastBusyTimesNs;
   private long lastTimeNs;
   private boolean sampled;
   private int lowSampleCount;
   private volatile int activeCount = 1;
 
   LoopBalancer(int loopCount) {
-    lastCpuTimesNs = new long[loopCount];
+    lastBusyTimesNs = new long[loopCount];
   }
 
   /** Returns how many loops, from the first, are in use. Thread-safe. */
@@ -52,15 +63,21 @@ final class LoopBalancer {
     return ThreadLocalRandom.current().nextInt(getFirstServingIndex(count), count);
   }
 
-  /** Takes each loop's total CPU time at {@code nowNs}. */
-  List<Move> planMoves(long[] cpuTimesNs, long nowNs) {
-    var utilizations = new double[cpuTimesNs.length];
-    for (int index = 0; index < cpuTimesNs.length; index++) {
+  /**
+   * Takes each loop's total busy time at {@code nowNs}. Plans nothing before a sample has ended.
+   */
+  List<Move> planMoves(long[] busyTimesNs, long nowNs) {
+    if (sampled && !isSampleComplete(busyTimesNs, nowNs - lastTimeNs)) {
+      return List.of();
+    }
+    var utilizations = new double[busyTimesNs.length];
+    for (int index = 0; index < busyTimesNs.length; index++) {
       utilizations[index] =
           sampled
-              ? (double) (cpuTimesNs[index] - lastCpuTimesNs[index]) / (double) (nowNs - lastTimeNs)
+              ? (double) (busyTimesNs[index] - lastBusyTimesNs[index])
+                  / (double) (nowNs - lastTimeNs)
               : 0;
-      lastCpuTimesNs[index] = cpuTimesNs[index];
+      lastBusyTimesNs[index] = busyTimesNs[index];
     }
     sampled = true;
     lastTimeNs = nowNs;
@@ -87,6 +104,16 @@ final class LoopBalancer {
       }
     }
     return moves;
+  }
+
+  private boolean isSampleComplete(long[] busyTimesNs, long elapsedNs) {
+    long maxBusyNs = 0;
+    for (int index = 0; index < busyTimesNs.length; index++) {
+      maxBusyNs = Math.max(maxBusyNs, busyTimesNs[index] - lastBusyTimesNs[index]);
+    }
+    return elapsedNs >= SAMPLE_INTERVAL_NS
+        || (elapsedNs >= SATURATION_TIME_NS
+            && (double) maxBusyNs >= SATURATED_UTILIZATION * (double) elapsedNs);
   }
 
   private static int getFirstServingIndex(int count) {
@@ -116,6 +143,6 @@ final class LoopBalancer {
       lowSampleCount = 0;
       return count - 1;
     }
-    return Math.clamp(computeRequiredCount(utilizations, 1), count, lastCpuTimesNs.length);
+    return Math.clamp(computeRequiredCount(utilizations, 1), count, lastBusyTimesNs.length);
   }
 }

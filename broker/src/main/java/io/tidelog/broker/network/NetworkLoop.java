@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -113,6 +114,8 @@ public final class NetworkLoop {
 
   /**
    * Moves connections that caused at most {@code fraction} of the recent work to {@code target}.
+   * Producers gather on the first loops and consumers on the last, so that each loop runs less
+   * code, and fewer loops pass requests to the log's.
    */
   void moveConnections(double fraction, NetworkLoop target) {
     List<Connection> candidates =
@@ -120,17 +123,16 @@ public final class NetworkLoop {
             .filter(
                 connection ->
                     connection.getRecentCost() >= MIN_ACTIVE_COST && !connection.isMoving())
+            .sorted(
+                Comparator.comparing(
+                    connection -> connection.getClient().isConsumer() == (target.index < index)))
             .toList();
     double remainingCost =
         fraction * (double) candidates.stream().mapToLong(Connection::getRecentCost).sum();
-    // Taking every nth connection keeps the mix of producers and consumers on both loops.
-    double dueCost = 0;
     int moveCount = 0;
     for (Connection connection : candidates) {
       double cost = (double) connection.getRecentCost();
-      dueCost += fraction * cost;
-      if (fraction >= 1 || (cost <= 2 * dueCost && cost < 1.5 * remainingCost)) {
-        dueCost -= cost;
+      if (fraction >= 1 || cost < 1.5 * remainingCost) {
         remainingCost -= cost;
         connection.moveToLoop(target);
         if (++moveCount == MAX_MOVE_COUNT) {

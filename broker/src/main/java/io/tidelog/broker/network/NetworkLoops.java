@@ -3,67 +3,53 @@ package io.tidelog.broker.network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.SingleThreadEventExecutor;
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.Step;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.rpc.EventLoopScheduler;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.Executor;
 
 /**
- * The paced event loops of the Kafka listener. The first one also runs the log. Only as many serve
+ * The {@link CycleLoop}s of the Kafka listener. The first one also runs the log. Only as many serve
  * connections as {@link LoopBalancer} finds necessary. The last is the isolation loop, which serves
  * only the connections that recently sent a request of megabytes or of thousands of partitions.
  * Thread-safe.
  */
-public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
-  private static final long BALANCE_INTERVAL_MS = 250;
-
+public final class NetworkLoops extends MultithreadEventLoopGroup {
   private final List<NetworkLoop> loops = new ArrayList<>();
-  private final AtomicLongArray threadIds;
   private final LoopBalancer balancer;
+  private final Step balanceStep;
 
   public NetworkLoops(Settings settings, Pacer pacer) {
-    this(settings, pacer, new HashMap<>());
-  }
-
-  private NetworkLoops(
-      Settings settings, Pacer pacer, Map<EventExecutor, PollTimes> pollTimesByLoop) {
     super(
         Math.min(
                 settings.getValue(ListenerSettings.NETWORK_THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors()))
             + 1,
         new DefaultThreadFactory("network", true),
-        PacedIoHandler.createFactory(pacer, pollTimesByLoop));
-    threadIds = new AtomicLongArray(executorCount());
+        pacer);
     for (EventExecutor executor : this) {
-      var eventLoop = (EventLoop) executor;
-      int index = loops.size();
+      var cycleLoop = (CycleLoop) executor;
       loops.add(
           new NetworkLoop(
-              index,
-              eventLoop,
-              new EventLoopScheduler(eventLoop, new Object()),
-              Objects.requireNonNull(pollTimesByLoop.get(executor))));
-      ((SingleThreadEventExecutor) executor)
-          .addShutdownHook(loops.getLast().getSharedBuffers()::releaseBuffers);
-      eventLoop.execute(() -> threadIds.set(index, Thread.currentThread().threadId()));
+              loops.size(), cycleLoop, cycleLoop.createScheduler(), cycleLoop.getPollTimes()));
+      // This also starts the thread, which a step's request would not do.
+      cycleLoop.addShutdownHook(loops.getLast().getSharedBuffers()::releaseBuffers);
     }
     List<NetworkLoop> balancedLoops = loops.subList(0, loops.size() - 1);
     balancedLoops.forEach(loop -> loop.setIsolationLoop(loops.getLast()));
     balancer = new LoopBalancer(balancedLoops.size());
-    getLogScheduler().scheduleMs(BALANCE_INTERVAL_MS, this::balanceLoops);
+    balanceStep = getLogScheduler().createStep(CycleStage.FETCH, this::balanceLoops);
+    for (NetworkLoop loop : balancedLoops) {
+      ((CycleLoop) loop.getEventLoop()).setBusyListener(balanceStep);
+    }
+    balanceStep.requestRun();
   }
 
   public List<NetworkLoop> getLoops() {
@@ -88,15 +74,20 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
     return loops.get(balancer.selectLoop()).getEventLoop().register(channel);
   }
 
+  @Override
+  protected EventLoop newChild(Executor executor, Object... arguments) {
+    return new CycleLoop(executor, (Pacer) arguments[0]);
+  }
+
+  /** A single loop needs no timer: it reports once it is busy. */
   private void balanceLoops() {
-    var cpuTimesNs = new long[loops.size() - 1];
-    Arrays.setAll(
-        cpuTimesNs,
-        index ->
-            threadIds.get(index) == 0
-                ? 0
-                : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadIds.get(index)));
-    for (LoopBalancer.Move move : balancer.planMoves(cpuTimesNs, getLogScheduler().getTimeNs())) {
+    var busyTimesNs = new long[loops.size() - 1];
+    for (int index = 0; index < busyTimesNs.length; index++) {
+      busyTimesNs[index] = ((CycleLoop) loops.get(index).getEventLoop()).getBusyNs();
+    }
+    long nowNs = System.nanoTime();
+    boolean spread = balancer.getActiveCount() > 1;
+    for (LoopBalancer.Move move : balancer.planMoves(busyTimesNs, nowNs)) {
       NetworkLoop source = loops.get(move.sourceIndex());
       if (source.getConnectionCount() > 0) {
         source
@@ -104,6 +95,8 @@ public final class NetworkLoops extends MultiThreadIoEventLoopGroup {
             .execute(() -> source.moveConnections(move.fraction(), loops.get(move.targetIndex())));
       }
     }
-    getLogScheduler().scheduleMs(BALANCE_INTERVAL_MS, this::balanceLoops);
+    if (spread || balancer.getActiveCount() > 1) {
+      balanceStep.requestRunAt(nowNs + LoopBalancer.SAMPLE_INTERVAL_NS);
+    }
   }
 }

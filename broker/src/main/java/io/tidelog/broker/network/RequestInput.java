@@ -48,7 +48,7 @@ final class RequestInput {
 
   /** Returns whether a large pending input holds memory that other connections lack. */
   boolean isHoldingScarceMemory() {
-    return accountedBytes > SMALL_BUFFER_BYTES && memory.isExhausted();
+    return hasLargeInput() && memory.isExhausted();
   }
 
   /** Ends the grant of a request that has started, so that the next one does not inherit it. */
@@ -101,6 +101,14 @@ final class RequestInput {
       updateUsage();
     }
     return pendingInput;
+  }
+
+  boolean hasPendingInput() {
+    return pendingInput != null;
+  }
+
+  boolean hasLargeInput() {
+    return accountedBytes > SMALL_BUFFER_BYTES;
   }
 
   ByteBuf getPendingInput() {

@@ -5,8 +5,12 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -30,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -51,6 +56,13 @@ public final class SocketServer implements AutoCloseable {
   private static final RecvByteBufAllocator PIPELINE_READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10);
 
+  /** The accepted connections that wait for their loop, and that no other limit counts yet. */
+  private static final int MAX_UNADMITTED_COUNT = 512;
+
+  /** A busy loop would accept only a few connections in each pass over its sockets. */
+  private final EventLoopGroup acceptor = Transport.createGroup("kafka-acceptor", 1);
+
+  private final Semaphore acceptPermits = new Semaphore(MAX_UNADMITTED_COUNT);
   private final NetworkLoops loops;
   private final List<NetworkLoop> servingLoops;
 
@@ -87,7 +99,8 @@ public final class SocketServer implements AutoCloseable {
     allocator = createAllocator(loops.getLoops().size());
     server =
         new ServerBootstrap()
-            .group(loops)
+            .group(acceptor, loops)
+            .handler(new AcceptLimiter())
             .childOption(ChannelOption.ALLOCATOR, allocator)
             .childAttr(LISTENER_NAME, ClusterNodes.DEFAULT_LISTENER)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -96,6 +109,7 @@ public final class SocketServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    acceptPermits.release();
                     acceptChannel(channel);
                   }
                 });
@@ -212,6 +226,9 @@ public final class SocketServer implements AutoCloseable {
   public void close() {
     Stream.concat(serverChannels.stream(), Stream.ofNullable(bootstrapChannel))
         .forEach(channel -> channel.close().syncUninterruptibly());
+    Transport.closeGroup(acceptor);
+    // The loops admit the accepted connections in earlier tasks than these.
+    loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     clientChannels.close().awaitUninterruptibly();
     tunnelChannels.close().awaitUninterruptibly();
   }
@@ -277,5 +294,15 @@ public final class SocketServer implements AutoCloseable {
         PooledByteBufAllocator.defaultSmallCacheSize(),
         PooledByteBufAllocator.defaultNormalCacheSize(),
         /* useCacheForAllThreads= */ false);
+  }
+
+  /** Blocks the acceptor, so that further connections stay in the kernel's queue. */
+  @ChannelHandler.Sharable
+  private final class AcceptLimiter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object acceptedChannel) {
+      acceptPermits.acquireUninterruptibly();
+      context.fireChannelRead(acceptedChannel);
+    }
   }
 }

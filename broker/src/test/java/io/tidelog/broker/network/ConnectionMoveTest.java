@@ -30,9 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/**
- * Also fails if a Netty upgrade changes what {@link DirectSocket} and {@link PacedIoHandler} use.
- */
+/** Also fails if a Netty upgrade changes what {@link DirectSocket} and {@link SocketPoller} use. */
 class ConnectionMoveTest {
   private static final int REQUEST_COUNT = 5_000;
   private static final int CLIENT_COUNT = 4;

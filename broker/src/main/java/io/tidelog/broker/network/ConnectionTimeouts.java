@@ -1,0 +1,59 @@
+package io.tidelog.broker.network;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Closes a connection that is idle, or that holds scarce memory for a slow transfer. Confined to
+ * the connection's loop.
+ */
+final class ConnectionTimeouts {
+  /** How long one transfer may hold memory while other connections lack it. */
+  private static final long SLOW_TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Connection connection;
+  private final RequestInput input;
+  private final ResponseOutput output;
+  private long lastActiveNs;
+  private long receiveStartNs;
+
+  ConnectionTimeouts(Connection connection, RequestInput input, ResponseOutput output) {
+    this.connection = connection;
+    this.input = input;
+    this.output = output;
+  }
+
+  boolean isReadingSlowly(long nowNs) {
+    return output.isDraining() && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS;
+  }
+
+  /**
+   * Runs periodically.
+   *
+   * @param active whether bytes were received or a response was written since the last check
+   * @param receiving whether one large request has been arriving since the last check
+   * @param answered whether every started request has been answered
+   */
+  void checkTimeouts(long nowNs, boolean active, boolean receiving, boolean answered) {
+    if (active) {
+      lastActiveNs = nowNs;
+    }
+    if (!receiving) {
+      receiveStartNs = nowNs;
+    }
+    ClientState client = connection.getClient();
+    if (client.isAccessRevoked()) {
+      connection.closeChannel(ClientState.REVOCATION_REASON);
+    } else if (nowNs - lastActiveNs > connection.getResources().idleTimeoutNs()
+        && ((answered && !client.isForwarded()) || output.isDraining())) {
+      connection.closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());
+    } else if (answered && lastActiveNs != nowNs && client.shouldCloseWhenIdle()) {
+      connection.closeWithoutLogging();
+    } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS && input.isHoldingScarceMemory()) {
+      connection.closeChannel("its request arrives slowly while request memory is exhausted");
+    } else if (isReadingSlowly(nowNs) && output.isHoldingScarceMemory()) {
+      connection.closeChannel("it reads its response slowly while response memory is exhausted");
+    } else if (isReadingSlowly(nowNs) && input.isHoldingScarceMemory()) {
+      connection.closeChannel("it reads its response slowly while request memory is exhausted");
+    }
+  }
+}
