@@ -169,8 +169,9 @@ final class Checkpointer {
     if (dataBytes <= ringSizeBytes / 8 && stateSizeBytes <= ringSizeBytes / 3) {
       return false;
     }
-    long backlogBytes = tails.sumOverTails(WalTail::getBacklogStateBytes);
-    long partitionBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes) - backlogBytes;
+    TailUsage totals = tails.getTotals();
+    long backlogBytes = totals.backlogStateBytes;
+    long partitionBytes = totals.snapshotBytes - backlogBytes;
     // A takeover can double the partition state, up to its third. The next 1/64 is the margin.
     long reservedBytes =
         Math.max(
@@ -178,7 +179,7 @@ final class Checkpointer {
     long roomBytes = ringSizeBytes * 11 / 24 - reservedBytes;
     return backlogBytes > Math.max(roomBytes, ringSizeBytes / 16)
         || (backlogBytes > ringSizeBytes / 8
-            && tails.sumOverTails(WalTail::getPackedRunBytes) > ringSizeBytes / 8);
+            && totals.packedRunBytes > ringSizeBytes / 8);
   }
 
   /**
@@ -198,9 +199,8 @@ final class Checkpointer {
     return stateSizeBytes;
   }
 
-  /** Takes time in proportion to the tails. */
   void measureState() {
-    stateSizeBytes = tails.sumOverTails(WalTail::getSnapshotSizeBytes);
+    stateSizeBytes = tails.getTotals().snapshotBytes;
   }
 
   /**
@@ -229,7 +229,7 @@ final class Checkpointer {
     }
     long excessBytes = stateSizeBytes + addedStateBytes - ringSizeBytes / 3;
     return excessBytes > getExemptBacklogBytes(ringSizeBytes)
-        || (excessBytes > 0 && excessBytes > tails.sumOverTails(WalTail::getBacklogStateBytes));
+        || (excessBytes > 0 && excessBytes > tails.getTotals().backlogStateBytes);
   }
 
   /** Returns the written and queued bytes, except the snapshots of a rotation in progress. */

@@ -13,12 +13,14 @@ import java.util.concurrent.Future;
 
 /**
  * The confirmed, unuploaded batches in a range of segments, which it retains until it is released.
- * The log's thread only notes each tail's offsets; a worker then finds the batches.
+ * The log's thread only acquires the segments; a worker then finds the batches.
  */
 final class Flush {
   private static final int PREFETCH_COUNT = 64;
 
   private final Map<TailKey, SegmentSlice.Builder> buildersByKey = new LinkedHashMap<>();
+  private final FlushCandidates candidates;
+  private final long endSegmentNumber;
   private final List<CompletableFuture<SegmentBatches>> segments;
   private final long pinnedBytes;
 
@@ -26,30 +28,21 @@ final class Flush {
   private int prefetchResult;
 
   /**
-   * Covers the segments in [firstSegmentNumber, endSegmentNumber). No tail needs an earlier one.
+   * Covers the segments below {@code endSegmentNumber}.
+   *
+   * @param segmentRuns from {@link FlushCandidates#listSegmentRuns}
    */
-  Flush(List<WalTail> tails, long firstSegmentNumber, long endSegmentNumber, SegmentSource source) {
-    var neededSegments = new BitSet();
-    for (WalTail tail : tails) {
-      if (!tail.hasUnuploadedBatches()) {
-        continue;
-      }
-      long startOffset = tail.getUploadedOffset();
-      long endOffset = startOffset;
-      for (SegmentRun run :
-          tail.streamRuns(startOffset, tail.getConfirmedEndOffset())
-              .takeWhile(run -> run.segmentNumber() < endSegmentNumber)
-              .toList()) {
-        neededSegments.set((int) (run.segmentNumber() - firstSegmentNumber));
-        endOffset = Math.min(run.endOffset(), tail.getConfirmedEndOffset());
-      }
-      if (endOffset > startOffset) {
-        buildersByKey.put(tail.key, new SegmentSlice.Builder(tail, startOffset, endOffset));
-      }
-    }
+  Flush(
+      FlushCandidates candidates,
+      List<SegmentRun> segmentRuns,
+      long endSegmentNumber,
+      SegmentSource source) {
+    this.candidates = candidates;
+    this.endSegmentNumber = endSegmentNumber;
     segments =
-        neededSegments.stream()
-            .mapToObj(index -> source.acquireForUpload(firstSegmentNumber + index))
+        segmentRuns.stream()
+            .filter(run -> run.segmentNumber() < endSegmentNumber)
+            .map(run -> source.acquireForUpload(run.segmentNumber()))
             .toList();
     pinnedBytes =
         segments.stream()
@@ -66,7 +59,7 @@ final class Flush {
   }
 
   boolean isEmpty() {
-    return buildersByKey.isEmpty();
+    return segments.isEmpty();
   }
 
   /** Builds the slices on {@code worker} once every segment is in memory. */
@@ -74,6 +67,9 @@ final class Flush {
     return Completions.awaitAll(segments)
         .thenApplyAsync(
             _ -> {
+              candidates
+                  .createBuilders(endSegmentNumber)
+                  .forEach(builder -> buildersByKey.put(builder.getKey(), builder));
               segments.forEach(segment -> addBatches(segment.join()));
               return buildersByKey.values().stream().map(SegmentSlice.Builder::build).toList();
             },

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import java.util.concurrent.CompletableFuture;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
@@ -102,52 +103,68 @@ final class Flusher {
       return;
     }
     long delayNs =
-        active ? intervalNs : backlog.hasOpenTail() ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0;
+        active ? intervalNs : tails.hasOpenTail() ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0;
     boolean full =
         active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() >= flushSegmentCount;
-    // During an outage, the flush of each earlier WAL retains its part of the hot cache.
-    boolean mayPinSegments =
-        context.getFlushPinnedBytes()
-            <= Math.max(2L * ring.segmentSizeBytes(), context.hotCacheBytes * 3 / 4);
-    if (mayPinSegments && (full || nowNs - lastFlushTimeNs >= delayNs)) {
-      boolean inMemory = segments.isInMemory(backlog.firstSegmentNumber());
-      // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
-      long segmentCount =
-          inMemory
-              ? Math.clamp(
-                  backlog.lastSegmentNumber() - backlog.firstSegmentNumber(),
-                  flushSegmentCount,
-                  maxSegmentCount)
-              : Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
-      long endSegmentNumber = backlog.firstSegmentNumber() + segmentCount;
-      if (!inMemory) {
-        endSegmentNumber =
-            segments.reserveSegments(
-                listSegmentRuns(endSegmentNumber + segmentCount), endSegmentNumber);
-      }
-      // Keep lastFlushTimeNs if segments remain after endSegmentNumber, so that they are due at
-      // once.
-      // After a full flush they are the start of the next full one instead.
-      if (full || endSegmentNumber > backlog.lastSegmentNumber()) {
-        lastFlushTimeNs = nowNs;
-      }
-      startFlush(
-          new Flush(tails.getAllTails(), backlog.firstSegmentNumber(), endSegmentNumber, segments),
-          estimateAvailableMs(Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active));
+    if (mayPinSegments() && (full || nowNs - lastFlushTimeNs >= delayNs)) {
+      planFlush(backlog, active, full);
     } else {
       segments.releaseReservations();
     }
   }
 
-  /** Returns one confirmed, unuploaded run of each segment below {@code endSegmentNumber}. */
-  private List<SegmentRun> listSegmentRuns(long endSegmentNumber) {
-    var runsBySegmentNumber = new TreeMap<Long, SegmentRun>();
-    for (WalTail tail : tails.getWrittenTails()) {
-      tail.streamRuns(tail.getUploadedOffset(), tail.getConfirmedEndOffset())
-          .takeWhile(run -> run.segmentNumber() < endSegmentNumber)
-          .forEach(run -> runsBySegmentNumber.putIfAbsent(run.segmentNumber(), run));
+  /** During an outage, the flush of each earlier WAL retains its part of the hot cache. */
+  private boolean mayPinSegments() {
+    return context.getFlushPinnedBytes()
+        <= Math.max(2L * ring.segmentSizeBytes(), context.hotCacheBytes * 3 / 4);
+  }
+
+  private void planFlush(UnuploadedSegments backlog, boolean active, boolean full) {
+    flushing = true;
+    long startTimeNs = context.scheduler.getTimeNs();
+    long limitSegmentNumber =
+        backlog.firstSegmentNumber() + Math.max(maxSegmentCount, 2 * flushSegmentCount);
+    var candidates = new FlushCandidates(tails.listUnuploadedTails(limitSegmentNumber));
+    context.scheduler.onCompletion(
+        CompletableFuture.supplyAsync(
+            () -> candidates.listSegmentRuns(limitSegmentNumber), context.dependencies.worker()),
+        runs -> {
+          flushing = false;
+          // A deletion may have freed the first segments meanwhile. The next tick plans again.
+          if (!mayPinSegments()
+              || tails.getUnuploadedSegments().firstSegmentNumber()
+                  != backlog.firstSegmentNumber()) {
+            return;
+          }
+          long endSegmentNumber = selectSegments(backlog, runs);
+          // Segments that remain after endSegmentNumber are due at once. After a full flush they
+          // are the start of the next full one instead.
+          if (full || endSegmentNumber > backlog.lastSegmentNumber()) {
+            lastFlushTimeNs = startTimeNs;
+          }
+          startFlush(
+              new Flush(candidates, runs, endSegmentNumber, segments),
+              estimateAvailableMs(
+                  Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active));
+        },
+        error -> {
+          throw new IllegalStateException("Invalid run list in walEpoch=" + wal.walEpoch(), error);
+        });
+  }
+
+  /** Returns the end of the flush's segments, each of which is then in memory or reserved. */
+  private long selectSegments(UnuploadedSegments backlog, List<SegmentRun> runs) {
+    long firstNumber = backlog.firstSegmentNumber();
+    if (segments.isInMemory(firstNumber)) {
+      return firstNumber
+          + Math.clamp(
+              backlog.lastSegmentNumber() - firstNumber, flushSegmentCount, maxSegmentCount);
     }
-    return List.copyOf(runsBySegmentNumber.values());
+    // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
+    long segmentCount = Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
+    return segments.reserveSegments(
+        runs.stream().filter(run -> run.segmentNumber() < firstNumber + 2 * segmentCount).toList(),
+        firstNumber + segmentCount);
   }
 
   /** A fast writer fills several segments within one tick, which does not make its flush late. */

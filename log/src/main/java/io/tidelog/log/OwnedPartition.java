@@ -327,6 +327,7 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public List<ProducerDescription> describeProducers() {
+    tail.markChanged();
     return state.describeProducers(context.scheduler.getWallTimeMs());
   }
 

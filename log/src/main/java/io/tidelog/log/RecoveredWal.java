@@ -137,7 +137,7 @@ final class RecoveredWal extends HeldWal {
         && !wal.isLost()
         && idleTickCount >= UNLOAD_DELAY_TICK_COUNT
         && tails.hasOpenTail()
-        && tails.getWrittenTails().stream().noneMatch(WalTail::hasUnuploadedBatches)) {
+        && callContained(() -> tails.getUnuploadedSegments().isEmpty(), () -> false)) {
       LOG.info("Unloading walEpoch={}, whose partitions have no target", wal.walEpoch());
       loadPhase = LoadPhase.UNLOADED;
       dropTails();

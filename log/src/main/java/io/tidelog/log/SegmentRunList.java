@@ -1,5 +1,7 @@
 package io.tidelog.log;
 
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import io.tidelog.wal.CorruptWalException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,6 +52,30 @@ final class SegmentRunList implements Iterable<SegmentRun> {
     }
     laterRuns.forEach(runs::addStoredRun);
     return runs;
+  }
+
+  /**
+   * Returns a read-only copy in constant time. It shares {@code varints}, whose used part is never
+   * overwritten.
+   */
+  SegmentRunList copyRuns() {
+    var copy = new SegmentRunList();
+    copy.segmentNumber = segmentNumber;
+    copy.endOffset = endOffset;
+    copy.maxTimestamp = maxTimestamp;
+    copy.sizeBytes = sizeBytes;
+    copy.base = base;
+    copy.previousEndOffset = previousEndOffset;
+    copy.varints = varints;
+    copy.varintsLength = varintsLength;
+    return copy;
+  }
+
+  /** Returns the runs that overlap the offsets. Consume it before the list changes. */
+  Stream<SegmentRun> streamRuns(long rangeStartOffset, long rangeEndOffset) {
+    return StreamSupport.stream(spliterator(), false)
+        .takeWhile(run -> Math.max(rangeStartOffset, run.startOffset()) < rangeEndOffset)
+        .filter(run -> run.endOffset() > rangeStartOffset);
   }
 
   PackedRuns getPackedRuns() {

@@ -25,15 +25,19 @@ final class SegmentSlice implements TailSlice {
     private final LongArrayList maxTimestamps = new LongArrayList();
     private boolean hasTransactions;
 
-    /** Runs on the log's thread. */
-    Builder(WalTail tail, long startOffset, long endOffset) {
-      key = tail.key;
+    Builder(
+        TailKey key,
+        long startOffset,
+        long endOffset,
+        List<AbortedTransaction> abortedTransactions) {
+      this.key = key;
       this.startOffset = startOffset;
       this.endOffset = endOffset;
-      abortedTransactions =
-          tail.state.getAbortedTransactions(startOffset, endOffset).stream()
-              .filter(transaction -> transaction.markerOffset() < endOffset)
-              .toList();
+      this.abortedTransactions = abortedTransactions;
+    }
+
+    TailKey getKey() {
+      return key;
     }
 
     void addIfInRange(SegmentBatches segment, int index) {

@@ -108,10 +108,7 @@ final class TailManager {
     }
   }
 
-  /**
-   * Starts the handoffs that reconciliation queued. The backlog takes O(written tails) to compute,
-   * so after a mere handoff it waits for the next tick.
-   */
+  /** Starts the handoffs that reconciliation queued, and frees what an upload has released. */
   void finishReconciliation() {
     handoffSender.startTransfers();
     if (backlogShrank) {
@@ -122,8 +119,7 @@ final class TailManager {
   /** Trims the WAL and starts a flush if one is due. */
   void maintainBacklog() {
     backlogShrank = false;
-    UnuploadedSegments backlog =
-        UnuploadedSegments.of(tails.getWrittenTails(), tails.hasOpenTail());
+    UnuploadedSegments backlog = tails.getUnuploadedSegments();
     holder.trimSegments(backlog.firstSegmentNumber());
     segments.releaseSegments(backlog.firstSegmentNumber());
     Broker broker = context.getView().brokers().get(wal.holderBrokerId());

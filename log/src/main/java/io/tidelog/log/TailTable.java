@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.log.state.ProducerBudget;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.ClusterView;
@@ -25,20 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class TailTable {
   private final Map<PartitionKey, List<WalTail>> tailsByPartitionId = new LinkedHashMap<>();
 
-  /**
-   * Includes every tail that has runs, so that the backlog's cost does not depend on idle tails.
-   */
-  private final Set<WalTail> writtenTails = new LinkedHashSet<>();
-
-  private final Consumer<WalTail> firstRunListener = writtenTails::add;
+  private final TailAccounting accounting = new TailAccounting();
   private final Set<WalTail> incomingTails = new LinkedHashSet<>();
   private int openTailCount;
 
   void addTail(WalTail tail) {
-    tail.setFirstRunListener(firstRunListener);
-    if (tail.hasRuns()) {
-      writtenTails.add(tail);
-    }
+    accounting.addTail(tail);
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.add(tail);
     tailsByPartitionId.put(new PartitionKey(tail.key.partitionId()), List.copyOf(tails));
@@ -58,7 +51,7 @@ final class TailTable {
   void removeTail(WalTail tail) {
     removeFromPhase(tail);
     tail.release();
-    writtenTails.remove(tail);
+    accounting.removeTail(tail);
     List<WalTail> tails = new ArrayList<>(getTails(tail.key.partitionId()));
     tails.remove(tail);
     tailsByPartitionId.compute(
@@ -98,10 +91,23 @@ final class TailTable {
     return tails;
   }
 
-  /** Returns the tails that have runs. Later changes to the table do not affect the list. */
-  List<WalTail> getWrittenTails() {
-    writtenTails.removeIf(tail -> !tail.hasRuns());
-    return List.copyOf(writtenTails);
+  /** See {@link TailAccounting#listUnuploadedTails}. */
+  List<WalTail> listUnuploadedTails(long endSegmentNumber) {
+    return accounting.listUnuploadedTails(endSegmentNumber);
+  }
+
+  UnuploadedSegments getUnuploadedSegments() {
+    return accounting.getUnuploadedSegments();
+  }
+
+  /** See {@link TailAccounting#getTotals}. */
+  TailUsage getTotals() {
+    return accounting.getTotals();
+  }
+
+  /** See {@link TailAccounting#advanceSecond}. */
+  boolean advanceSecond(ProducerBudget budget) {
+    return accounting.advanceSecond(budget);
   }
 
   /** Returns a live view. */
@@ -110,7 +116,7 @@ final class TailTable {
   }
 
   long getUnuploadedBytes() {
-    return writtenTails.stream().mapToLong(WalTail::getUnuploadedBytes).sum();
+    return getTotals().unuploadedBytes;
   }
 
   boolean hasOpenTail() {
@@ -141,15 +147,6 @@ final class TailTable {
         : requiredOffset <= tail.state.getHighWatermark();
   }
 
-  long sumOverTails(ToLongFunction<WalTail> getValue) {
-    long sum = 0;
-    for (List<WalTail> tails : tailsByPartitionId.values()) {
-      for (int index = 0; index < tails.size(); index++) {
-        sum += getValue.applyAsLong(tails.get(index));
-      }
-    }
-    return sum;
-  }
 
   private void removeFromPhase(WalTail tail) {
     if (tail.isLast()) {
@@ -159,39 +156,23 @@ final class TailTable {
     }
   }
 
-  /** Takes time in proportion to the tails. */
   StateUsage measureStateUsage(long ringBytes, ClusterView view) {
-    Topic transactionTopic = view.topicsByName().get(Topic.TRANSACTION_STATE);
-    int partitionCount = 0;
-    int transactionPartitionCount = 0;
-    long backlogBytes = sumOverTails(WalTail::getBacklogStateBytes);
-    long totalBytes = Math.max(0, backlogBytes - Checkpointer.getExemptBacklogBytes(ringBytes));
-    long producerBytes = 0;
-    long transactionalIdBytes = 0;
-    long groupBytes = 0;
-    for (WalTail tail : getAllTails()) {
-      if (tail.getPhase() == WalTail.Phase.SEALED) {
-        continue;
-      }
-      partitionCount++;
-      totalBytes += tail.state.getSizeBytes();
-      producerBytes += tail.state.getProducerSizeBytes();
-      if (transactionTopic != null
-          && PartitionIds.getTopicNumber(tail.key.partitionId())
-              == transactionTopic.topicNumber()) {
-        transactionPartitionCount++;
-        transactionalIdBytes += tail.state.getKeyedSizeBytes();
-      } else {
-        groupBytes += tail.state.getKeyedSizeBytes();
+    TailUsage totals = getTotals();
+    var transactions = new TailUsage();
+    Topic topic = view.topicsByName().get(Topic.TRANSACTION_STATE);
+    for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+      for (WalTail tail : getTails(PartitionIds.of(topic.topicNumber(), index))) {
+        transactions.addUsage(tail.usage, 1);
       }
     }
     return new StateUsage(
         ringBytes,
-        partitionCount,
-        totalBytes,
-        producerBytes,
-        transactionalIdBytes,
-        transactionPartitionCount,
-        groupBytes);
+        totals.unsealedCount,
+        totals.unsealedStateBytes
+            + Math.max(0, totals.backlogStateBytes - Checkpointer.getExemptBacklogBytes(ringBytes)),
+        totals.unsealedProducerBytes,
+        transactions.unsealedKeyedBytes,
+        transactions.unsealedCount,
+        totals.unsealedKeyedBytes - transactions.unsealedKeyedBytes);
   }
 }

@@ -41,8 +41,9 @@ public record WalInspection(
                   tails.add(tail);
                 }
               }
-              UnuploadedSegments backlog =
-                  UnuploadedSegments.of(tails, /* hasOpenTail= */ !tails.isEmpty());
+              var table = new TailTable();
+              tails.forEach(table::addTail);
+              UnuploadedSegments backlog = table.getUnuploadedSegments();
               return new WalInspection(
                   backlog.isEmpty()
                       ? result.endPosition()

@@ -39,7 +39,12 @@ final class WalTail {
   final BatchIndex.Chain hotBatches = new BatchIndex.Chain();
   private final SegmentRunList runs;
   private Phase phase;
-  private Consumer<WalTail> firstRunListener = _ -> {};
+  private Consumer<WalTail> changeListener = _ -> {};
+  private boolean changed;
+
+  // Belong to TailAccounting.
+  final TailUsage usage = new TailUsage();
+  int countedSeconds;
 
   /** For an INCOMING tail, a view version at which its attempt had begun. */
   private long attemptVersion;
@@ -102,6 +107,7 @@ final class WalTail {
   /** Stops appends for the attempt that was claimed last. */
   void freezeAppends() {
     checkState(phase == Phase.OPEN, "Cannot freeze %s in phase=%s", key, phase);
+    markChanged();
     phase = Phase.FROZEN;
   }
 
@@ -120,6 +126,7 @@ final class WalTail {
         bounds,
         key,
         highWatermark);
+    markChanged();
     uploadedOffset = bounds.startOffset();
     sealedEndOffset = bounds.endOffset();
     runs.removeRuns(uploadedOffset);
@@ -137,6 +144,7 @@ final class WalTail {
   }
 
   StateRecord.TailSnapshot toSnapshot() {
+    markChanged();
     return toSnapshot(state.encodeState());
   }
 
@@ -170,22 +178,34 @@ final class WalTail {
     return runs.isEmpty() ? 0 : UNPACKED_RUNS_BYTES + runs.getPackedSizeBytes();
   }
 
-  /** {@code listener} runs whenever {@link #hasRuns} is about to become true. */
-  void setFirstRunListener(Consumer<WalTail> listener) {
-    firstRunListener = listener;
+  /** {@code listener} runs at the next {@link #markChanged}, and after each {@link #clearChanged}. */
+  void setChangeListener(Consumer<WalTail> listener) {
+    changeListener = listener;
+    changed = false;
   }
 
-  boolean hasRuns() {
-    return !runs.isEmpty();
+  /** Must precede each change of the tail's sizes, and each use of its producers' time. */
+  void markChanged() {
+    if (!changed) {
+      changed = true;
+      changeListener.accept(this);
+    }
+  }
+
+  void clearChanged() {
+    changed = false;
+  }
+
+  /** Returns the runs for another thread. */
+  SegmentRunList copyRuns() {
+    return runs.copyRuns();
   }
 
   /** Applies the next batch, or its descriptor. */
   void applyBatch(long segmentNumber, ByteBuf buffer, int index, long digest) {
+    markChanged();
     long baseOffset = state.getEndOffset();
     state.applyBatch(buffer, index, digest);
-    if (runs.isEmpty()) {
-      firstRunListener.accept(this);
-    }
     runs.addBatches(
         segmentNumber,
         baseOffset,
@@ -237,8 +257,6 @@ final class WalTail {
 
   /** Returns the runs that overlap [startOffset, endOffset). Consume it before the tail changes. */
   Stream<SegmentRun> streamRuns(long startOffset, long endOffset) {
-    return StreamSupport.stream(runs.spliterator(), false)
-        .takeWhile(run -> Math.max(startOffset, run.startOffset()) < endOffset)
-        .filter(run -> run.endOffset() > startOffset);
+    return runs.streamRuns(startOffset, endOffset);
   }
 }

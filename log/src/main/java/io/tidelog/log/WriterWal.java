@@ -150,9 +150,7 @@ final class WriterWal extends HeldWal implements WalWriter.Listener {
       stateUsage = tails.measureStateUsage(stateUsage.ringBytes(), context.getView());
       getAppender().limitProducerState(stateUsage.computeProducerLimitBytes());
       checkpointer.advanceSecond();
-      if (getAppender()
-          .getProducerBudget()
-          .advanceSecond(tails.getAllTails().stream().map(tail -> tail.state).toList())) {
+      if (tails.advanceSecond(getAppender().getProducerBudget())) {
         context.countEvent(LogEvent.PRODUCERS_EVICTED);
       }
       // An attempt can begin and end between two views, and then no update names its partition.

@@ -13,6 +13,23 @@ import org.junit.jupiter.api.Test;
 
 class SegmentRunListTest {
   @Test
+  void keepsCopyUnchangedWhenRunsAreAddedAndRemoved() {
+    var original = new SegmentRunList();
+    for (int number = 0; number < 3; number++) {
+      original.addBatches(number, number, number + 1, 1000, 100);
+    }
+    List<SegmentRun> expected = original.streamRuns(0, Long.MAX_VALUE).toList();
+    SegmentRunList copy = original.copyRuns();
+
+    original.addBatches(2, 3, 4, 2000, 50);
+    original.addBatches(3, 4, 5, 2000, 50);
+    original.removeRuns(2);
+
+    assertEquals(3, expected.size());
+    assertEquals(expected, copy.streamRuns(0, Long.MAX_VALUE).toList());
+  }
+
+  @Test
   void matchesAPlainListThroughAppendsRemovalsAndSnapshots() {
     var random = new SplittableRandom(1);
     var runs = new SegmentRunList();

@@ -1,5 +1,9 @@
 package io.tidelog.log;
 
+import io.tidelog.log.state.ProducerBudget;
+import java.util.ArrayList;
+import java.util.Random;
+import java.util.function.ToLongFunction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -25,16 +29,81 @@ class TailTableTest {
   private final TailTable table = new TailTable();
 
   @Test
+  void keepsSumsEqualToThoseOfAllTails() {
+    var random = new Random(1);
+    List<WalTail> tails = new ArrayList<>();
+    for (int step = 0; step < 5000; step++) {
+      if (tails.size() < 8) {
+        tails.add(createTail(step));
+        table.addTail(tails.getLast());
+      }
+      WalTail tail = tails.get(random.nextInt(tails.size()));
+      long highWatermark = tail.state.getHighWatermark();
+      boolean sealed = tail.getPhase() == WalTail.Phase.SEALED;
+      switch (sealed ? 0 : random.nextInt(40)) {
+        case 0 -> {
+          table.removeTail(tail);
+          tails.remove(tail);
+        }
+        case 1 ->
+            table.applyBounds(tail, new Tail(0, WAL_EPOCH, tail.getUploadedOffset(), highWatermark));
+        case 2, 3, 4 ->
+            table.applyBounds(tail, new Tail(0, WAL_EPOCH, highWatermark, Tail.OPEN_END));
+        case 5, 6, 7, 8, 9, 10 -> tail.state.confirmOffsets(tail.state.getEndOffset());
+        default -> appendRecord(tail, step / 20);
+      }
+      if (random.nextBoolean()) {
+        assertSums(tails);
+      }
+    }
+  }
+
+  @Test
+  void visitsFewIdleTailsPerSecondAndCatchesUpTheirTime() {
+    int tailCount = 4 * TailAccounting.MIN_SWEEP_TAIL_COUNT;
+    for (int index = 0; index < tailCount; index++) {
+      table.addTail(createTail(index));
+    }
+    var budget = new ProducerBudget(1 << 30, 1_000_000, 1_000_000);
+    for (int second = 0; second < 10; second++) {
+      assertFalse(table.advanceSecond(budget));
+    }
+    List<Integer> timesSeconds =
+        table.getAllTails().stream().map(tail -> tail.state.getTimeSeconds()).toList();
+    assertEquals(Set.of(7, 8, 9, 10), Set.copyOf(timesSeconds));
+
+    WalTail lagging = table.getAllTails().get(timesSeconds.indexOf(7));
+    appendRecord(lagging);
+    assertEquals(10, lagging.state.getTimeSeconds());
+  }
+
+  @Test
+  void expiresProducerOfIdleTail() {
+    for (int index = 0; index < 4 * TailAccounting.MIN_SWEEP_TAIL_COUNT; index++) {
+      table.addTail(createTail(index));
+    }
+    WalTail tail = table.getAllTails().getLast();
+    appendRecord(tail);
+    tail.state.confirmOffsets(1);
+    var budget = new ProducerBudget(1 << 30, 20_000, 1000);
+    for (int second = 0; second < 30; second++) {
+      assertFalse(table.advanceSecond(budget));
+      assertTrue(second >= 20 || table.getTotals().producerBytes > 0);
+    }
+    assertEquals(0, table.getTotals().producerBytes);
+  }
+
+  @Test
   void listsTailsWrittenBeforeOrAfterTheyWereAddedAndNoIdleOne() {
     WalTail recovered = createTail(0);
     WalTail appended = createTail(1);
     appendRecord(recovered);
     List.of(recovered, appended, createTail(2)).forEach(table::addTail);
     appendRecord(appended);
-    assertEquals(List.of(recovered, appended), table.getWrittenTails());
+    assertEquals(List.of(recovered, appended), table.listUnuploadedTails(Long.MAX_VALUE));
 
     table.removeTail(recovered);
-    assertEquals(List.of(appended), table.getWrittenTails());
+    assertEquals(List.of(appended), table.listUnuploadedTails(Long.MAX_VALUE));
   }
 
   @Test
@@ -43,11 +112,11 @@ class TailTableTest {
     table.addTail(tail);
     appendRecord(tail);
     tail.state.confirmOffsets(1);
-    tail.applyBounds(new Tail(0, WAL_EPOCH, 1, Tail.OPEN_END));
-    assertEquals(List.of(), table.getWrittenTails());
+    table.applyBounds(tail, new Tail(0, WAL_EPOCH, 1, Tail.OPEN_END));
+    assertEquals(List.of(), table.listUnuploadedTails(Long.MAX_VALUE));
 
     appendRecord(tail);
-    assertEquals(List.of(tail), table.getWrittenTails());
+    assertEquals(List.of(tail), table.listUnuploadedTails(Long.MAX_VALUE));
   }
 
   @Test
@@ -79,10 +148,43 @@ class TailTableTest {
     return WalTail.createOpen(new TailKey(partitionId, 0), PartitionState.createEmpty(TOPIC));
   }
 
+  private void assertSums(List<WalTail> tails) {
+    List<WalTail> unuploaded = tails.stream().filter(WalTail::hasUnuploadedBatches).toList();
+    assertEquals(Set.copyOf(unuploaded), Set.copyOf(table.listUnuploadedTails(Long.MAX_VALUE)));
+    assertEquals(
+        new UnuploadedSegments(
+            unuploaded.stream()
+                .mapToLong(WalTail::getFirstSegmentNumber)
+                .min()
+                .orElse(Long.MAX_VALUE),
+            unuploaded.stream().mapToLong(WalTail::getLastSegmentNumber).max().orElse(0)),
+        table.getUnuploadedSegments());
+    TailUsage totals = table.getTotals();
+    assertEquals(sumValues(tails, WalTail::getUnuploadedBytes), totals.unuploadedBytes);
+    assertEquals(sumValues(tails, WalTail::getSnapshotSizeBytes), totals.snapshotBytes);
+    assertEquals(sumValues(tails, WalTail::getBacklogStateBytes), totals.backlogStateBytes);
+    assertEquals(tails.stream().filter(WalTail::isLast).count(), totals.unsealedCount);
+  }
+
+  private static long sumValues(List<WalTail> tails, ToLongFunction<WalTail> getValue) {
+    return tails.stream().mapToLong(getValue).sum();
+  }
+
   private static void appendRecord(WalTail tail) {
+    appendRecord(tail, 0);
+  }
+
+  private static void appendRecord(WalTail tail, long segmentNumber) {
+    long offset = tail.state.getEndOffset();
     MemoryRecords records =
-        MemoryRecords.withRecords(
-            tail.state.getEndOffset(), Compression.NONE, new SimpleRecord(1, new byte[1]));
-    tail.applyBatch(0, Unpooled.wrappedBuffer(records.buffer()), 0, BatchDigests.NONE);
+        MemoryRecords.withIdempotentRecords(
+            offset,
+            Compression.NONE,
+            /* producerId= */ offset,
+            (short) 0,
+            0,
+            0,
+            new SimpleRecord(1, new byte[1]));
+    tail.applyBatch(segmentNumber, Unpooled.wrappedBuffer(records.buffer()), 0, BatchDigests.NONE);
   }
 }

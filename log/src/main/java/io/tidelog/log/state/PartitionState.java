@@ -386,6 +386,11 @@ public final class PartitionState {
     }
   }
 
+  /** Returns the size that {@link #limitHandoffBatches} can free. */
+  public int getExcessHandoffBytes() {
+    return handoffBatches.getExcessBytes();
+  }
+
   /**
    * Removes the former owners' excess batches if they exceed {@code maxBytes}. Returns their
    * remaining size.
@@ -568,7 +573,7 @@ public final class PartitionState {
     return transactions == null ? -1 : transactions.getOpenStartOffset(producerId);
   }
 
-  long getTransactionSizeBytes() {
+  public long getTransactionSizeBytes() {
     return transactions == null ? 0 : transactions.getSizeBytes();
   }
 

@@ -13,6 +13,11 @@ import java.util.PriorityQueue;
  * <p>Sizes are those of {@link PartitionState#getProducerSizeBytes}. Not thread-safe.
  */
 public final class ProducerBudget {
+  /** The sums over some partitions, of the sizes that the budget limits. */
+  public record Usage(long producerBytes, long transactionBytes, long excessHandoffBytes) {
+    public static final Usage NONE = new Usage(0, 0, 0);
+  }
+
   /**
    * A partition's limit. {@link BatchDetails} can double it, which a handoff still transfers and
    * stores well within its timeout.
@@ -52,11 +57,21 @@ public final class ProducerBudget {
     this.limitBytes = limitBytes;
   }
 
-  /** Counts one second on all of the WAL's partitions. Returns whether producers were evicted. */
-  public boolean advanceSecond(Collection<PartitionState> states) {
+  /** Returns whether a limit of the WAL requires {@link #advanceSecond} to get every partition. */
+  public boolean needsAllPartitions(Usage total) {
+    return isNearLimit(total.producerBytes(), limitBytes)
+        || total.excessHandoffBytes() > getMaxHandoffBytes();
+  }
+
+  /**
+   * Counts one second on {@code states}. Returns whether producers were evicted.
+   *
+   * @param otherUsage that of the WAL's other partitions
+   */
+  public boolean advanceSecond(Collection<PartitionState> states, Usage otherUsage) {
     remainingScanBytes = MAX_SCAN_BYTES;
-    usedBytes = 0;
-    transactionBytes = 0;
+    usedBytes = otherUsage.producerBytes();
+    transactionBytes = otherUsage.transactionBytes();
     boolean evicted = false;
     // The delay lets one scan remove many producers.
     int scanSeconds = expirationSeconds + Math.min(MAX_EXPIRY_DELAY_SECONDS, expirationSeconds / 8);
@@ -79,7 +94,7 @@ public final class ProducerBudget {
       evictAcrossPartitions(states);
     }
     // These are on the heap, and never displace a producer.
-    long handoffBytes = Math.min(MAX_HANDOFF_BYTES, limitBytes / 8);
+    long handoffBytes = getMaxHandoffBytes() - otherUsage.excessHandoffBytes();
     for (PartitionState state : states) {
       handoffBytes -= state.limitHandoffBatches(handoffBytes);
     }
@@ -101,6 +116,10 @@ public final class ProducerBudget {
     usedBytes += addedBytes;
     transactionBytes += newProducer ? 0 : addedBytes;
     return true;
+  }
+
+  private long getMaxHandoffBytes() {
+    return Math.min(MAX_HANDOFF_BYTES, limitBytes / 8);
   }
 
   private void evictAcrossPartitions(Collection<PartitionState> states) {

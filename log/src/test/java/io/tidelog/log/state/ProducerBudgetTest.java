@@ -164,7 +164,7 @@ class ProducerBudgetTest {
 
   private void advanceSeconds(int secondCount) {
     for (int index = 0; index < secondCount; index++) {
-      budget.advanceSecond(List.of(first.state, second.state));
+      budget.advanceSecond(List.of(first.state, second.state), ProducerBudget.Usage.NONE);
     }
   }
 
