@@ -96,6 +96,11 @@ public final class ObjectHistory implements History, AutoCloseable {
   }
 
   @Override
+  public void expediteFlush(long holderEpoch) {
+    uploader.expediteFlush(holderEpoch);
+  }
+
+  @Override
   public CompletableFuture<ReadResult> readBatches(
       long partitionId,
       long offset,

@@ -232,19 +232,32 @@ class FlushUploadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void spreadsThePutsOfAFlushUnlessItsWalIsRecovered(boolean recovered) {
-    fixture.store.setLatencyMs(1000, 1000);
-    fixture.appendBatches(model, 490, 1000);
-    long holderEpoch =
-        recovered ? fixture.controller.revokeWal(writer.walEpoch(), 0) : writer.walEpoch();
+  void spreadsThePutsOfAFlushEvenlyUntilItIsExpedited(boolean expedited) {
+    var large =
+        new HistoryFixture(
+            1,
+            1,
+            Map.of("history.poll.interval.ms", "100000000", "history.object.bytes", "8388608"));
+    Member member = large.members.getFirst();
+    PartitionModel partition = large.createPartition(Map.of());
+    large.store.setLatencyMs(10, 10);
+    large.appendBatches(partition, 64, 1000 << 10);
+
+    // Two thirds of 6 s leave 500 ms for each of the eight objects.
     var upload =
-        writer
+        member
             .history()
             .uploadFlush(
-                writer.walEpoch(), holderEpoch, fixture.createSlices(writer.walEpoch()), 30_000);
-    fixture.scheduler.runFor(1500);
-    assertEquals(recovered ? 8 : 2, fixture.store.getKeys().size());
-    fixture.scheduler.awaitResult(upload);
-    fixture.verifyPartition(model);
+                member.walEpoch(), member.walEpoch(), large.createSlices(member.walEpoch()), 7000);
+    large.scheduler.runFor(1250);
+    assertEquals(3, large.store.getKeys().size());
+    if (expedited) {
+      member.history().expediteFlush(member.walEpoch());
+    }
+    large.scheduler.runFor(100);
+
+    assertEquals(expedited ? 8 : 3, large.store.getKeys().size());
+    large.scheduler.runUntil(upload::isDone, 2700);
+    assertEquals(8, large.verifyBucket().objectCount());
   }
 }

@@ -47,6 +47,7 @@ final class Flusher {
   private final long intervalNs;
 
   private boolean flushing;
+  private long flushEndSegmentNumber;
   private long lastCommitVersion;
   private long lastFlushTimeNs;
   private long retryTimeNs;
@@ -99,6 +100,12 @@ final class Flusher {
     if (active) {
       sampleFillTime(backlog.lastSegmentNumber(), nowNs);
     }
+    // A drain or a recovery waits for the upload. One on time ends at two thirds of the next flush.
+    if (flushing
+        && (!active
+            || 4 * (backlog.lastSegmentNumber() - flushEndSegmentNumber) >= 3 * flushSegmentCount)) {
+      context.dependencies.history().expediteFlush(wal.holderEpoch());
+    }
     if (flushing || context.getView().version() < lastCommitVersion || nowNs - retryTimeNs < 0) {
       return;
     }
@@ -142,10 +149,12 @@ final class Flusher {
           if (full || endSegmentNumber > backlog.lastSegmentNumber()) {
             lastFlushTimeNs = startTimeNs;
           }
+          flushEndSegmentNumber = endSegmentNumber;
           startFlush(
               new Flush(candidates, runs, endSegmentNumber, segments),
               estimateAvailableMs(
-                  Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active));
+                  Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active),
+active);
         },
         error -> {
           throw new IllegalStateException("Invalid run list in walEpoch=" + wal.walEpoch(), error);
@@ -193,7 +202,7 @@ final class Flusher {
     }
   }
 
-  private void startFlush(Flush flush, long availableMs) {
+  private void startFlush(Flush flush, long availableMs, boolean active) {
     if (flush.isEmpty()) {
       return;
     }
@@ -216,6 +225,9 @@ final class Flusher {
                 releaseFlush(flush);
               },
               error -> failFlush(flush, error));
+          if (!active) {
+            context.dependencies.history().expediteFlush(wal.holderEpoch());
+          }
         },
         error -> {
           readFailureCount = isCorruption(error) ? 0 : readFailureCount + 1;

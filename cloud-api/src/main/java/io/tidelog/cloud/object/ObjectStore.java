@@ -18,6 +18,11 @@ public interface ObjectStore extends AutoCloseable {
     long getSizeBytes();
 
     InputStream openStream();
+
+    /** Returns the rate that a store should not exceed from now on. It may enforce a higher one. */
+    default long getMaxBytesPerSecond() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** One entry of a listing. */

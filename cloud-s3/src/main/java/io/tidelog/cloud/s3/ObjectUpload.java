@@ -1,5 +1,6 @@
 package io.tidelog.cloud.s3;
 
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,7 +27,10 @@ import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
 import software.amazon.awssdk.utils.IoUtils;
 
-/** A PUT, which reads the next chunk of its body once the socket has accepted the last. */
+/**
+ * A PUT, which reads the next chunk of its body once the socket has accepted the last. The kernel
+ * enforces the body's rate, so that packets leave evenly without a wake-up for each.
+ */
 final class ObjectUpload extends Transfer<Void> {
   /**
    * Small enough to stay in the CPU's cache until the kernel has copied it. The SDK's signer
@@ -37,18 +41,29 @@ final class ObjectUpload extends Transfer<Void> {
   private static final ThreadLocal<byte[]> CHUNK =
       ThreadLocal.withInitial(() -> new byte[CHUNK_BYTES]);
 
+  /** SOL_SOCKET and SO_MAX_PACING_RATE of socket(7), in bytes per second. */
+  private static final IntegerUnixChannelOption MAX_PACING_RATE =
+      new IntegerUnixChannelOption("SO_MAX_PACING_RATE", 1, 47);
+
+  private static final int UNLIMITED_RATE = -1;
+
+  private final long minBytesPerSecond;
   private final ObjectStore.ObjectBody content;
   private final InputStream body;
   private final Map<String, String> preconditions;
   private long remainingBytes;
+  private int pacingRate;
   private @Nullable SdkChecksum trailerChecksum;
 
+  /** {@code minBytesPerSecond} overrides a lower rate of {@code body}. */
   ObjectUpload(
       ServerTraits server,
       String key,
       ObjectStore.ObjectBody body,
+      long minBytesPerSecond,
       Map<String, String> preconditions) {
     super(server, HttpMethod.PUT, key, body.getSizeBytes());
+    this.minBytesPerSecond = minBytesPerSecond;
     content = body;
     this.body = body.openStream();
     this.preconditions = preconditions;
@@ -139,6 +154,7 @@ final class ObjectUpload extends Transfer<Void> {
       return;
     }
     try {
+      updatePacingRate(channel);
       ByteBuf chunk = readChunk(channel);
       channel
           .writeAndFlush(
@@ -156,6 +172,16 @@ final class ObjectUpload extends Transfer<Void> {
               });
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       failTransfer(e);
+    }
+  }
+
+  /** The first call also replaces the rate of the connection's previous request. */
+  private void updatePacingRate(Channel channel) {
+    long bytesPerSecond = Math.max(minBytesPerSecond, content.getMaxBytesPerSecond());
+    int rate = bytesPerSecond > Integer.MAX_VALUE ? UNLIMITED_RATE : (int) bytesPerSecond;
+    if (rate != pacingRate) {
+      pacingRate = rate;
+      channel.config().setOption(MAX_PACING_RATE, rate);
     }
   }
 

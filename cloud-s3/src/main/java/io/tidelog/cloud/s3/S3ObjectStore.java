@@ -43,13 +43,12 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return transfers.startTransfer(new ObjectUpload(server, key, body, Map.of()));
+    return startUpload(key, body, Map.of());
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return transfers.startTransfer(
-        new ObjectUpload(server, key, body, Map.of("If-None-Match", "*")));
+    return startUpload(key, body, Map.of("If-None-Match", "*"));
   }
 
   @Override
@@ -63,8 +62,13 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag) {
+    return startUpload(key, body, Map.of("If-Match", entityTag));
+  }
+
+  private CompletableFuture<Void> startUpload(
+      String key, ObjectBody body, Map<String, String> preconditions) {
     return transfers.startTransfer(
-        new ObjectUpload(server, key, body, Map.of("If-Match", entityTag)));
+        new ObjectUpload(server, key, body, transfers.getMinPacingRate(), preconditions));
   }
 
   @Override

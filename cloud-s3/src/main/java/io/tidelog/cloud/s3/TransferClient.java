@@ -51,6 +51,9 @@ final class TransferClient implements AutoCloseable {
   private static final int MAX_RECEIVE_BYTES = 256 << 10;
   private static final long MIN_BYTES_PER_SECOND = 2 << 20;
 
+  /** Linux's default limit. The connection appears idle while the kernel sends these bytes. */
+  private static final long SEND_BUFFER_BYTES = 4 << 20;
+
   private final S3Clients clients;
   private final String bucket;
   private final EventLoopGroup group;
@@ -81,6 +84,12 @@ final class TransferClient implements AutoCloseable {
                 Collectors.toUnmodifiableMap(
                     endpoint -> endpoint,
                     endpoint -> createPool(endpoint, maxConnectionCount, maxQueuedCount)));
+  }
+
+  /** Returns the lowest rate of a PUT at which neither of its timeouts comes near. */
+  long getMinPacingRate() {
+    return Math.max(
+        2 * MIN_BYTES_PER_SECOND, 4 * SEND_BUFFER_BYTES * 1000 / clients.getTimeout().toMillis());
   }
 
   /** Runs {@code transfer} on its key's endpoint. Its timeout starts once it has a connection. */

@@ -213,6 +213,35 @@ final class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void sendsABodyNoFasterThanItsRate() {
+    byte[] content = createContent(8 << 20);
+    var body =
+        new ObjectStore.ObjectBody() {
+          @Override
+          public long getSizeBytes() {
+            return content.length;
+          }
+
+          @Override
+          public InputStream openStream() {
+            return new ByteArrayInputStream(content);
+          }
+
+          @Override
+          public long getMaxBytesPerSecond() {
+            return 4 << 20;
+          }
+        };
+    long startTimeNs = System.nanoTime();
+
+    awaitResult(store.putObject(prefix + "a", body));
+
+    // The rate allows 2 s. A slow machine only raises the time.
+    assertTrue(System.nanoTime() - startTimeNs > 1_500_000_000L);
+    assertArrayEquals(content, readRange("a", 0, content.length));
+  }
+
+  @Test
   void storesNothingOfABodyThatEndsEarly() {
     var body =
         new ObjectStore.ObjectBody() {

@@ -23,6 +23,12 @@ public interface History {
       long walEpoch, long holderEpoch, List<TailSlice> slices, long availableMs);
 
   /**
+   * Lets the running flush of {@code holderEpoch}, if any, use the whole bandwidth. It is otherwise
+   * spread over two thirds of its availableMs.
+   */
+  void expediteFlush(long holderEpoch);
+
+  /**
    * Reads at least one batch, from the one that contains {@code offset}, and none at or after
    * {@code endOffset}. The caller knows that [offset, endOffset) is in objects or deleted. A
    * failure is retriable. The result is empty if key compaction removed every batch of the range.

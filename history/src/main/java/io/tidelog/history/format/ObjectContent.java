@@ -1,5 +1,6 @@
 package io.tidelog.history.format;
 
+import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.metadata.history.BlockLocation;
@@ -54,7 +55,12 @@ public final class ObjectContent {
   }
 
   public Body openBody() {
-    return new Body();
+    return openBody(() -> Long.MAX_VALUE);
+  }
+
+  /** See {@link ObjectStore.ObjectBody#getMaxBytesPerSecond} for {@code rateLimit}. */
+  public Body openBody(LongSupplier rateLimit) {
+    return new Body(rateLimit);
   }
 
   /**
@@ -66,7 +72,16 @@ public final class ObjectContent {
     @GuardedBy("this")
     private boolean revoked;
 
-    private Body() {}
+    private final LongSupplier rateLimit;
+
+    private Body(LongSupplier rateLimit) {
+      this.rateLimit = rateLimit;
+    }
+
+    @Override
+    public long getMaxBytesPerSecond() {
+      return rateLimit.getAsLong();
+    }
 
     @Override
     public long getSizeBytes() {

@@ -1,5 +1,7 @@
 package io.tidelog.history.io;
 
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
@@ -51,9 +53,15 @@ public final class ObjectWriter {
    * the future completes.
    */
   public CompletableFuture<Void> writeObject(ObjectContent content) {
+    return writeObject(content, () -> Long.MAX_VALUE);
+  }
+
+  /** See {@link ObjectStore.ObjectBody#getMaxBytesPerSecond} for {@code rateLimit}. */
+  public CompletableFuture<Void> writeObject(ObjectContent content, LongSupplier rateLimit) {
     var attempted = new AtomicBoolean();
     return sendObject(
         content,
+        rateLimit,
         (key, body) ->
             attempted.getAndSet(true) ? repeatPut(key, body) : store.putObjectIfAbsent(key, body),
         Set.of());
@@ -90,9 +98,17 @@ public final class ObjectWriter {
                     : store.putObjectIfAbsent(key, body));
   }
 
+  private CompletableFuture<Void> sendObject(
+      ObjectContent content,
+      BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put,
+      Set<Kind> finalKinds) {
+    return sendObject(content, () -> Long.MAX_VALUE, put, finalKinds);
+  }
+
   /** Retries {@code put} after any failure whose kind is not in {@code finalKinds}. */
   private CompletableFuture<Void> sendObject(
       ObjectContent content,
+      LongSupplier rateLimit,
       BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put,
       Set<Kind> finalKinds) {
     String key = context.formatKey(content.getUsage().objectId());
@@ -100,7 +116,7 @@ public final class ObjectWriter {
     return AsyncLoops.repeatWhile(
         context.executor(),
         () -> {
-          ObjectContent.Body body = content.openBody();
+          ObjectContent.Body body = content.openBody(rateLimit);
           return context
               .trackRequest(purpose, "put", body.getSizeBytes(), put.apply(key, body))
               .whenComplete((_, _) -> body.revokeAccess())

@@ -1,5 +1,7 @@
 package io.tidelog.history.upload;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Completions;
@@ -25,9 +27,18 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** Compresses and writes the objects of one commit of a flush, two at a time. Thread-safe. */
+/**
+ * Compresses and writes the objects of one commit of a flush. Each object has the interval of the
+ * {@link FlushSchedule} that its bytes take. Its compression lasts up to half of that, and its PUT
+ * the rest. Thread-safe.
+ */
 final class CommitWriter {
+  private record ScheduledObject(PlannedObject planned, long startPosition, long endPosition) {}
+
   private static final int PARALLEL_ENCODER_COUNT = 2;
+
+  /** An encoder compresses this much, in about 5 ms, before it waits for the schedule. */
+  private static final int ENCODER_STEP_BYTES = 2 << 20;
 
   /** An encoder waits for the PUT of an object that holds more heap than this. */
   private static final int MAX_UNAWAITED_HEAP_BYTES = 8 << 20;
@@ -37,8 +48,8 @@ final class CommitWriter {
   private final FlushPlanner.Commit commit;
   private final long holderEpoch;
   private final long compressionDeadlineNs;
-  private final LongSupplier pacingWindowMs;
-  private final Queue<PlannedObject> remainingObjects;
+  private final FlushSchedule schedule;
+  private final List<ScheduledObject> scheduledObjects = new ArrayList<>();
   private final Queue<CompletableFuture<Void>> writes = new ConcurrentLinkedQueue<>();
   private final Map<ObjectId, HistoryCommand.NewObject> objects = new ConcurrentSkipListMap<>();
   private final Map<PendingExtent, Extent> extents =
@@ -46,8 +57,7 @@ final class CommitWriter {
 
   /**
    * An object that starts after {@code compressionDeadlineNs} is stored plain, so that compression
-   * never lets the WAL fill. The PUTs start evenly over {@code pacingWindowMs}, unless they finish
-   * sooner.
+   * never lets the WAL fill. The commit's bytes start at {@code startPosition} of {@code schedule}.
    */
   CommitWriter(
       HistoryContext context,
@@ -55,23 +65,34 @@ final class CommitWriter {
       FlushPlanner.Commit commit,
       long holderEpoch,
       long compressionDeadlineNs,
-      LongSupplier pacingWindowMs) {
-    this.pacingWindowMs = pacingWindowMs;
+      FlushSchedule schedule,
+      long startPosition) {
+    this.schedule = schedule;
     this.context = context;
     this.writer = writer;
     this.commit = commit;
     this.holderEpoch = holderEpoch;
     this.compressionDeadlineNs = compressionDeadlineNs;
-    remainingObjects = new ConcurrentLinkedQueue<>(commit.objects());
+    long position = startPosition;
+    for (PlannedObject planned : commit.objects()) {
+      long sizeBytes =
+          planned.extents().stream().mapToLong(extent -> extent.payload().getSizeBytes()).sum();
+      scheduledObjects.add(new ScheduledObject(planned, position, position + sizeBytes));
+      position += sizeBytes;
+    }
   }
 
   /** Completes, also with a failure, only once no slice is being read. */
   CompletableFuture<Void> writeObjects() {
     CompletableFuture<Void> encoded =
-        Completions.awaitAll(
-            IntStream.range(0, PARALLEL_ENCODER_COUNT)
-                .mapToObj(_ -> AsyncLoops.repeatWhile(context.executor(), this::startNextObject))
-                .toList());
+        AsyncLoops.runWithWorkers(
+            context.executor(),
+            scheduledObjects,
+            PARALLEL_ENCODER_COUNT,
+            object ->
+                schedule
+                    .awaitPosition(object.startPosition())
+                    .thenComposeAsync(_ -> new Encoder(object).startObject(), context.executor()));
     return encoded
         .exceptionally(_ -> null)
         .thenCompose(_ -> Completions.awaitAll(writes))
@@ -97,30 +118,62 @@ final class CommitWriter {
         .toList();
   }
 
-  private CompletableFuture<Boolean> startNextObject() {
-    PlannedObject planned = remainingObjects.poll();
-    if (planned == null) {
-      return CompletableFuture.completedFuture(false);
+  /** Builds one object. One thread uses it at a time. */
+  private final class Encoder {
+    private final ScheduledObject object;
+    private final ObjectId objectId = context.allocateObjectId(holderEpoch);
+    private final ObjectBuilder builder;
+    private final Iterator<PendingExtent> remainingExtents;
+    private long compressedInputBytes;
+
+    Encoder(ScheduledObject object) {
+      this.object = object;
+      PlannedObject planned = object.planned();
+      remainingExtents = planned.extents().iterator();
+      builder =
+          context.scheduler().getTimeNs() - compressionDeadlineNs < 0
+              ? new ObjectBuilder(objectId, planned.kind(), context.createCompressor())
+              : new ObjectBuilder(objectId, planned.kind());
     }
-    ObjectId objectId = context.allocateObjectId(holderEpoch);
-    ObjectBuilder builder =
-        context.scheduler().getTimeNs() - compressionDeadlineNs < 0
-            ? new ObjectBuilder(objectId, planned.kind(), context.createCompressor())
-            : new ObjectBuilder(objectId, planned.kind());
-    planned.extents().forEach(pending -> extents.put(pending, builder.addExtent(pending)));
-    ObjectContent content = builder.finishObject();
-    objects.put(objectId, content.describeObject());
-    CompletableFuture<Void> write = writer.writeObject(content);
-    writes.add(write);
-    if (content.computeCompressedBytes() > MAX_UNAWAITED_HEAP_BYTES) {
+
+    /** Completes when the next object may be encoded. */
+    CompletableFuture<Void> startObject() {
+      return AsyncLoops.repeatWhile(context.executor(), this::addExtents)
+          .thenCompose(_ -> startPut());
+    }
+
+    private CompletableFuture<Boolean> addExtents() {
+      long stepEndBytes = compressedInputBytes + ENCODER_STEP_BYTES;
+      while (remainingExtents.hasNext() && compressedInputBytes < stepEndBytes) {
+        PendingExtent pending = remainingExtents.next();
+        Extent extent = builder.addExtent(pending);
+        extents.put(pending, extent);
+        if (extent.location().getPayloadSizeBytes() != extent.dataSizeBytes()) {
+          compressedInputBytes += extent.dataSizeBytes();
+        }
+      }
+      return remainingExtents.hasNext()
+          ? schedule
+              .awaitPosition(object.startPosition() + compressedInputBytes / 2)
+              .thenApply(_ -> true)
+          : CompletableFuture.completedFuture(false);
+    }
+
+    private CompletableFuture<Void> startPut() {
+      ObjectContent content = builder.finishObject();
+      objects.put(objectId, content.describeObject());
+      CompletableFuture<Void> write =
+          writer.writeObject(
+              content,
+              schedule.createRateLimit(content.getUsage().sizeBytes(), object.endPosition()));
+      writes.add(write);
+      if (content.computeCompressedBytes() <= MAX_UNAWAITED_HEAP_BYTES) {
+        return CompletableFuture.completedFuture(null);
+      }
       // The objects after the deadline are plain, and hold no heap.
       long remainingNs = compressionDeadlineNs - context.scheduler().getTimeNs();
-      return write.applyToEither(
-          context.awaitDelay(Math.max(0, Math.ceilDiv(remainingNs, 1_000_000))), _ -> true);
+      return write.acceptEither(
+          context.awaitDelay(Math.max(0, Math.ceilDiv(remainingNs, 1_000_000))), _ -> {});
     }
-    long delayMs = pacingWindowMs.getAsLong() * PARALLEL_ENCODER_COUNT / commit.objects().size();
-    return delayMs == 0
-        ? CompletableFuture.completedFuture(true)
-        : write.applyToEither(context.awaitDelay(delayMs), _ -> true);
   }
 }

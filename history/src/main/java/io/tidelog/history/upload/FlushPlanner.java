@@ -24,7 +24,11 @@ final class FlushPlanner {
   record PlannedObject(ObjectFooter.Kind kind, List<PendingExtent> extents) {}
 
   /** Objects that one command commits, and their extents by tail. */
-  record Commit(List<PlannedObject> objects, List<Run> runs) {}
+  record Commit(List<PlannedObject> objects, List<Run> runs) {
+    long computeSizeBytes() {
+      return runs.stream().mapToLong(Run::sizeBytes).sum();
+    }
+  }
 
   /** The extents of one slice, or of a part of it. */
   record Run(

@@ -1,5 +1,7 @@
 package io.tidelog.history.upload;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.history.api.TailSlice;
@@ -35,6 +37,7 @@ public final class FlushUploader {
   private final ClusterClock clock;
 
   private final int objectBytes;
+  private final Map<Long, CompletableFuture<Void>> expeditionsByHolderEpoch = new ConcurrentHashMap<>();
   private volatile long lastFlushStartTimeNs;
   private volatile boolean closed;
 
@@ -87,6 +90,15 @@ public final class FlushUploader {
     var writer =
         new ObjectWriter(
             context, store, "upload", _ -> !violation.isDone() && isHolder(walEpoch, holderEpoch));
+    var expedition = new CompletableFuture<Void>();
+    expeditionsByHolderEpoch.put(holderEpoch, expedition);
+    var schedule =
+        new FlushSchedule(
+            context,
+            slices.stream().mapToLong(TailSlice::getSizeBytes).sum(),
+            Math.max(0, uploadTimeMs - MIN_PACED_INTERVAL_MS) * 2 / 3,
+            expedition);
+    var position = new AtomicLong();
     var version = new AtomicLong(context.view().get().version());
     Function<CommitWriter, HistoryCommand> createCommand =
         written ->
@@ -113,37 +125,32 @@ public final class FlushUploader {
                               commit,
                               holderEpoch,
                               compressionDeadlineNs,
-                              () -> computePacingWindowMs(walEpoch, uploadTimeMs));
+                              schedule,
+position.getAndAdd(commit.computeSizeBytes()));
                       return commitWriter
                           .writeObjects()
                           .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
                           .thenAccept(version::set);
                     }))
         .thenApply(_ -> version.get())
+        .whenComplete((_, _) -> expeditionsByHolderEpoch.remove(holderEpoch, expedition))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(violation.isDone() ? violation.join() : failure));
+  }
+
+  /** Implements {@link io.tidelog.history.api.History#expediteFlush}. */
+  public void expediteFlush(long holderEpoch) {
+    CompletableFuture<Void> expedition = expeditionsByHolderEpoch.get(holderEpoch);
+    if (expedition != null) {
+      expedition.complete(null);
+    }
   }
 
   public void close() {
     closed = true;
   }
 
-  /**
-   * A burst of PUTs competes with the WAL for the network, but a drain or a recovery waits for
-   * them.
-   */
-  private long computePacingWindowMs(long walEpoch, long intervalMs) {
-    ClusterView view = context.view().get();
-    Wal wal = view.wals().get(walEpoch);
-    Broker holder =
-        wal == null || wal.phase() != Wal.Phase.OPEN
-            ? null
-            : view.brokers().get(wal.holderBrokerId());
-    return holder != null && holder.phase() == Broker.Phase.ACTIVE
-        ? Math.max(0, intervalMs - MIN_PACED_INTERVAL_MS) * 2 / 3
-        : 0;
-  }
 
   private boolean isHolder(long walEpoch, long holderEpoch) {
     Wal wal = context.view().get().wals().get(walEpoch);
