@@ -167,6 +167,7 @@ public final class BrokerNode implements Node {
     monitor =
         new BrokerMonitor(
             settings,
+            heartbeatScheduler,
             scheduler,
             rpcLoop.next(),
             rpcServer,
@@ -256,7 +257,6 @@ public final class BrokerNode implements Node {
   public void close() {
     warmUp.close();
     session.close();
-    monitor.close();
     listener.close();
     forwarder.close();
     controlPlane.close();
@@ -287,11 +287,12 @@ public final class BrokerNode implements Node {
   private BrokerLoad measureLoad() {
     LogStatistics statistics = log.getRecentStatistics();
     StateUsage stateUsage = log.getStateUsage();
+    BrokerHealth health = monitor.measureHealth();
     return new BrokerLoad(
         log.getPartitionLoads(),
         statistics.unuploadedBytes(),
         statistics.walUsedBytes(),
-        warmUp.isRunning() ? BrokerHealth.WARMING_UP : monitor.getHealth(),
+        warmUp.isRunning() ? BrokerHealth.WARMING_UP : health,
         controlPlane.getCoordinatorState(),
         stateUsage.computeMeanPartitionBytes(),
         statistics.unloadedHolderEpochs(),

@@ -42,6 +42,14 @@ public interface Scheduler extends Executor {
   }
 
   /**
+   * Runs a periodic {@code task} once, within {@code intervalMs}. An implementation may choose the
+   * next multiple of {@code intervalMs}, so that the periodic tasks of a thread share wake-ups.
+   */
+  default void scheduleTick(long intervalMs, Runnable task) {
+    scheduleMs(intervalMs, task);
+  }
+
+  /**
    * Runs {@code action} within the current task, for a caller whose future would capture an
    * exception. An exception stops the node: at once if the implementation can, and otherwise in a
    * later task.

@@ -90,7 +90,7 @@ public final class BrokerLog implements Log {
 
   /** Starts the periodic work. */
   public void startTicks() {
-    scheduler.scheduleMs(HeldWal.TICK_MS, this::runTick);
+    scheduler.scheduleTick(HeldWal.TICK_MS, this::runTick);
   }
 
   /** Acts on an update for the registration {@code brokerEpoch}. Call it on the scheduler. */
@@ -157,7 +157,7 @@ public final class BrokerLog implements Log {
   }
 
   /**
-   * Returns the recent traffic of the partitions that clients have used. Any thread may call this.
+   * Returns the recent traffic of the partitions that had some. Any thread may call this.
    */
   public List<PartitionLoad> getPartitionLoads() {
     return partitionLoads;
@@ -470,7 +470,7 @@ public final class BrokerLog implements Log {
 
   private void runTick() {
     if (!closed) {
-      scheduler.scheduleMs(HeldWal.TICK_MS, this::runTick);
+      scheduler.scheduleTick(HeldWal.TICK_MS, this::runTick);
       for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
         if (held.isReady()) {
           held.runTick();

@@ -24,6 +24,11 @@ record InterceptingScheduler(Scheduler scheduler, Consumer<Runnable> taskRunner)
   }
 
   @Override
+  public void scheduleTick(long intervalMs, Runnable task) {
+    scheduler.scheduleTick(intervalMs, () -> taskRunner.accept(task));
+  }
+
+  @Override
   public Timer scheduleNs(long delayNs, Runnable task) {
     return scheduler.scheduleNs(delayNs, () -> taskRunner.accept(task));
   }

@@ -64,7 +64,6 @@ final class OwnedPartition implements LeaderPartition {
   // The traffic since takeLoad.
   private long appendedBytes;
   private long appendedBatchCount;
-  private boolean hasHadTraffic;
 
   OwnedPartition(LogContext context, WalAppender appender, WalTail tail) {
     this.context = context;
@@ -127,11 +126,10 @@ final class OwnedPartition implements LeaderPartition {
     publishOffsets();
   }
 
-  /** Returns the rates since the previous call, or null if no client has used the partition. */
+  /** Returns the rates since the previous call, or null if there was no traffic. */
   @Nullable PartitionLoad takeLoad(long elapsedMs) {
     long fetchedBytes = published.takeFetchedBytes(slot);
-    hasHadTraffic |= appendedBytes > 0 || fetchedBytes > 0;
-    if (!hasHadTraffic) {
+    if (appendedBatchCount == 0 && fetchedBytes == 0) {
       return null;
     }
     var load =

@@ -1,5 +1,7 @@
 package io.tidelog.rpc;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import java.util.concurrent.RejectedExecutionException;
@@ -15,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public class EventLoopScheduler implements Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
   private static final int HALT_EXIT_CODE = 70;
+
+  /** Differs between processes, so that the ticks of a machine's nodes do not coincide. */
+  private static final long TICK_ORIGIN_NS = System.nanoTime();
 
   private final EventLoop eventLoop;
   private final Object lock;
@@ -71,6 +76,12 @@ public class EventLoopScheduler implements Scheduler {
       LOG.debug("Dropped a timer of a stopped event loop", e);
       return () -> {};
     }
+  }
+
+  @Override
+  public void scheduleTick(long intervalMs, Runnable action) {
+    long intervalNs = TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    scheduleNs(intervalNs - Math.floorMod(getTimeNs() - TICK_ORIGIN_NS, intervalNs), action);
   }
 
   private final class Task implements Runnable {

@@ -28,7 +28,7 @@ public final class CoordinatorStateSampler {
     this.log = log;
     this.heapCapacityBytes = heapCapacityBytes;
     this.findGroupHeapBytes = findGroupHeapBytes;
-    log.getScheduler().scheduleMs(INTERVAL_MS, this::takeSample);
+    log.getScheduler().scheduleTick(INTERVAL_MS, this::takeSample);
   }
 
   public CoordinatorState getState() {
@@ -92,6 +92,6 @@ public final class CoordinatorStateSampler {
         new CoordinatorState(
             convertSizes(sizes, new StateSize(capacityBytes, heapCapacityBytes)),
             capacityBytes == 0 ? Map.of() : Map.of(brokerId, capacityBytes));
-    log.getScheduler().scheduleMs(INTERVAL_MS, this::takeSample);
+    log.getScheduler().scheduleTick(INTERVAL_MS, this::takeSample);
   }
 }

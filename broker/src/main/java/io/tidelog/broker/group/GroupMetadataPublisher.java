@@ -43,14 +43,19 @@ final class GroupMetadataPublisher {
   private final CompletableFuture<GroupCoordinator> coordinator;
   private final Supplier<ClusterView> viewSupplier;
   private final Executor thread;
+  private final Scheduler scheduler;
   private final AtomicBoolean publicationScheduled = new AtomicBoolean();
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private volatile boolean writeFailed;
 
+  /** Confined to the scheduler. */
+  private ClusterView notifiedView = ClusterView.EMPTY;
+
   // Confined to the thread.
   private final ConfigEntries configEntries = ConfigEntries.createForGroups();
   private final Map<Uuid, String> deletedTopicNamesById = new HashMap<>();
+  private boolean deletionScheduled;
   private ClusterView publishedView = ClusterView.EMPTY;
   private MetadataImage image = MetadataImage.EMPTY;
   private Map<String, Map<String, String>> configsByGroup = Map.of();
@@ -58,24 +63,15 @@ final class GroupMetadataPublisher {
   GroupMetadataPublisher(
       CompletableFuture<GroupCoordinator> coordinator,
       Supplier<ClusterView> viewSupplier,
-      Executor thread) {
+      Executor thread,
+      Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.coordinator = coordinator;
     this.viewSupplier = viewSupplier;
     this.thread = thread;
     propagateFailure(coordinator);
   }
 
-  /** Periodically deletes the offsets that deleted topics have left behind. */
-  void scheduleDeletions(Scheduler scheduler) {
-    scheduler.scheduleMs(
-        DELETION_RETRY_INTERVAL_MS,
-        () ->
-            runTask(
-                () -> {
-                  deleteStaleOffsets();
-                  scheduleDeletions(scheduler);
-                }));
-  }
 
   /**
    * Returns a future that completes once the coordinator knows the topics. A shard that loaded
@@ -88,6 +84,15 @@ final class GroupMetadataPublisher {
   /** Returns a future that fails if the coordinator's start or a publication does. */
   CompletableFuture<Void> getFailure() {
     return failure;
+  }
+
+  /** Must be called on the scheduler with each view. */
+  @SuppressWarnings("ReferenceEquality") // A view's unchanged components keep their identity.
+  void onViewChanged(ClusterView view) {
+    if (!readiness.isDone() || view.topicsById() != notifiedView.topicsById() || view.entries() != notifiedView.entries()) {
+      schedulePublication();
+    }
+    notifiedView = view;
   }
 
   void schedulePublication() {
@@ -125,7 +130,29 @@ final class GroupMetadataPublisher {
   }
 
   private void runTask(Runnable task) {
-    propagateFailure(coordinator.thenRunAsync(task, thread));
+    propagateFailure(
+        coordinator.thenRunAsync(
+            () -> {
+              task.run();
+              scheduleDeletions();
+            },
+            thread));
+  }
+
+  /** Deletes the offsets that deleted topics have left behind, after a delay. */
+  private void scheduleDeletions() {
+    if (deletionScheduled || deletedTopicNamesById.isEmpty()) {
+      return;
+    }
+    deletionScheduled = true;
+    scheduler.scheduleMs(
+        DELETION_RETRY_INTERVAL_MS,
+        () ->
+            runTask(
+                () -> {
+                  deletionScheduled = false;
+                  deleteStaleOffsets();
+                }));
   }
 
   private void propagateFailure(CompletableFuture<?> future) {

@@ -111,8 +111,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             CoordinatorTopic.GROUPS,
             partition -> new GroupShard(partition, coordinator.join()));
     publisher =
-        new GroupMetadataPublisher(coordinator, logAccess::getView, threads.getMetadataExecutor());
-    publisher.scheduleDeletions(log.getScheduler());
+        new GroupMetadataPublisher(coordinator, logAccess::getView, threads.getMetadataExecutor(), log.getScheduler());
     offsetsLog = new OffsetsLog(logAccess, threads, shards::findShard, verifier, publisher);
     var time = new CoordinatorTime(clock);
     log.getScheduler()
@@ -340,7 +339,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   @Override
   public void onViewChanged(ClusterView view) {
-    publisher.schedulePublication();
+    publisher.onViewChanged(view);
     reconcileShards();
   }
 

@@ -1,5 +1,10 @@
 package io.tidelog.broker.group;
 
+import org.apache.kafka.server.util.timer.TimerTask;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
+import org.apache.kafka.coordinator.common.runtime.EventAccumulator;
+import org.jspecify.annotations.Nullable;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
@@ -42,6 +47,9 @@ import org.apache.kafka.server.util.timer.SystemTimerReaper;
 
 /** Runs Kafka's group coordinator on its own event threads. Thread-safe. */
 final class KafkaCoordinatorThreads implements CoordinatorThreads {
+  /** Replaces Kafka's timeouts of 200 and 300 ms. An event, a timer or a shutdown ends a wait. */
+  private static final long IDLE_WAIT_MS = 60_000;
+
   private final int brokerId;
   private final LogAccess logAccess;
   private final Optional<Plugin<Authorizer>> authorizer;
@@ -100,7 +108,7 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
     GroupCoordinatorConfig config = settings.getCoordinatorConfig();
     String logPrefix = "GroupCoordinator id=" + brokerId;
     var logContext = new LogContext("[" + logPrefix + "] ");
-    var monitor = new EventMonitor(metrics, stallDetector);
+    var monitor = new GroupCoordinatorRuntimeMetrics(metrics);
     var runtime =
         new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
             .withPartitionWriter(writer)
@@ -113,7 +121,8 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                     "group-coordinator-event-processor-",
                     config.numThreads(),
                     time,
-                    monitor))
+                    monitor,
+ new EventQueue(stallDetector)))
             .withExecutorService(
                 new CoordinatorBackgroundThreadPoolExecutor(
                     "group-coordinator-background-", config.numBackgroundThreads(), time, monitor));
@@ -124,7 +133,7 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 new GroupConfigManager(config, settings.getShareGroupConfig()),
                 authorizer,
                 new GroupCoordinatorMetrics(new MetricsRegistry(), metrics),
-                new SystemTimerReaper("group-timer", new SystemTimer("group-timer")),
+                new GroupTimer().startReaper(),
                 time,
                 budget,
                 () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()),
@@ -134,25 +143,51 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
     return coordinator;
   }
 
-  /**
-   * An event thread records its idle time after each poll, and the queue time before each event.
-   */
-  private static final class EventMonitor extends GroupCoordinatorRuntimeMetrics {
+  private static final class GroupTimer extends SystemTimer {
+    private volatile boolean closing;
+
+    GroupTimer() {
+      super("group-timer");
+    }
+
+    @Override
+    public boolean advanceClock(long timeoutMs) throws InterruptedException {
+      return super.advanceClock(closing ? timeoutMs : IDLE_WAIT_MS);
+    }
+
+    SystemTimerReaper startReaper() {
+      return new SystemTimerReaper("group-timer", this) {
+        @Override
+        public void close() throws Exception {
+          closing = true;
+          // Ends the reaper's wait. A task without a delay may run without waking it.
+          add(
+              new TimerTask(2) {
+                @Override
+                public void run() {}
+              });
+          super.close();
+        }
+      };
+    }
+  }
+
+  /** An event thread polls after each event. */
+  private static final class EventQueue extends EventAccumulator<TopicPartition, CoordinatorEvent> {
     private final StallDetector stallDetector;
 
-    EventMonitor(Metrics metrics, StallDetector stallDetector) {
-      super(metrics);
+    EventQueue(StallDetector stallDetector) {
       this.stallDetector = stallDetector;
     }
 
     @Override
-    public void recordEventQueueTime(long durationMs) {
-      stallDetector.beginTask();
-    }
-
-    @Override
-    public void recordThreadIdleTime(double idleTimeMs) {
+    public @Nullable CoordinatorEvent poll(long timeout, TimeUnit unit) {
       stallDetector.endTask();
+      CoordinatorEvent event = super.poll(timeout == 0 ? 0 : IDLE_WAIT_MS, TimeUnit.MILLISECONDS);
+      if (event != null) {
+        stallDetector.beginTask();
+      }
+      return event;
     }
   }
 

@@ -1,5 +1,11 @@
 package io.tidelog.broker.membership;
 
+import io.tidelog.controller.client.ControllerSession;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -16,13 +22,19 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Measures the {@link BrokerHealth} that heartbeats report, on its own thread. Thread-safe. */
-public final class BrokerMonitor implements AutoCloseable {
-  private static final long INTERVAL_MS = 500;
+/**
+ * Measures the {@link BrokerHealth} that heartbeats report. Confined to the heartbeats' scheduler,
+ * whose wake-ups it shares.
+ */
+public final class BrokerMonitor {
+  private static final long CLIENT_PATH_INTERVAL_MS = 500;
+
+  /** Without requests or delays, one tick in this many wakes the data path with a probe. */
+  private static final int TICKS_PER_IDLE_PROBE = 5;
+
   private static final int PROBED_CONNECTION_COUNT = 16;
 
-  private final EventLoopGroup monitorLoop = Transport.createGroup("monitor", 1);
-  private final Scheduler scheduler = new EventLoopScheduler(monitorLoop.next(), new Object());
+  private final Scheduler scheduler;
   private final TaskDelayProbe taskDelays = new TaskDelayProbe();
   private final ClientPathSampler clientPaths =
       new ClientPathSampler(TcpStatistics::readStatistics);
@@ -30,11 +42,16 @@ public final class BrokerMonitor implements AutoCloseable {
   private final PeerPathProber peers;
   private final Collection<Channel> clientChannels;
   private final PrometheusRegistry metrics;
-  private volatile BrokerHealth health = BrokerHealth.UNMEASURED;
+  private ClientPathSampler.ClientPaths latestPaths =
+      new ClientPathSampler.ClientPaths(Map.of(), Map.of());
+  private @Nullable CounterSample previousSample;
+  private boolean hasRequests;
+  private long tickCount;
 
   /** {@code clientChannels} is a live, thread-safe view of the Kafka connections. */
   public BrokerMonitor(
       Settings settings,
+      Scheduler scheduler,
       Executor logExecutor,
       EventLoop rpcLoop,
       RpcServer rpcServer,
@@ -42,57 +59,57 @@ public final class BrokerMonitor implements AutoCloseable {
       Collection<Channel> clientChannels,
       PrometheusRegistry metrics) {
     this.clientChannels = clientChannels;
+    this.scheduler = scheduler;
     this.metrics = metrics;
     this.logExecutor = logExecutor;
     peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
   }
 
-  /** Requires that the metrics of the log, the history and the listener are registered. */
+  /** Measures until the scheduler stops. Thread-safe. */
   public void startMonitoring() {
     peers.startProbes();
     scheduler.execute(this::probeThreads);
-    scheduler.execute(
-        () -> {
-          CounterSample first = CounterSample.takeSample(metrics);
-          scheduleSample(first, first);
-        });
+    scheduler.execute(this::sampleClientPaths);
   }
 
-  /** Returns the latest measurement without blocking. */
-  public BrokerHealth getHealth() {
+  /**
+   * Returns the health since the previous call. Requires that the metrics of the log, the history
+   * and the listener are registered.
+   */
+  public BrokerHealth measureHealth() {
+    CounterSample sample = CounterSample.takeSample(metrics);
+    BrokerHealth health =
+        previousSample == null
+            ? BrokerHealth.UNMEASURED
+            : sample.computeHealth(
+                previousSample,
+                taskDelays.computeMeanDelayMs(),
+                peers.getRoundTripMsByPeerId(),
+                peers.getUnreachablePeerIds(),
+                latestPaths);
+    previousSample = sample;
+    hasRequests = health.requestsPerSecond() > 0;
     return health;
   }
 
-  @Override
-  public void close() {
-    Transport.closeGroup(monitorLoop);
-  }
-
   private void probeThreads() {
-    scheduler.scheduleMs(TaskDelayProbe.INTERVAL_MS, this::probeThreads);
-    taskDelays.sendProbe(
-        Stream.concat(
-            Stream.of(logExecutor),
-            clientChannels.stream()
-                .limit(PROBED_CONNECTION_COUNT)
-                .map(Channel::eventLoop)
-                .distinct()));
+    scheduler.scheduleTick(ControllerSession.HEARTBEAT_INTERVAL_MS, this::probeThreads);
+    if (tickCount++ % TICKS_PER_IDLE_PROBE != 0
+        && !hasRequests
+        && taskDelays.computeMeanDelayMs() == 0) {
+      return;
+    }
+    Set<Executor> executors = new HashSet<>();
+    executors.add(logExecutor);
+    Iterator<Channel> channels = clientChannels.iterator();
+    for (int index = 0; index < PROBED_CONNECTION_COUNT && channels.hasNext(); index++) {
+      executors.add(channels.next().eventLoop());
+    }
+    taskDelays.sendProbe(executors);
   }
 
-  /** Each measurement covers two intervals, which is the time between two reports. */
-  private void scheduleSample(CounterSample windowStart, CounterSample previous) {
-    scheduler.scheduleMs(
-        INTERVAL_MS,
-        () -> {
-          CounterSample sample = CounterSample.takeSample(metrics);
-          health =
-              sample.computeHealth(
-                  windowStart,
-                  taskDelays.computeMeanDelayMs(),
-                  peers.getRoundTripMsByPeerId(),
-                  peers.getUnreachablePeerIds(),
-                  clientPaths.measureRoundTrips(clientChannels));
-          scheduleSample(previous, sample);
-        });
+  private void sampleClientPaths() {
+    scheduler.scheduleTick(CLIENT_PATH_INTERVAL_MS, this::sampleClientPaths);
+    latestPaths = clientPaths.measureRoundTrips(clientChannels);
   }
 }

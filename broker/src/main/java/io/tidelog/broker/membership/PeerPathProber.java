@@ -1,5 +1,7 @@
 package io.tidelog.broker.membership;
 
+import java.util.Arrays;
+import java.util.HashSet;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -26,7 +28,8 @@ import java.util.stream.Collectors;
 /**
  * Measures the round-trip time to the running brokers that follow this one in id order. Probes are
  * answered on the RPC thread and have their own connections, so client load does not delay them.
- * The other brokers are probed in rotation, and continuously once a probe has failed. Confined to
+ * They get one probe per tick in turn while their times are stable, and one each otherwise. The
+ * other brokers are probed in rotation, and continuously once a probe has failed. Confined to
  * the RPC thread, except for the getters.
  */
 final class PeerPathProber {
@@ -39,6 +42,9 @@ final class PeerPathProber {
 
   /** The reported time is the median of this many probes, which excludes a single pause. */
   private static final int WINDOW_PROBE_COUNT = 5;
+
+  /** A third of the margin from which the controller regards a path as slow. */
+  private static final long MAX_STABLE_SPREAD_MS = 30;
 
   private record Probe(long startTimeNs, CompletableFuture<Long> roundTripMs) {}
 
@@ -53,7 +59,12 @@ final class PeerPathProber {
   /** The probes that have failed since the peer last answered one. */
   private final Map<Integer, Long> failureCountByPeerId = new HashMap<>();
 
-  private long rotationOffset;
+  private Map<Integer, Broker> knownBrokers = Map.of();
+
+  /** The other running brokers, starting with the one that follows this one. */
+  private List<Broker> peers = List.of();
+
+  private long tickCount;
 
   PeerPathProber(
       Settings settings, EventLoop rpcLoop, RpcServer server, Supplier<ClusterView> viewSupplier) {
@@ -78,56 +89,88 @@ final class PeerPathProber {
   }
 
   private void probePeers() {
-    scheduler.scheduleMs(INTERVAL_MS, this::probePeers);
-    List<Broker> peers = choosePeers();
-    probesByPeerId
-        .keySet()
-        .retainAll(peers.stream().limit(PEER_COUNT).map(Broker::brokerId).toList());
-    failureCountByPeerId.keySet().retainAll(viewSupplier.get().brokers().keySet());
+    scheduler.scheduleTick(INTERVAL_MS, this::probePeers);
+    tickCount++;
+    updatePeers();
+    List<Broker> neighbors = peers.subList(0, Math.min(PEER_COUNT, peers.size()));
     Map<Integer, Integer> medians = new HashMap<>();
-    for (Broker peer : peers.stream().limit(PEER_COUNT).toList()) {
-      Deque<Probe> probes =
-          probesByPeerId.computeIfAbsent(peer.brokerId(), _ -> new ArrayDeque<>());
-      if (probes.size() == WINDOW_PROBE_COUNT) {
+    boolean stable = true;
+    for (Broker peer : neighbors) {
+      long[] timesMs = listSortedTimesMs(getProbes(peer));
+      if (timesMs.length == WINDOW_PROBE_COUNT) {
         medians.put(
             peer.brokerId(),
             isUnreachable(peer.brokerId())
                 ? BrokerHealth.MAX_ROUND_TRIP_MS
-                : computeMedianMs(probes));
-        probes.removeFirst();
+                : Math.clamp(timesMs[timesMs.length / 2], 0, BrokerHealth.MAX_ROUND_TRIP_MS));
       }
-      probes.add(sendProbe(peer));
+      stable &=
+          timesMs.length == WINDOW_PROBE_COUNT
+              && timesMs[timesMs.length - 1] - timesMs[0] <= MAX_STABLE_SPREAD_MS
+              && timesMs[timesMs.length - 1] < INTERVAL_MS;
     }
     roundTripMsByPeerId = medians;
-    probeInRotation(peers.stream().skip(PEER_COUNT).toList());
+    for (int index = 0; index < neighbors.size(); index++) {
+      if (!stable || tickCount % PEER_COUNT == index) {
+        Deque<Probe> probes = getProbes(neighbors.get(index));
+        if (probes.size() == WINDOW_PROBE_COUNT) {
+          probes.removeFirst();
+        }
+        probes.add(sendProbe(neighbors.get(index)));
+      }
+    }
+    probeInRotation(peers.subList(neighbors.size(), peers.size()));
     unreachablePeerIds =
-        peers.stream()
-            .map(Broker::brokerId)
-            .filter(this::isUnreachable)
-            .collect(Collectors.toSet());
+        failureCountByPeerId.isEmpty()
+            ? Set.of()
+            : peers.stream()
+                .map(Broker::brokerId)
+                .filter(this::isUnreachable)
+                .collect(Collectors.toSet());
+  }
+
+  private Deque<Probe> getProbes(Broker peer) {
+    return probesByPeerId.computeIfAbsent(peer.brokerId(), _ -> new ArrayDeque<>());
   }
 
   private boolean isUnreachable(int peerId) {
     return failureCountByPeerId.getOrDefault(peerId, 0L) >= UNREACHABLE_FAILURE_COUNT;
   }
 
-  private void probeInRotation(List<Broker> peers) {
-    rotationOffset += ROTATING_PEER_COUNT;
-    for (int index = 0; index < peers.size(); index++) {
-      if (Math.floorMod(index - rotationOffset, peers.size()) < ROTATING_PEER_COUNT
-          || failureCountByPeerId.containsKey(peers.get(index).brokerId())) {
-        var _ = sendProbe(peers.get(index));
-      }
+  private void probeInRotation(List<Broker> others) {
+    Map<Integer, Broker> selected = new HashMap<>();
+    for (int index = 0; index < ROTATING_PEER_COUNT && !others.isEmpty(); index++) {
+      Broker peer = others.get(Math.floorMod(tickCount * ROTATING_PEER_COUNT + index, others.size()));
+ selected.put(peer.brokerId(), peer);
+    }
+    if (!failureCountByPeerId.isEmpty()) {
+      others.stream()
+          .filter(peer -> failureCountByPeerId.containsKey(peer.brokerId()))
+          .forEach(peer -> selected.put(peer.brokerId(), peer));
+    }
+    for (Broker peer : selected.values()) {
+      var _ = sendProbe(peer);
     }
   }
 
-  private List<Broker> choosePeers() {
-    return viewSupplier.get().brokers().values().stream()
-        .filter(broker -> broker.isRunning() && broker.brokerId() != brokerId)
-        .sorted(
-            Comparator.comparingLong(
-                broker -> Integer.toUnsignedLong(broker.brokerId() - brokerId)))
-        .toList();
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+  private void updatePeers() {
+    Map<Integer, Broker> brokers = viewSupplier.get().brokers();
+    if (brokers == knownBrokers) {
+      return;
+    }
+    knownBrokers = brokers;
+    peers =
+        brokers.values().stream()
+            .filter(broker -> broker.isRunning() && broker.brokerId() != brokerId)
+            .sorted(
+                Comparator.comparingLong(
+                    broker -> Integer.toUnsignedLong(broker.brokerId() - brokerId)))
+            .toList();
+    probesByPeerId
+        .keySet()
+        .retainAll(peers.stream().limit(PEER_COUNT).map(Broker::brokerId).toList());
+    failureCountByPeerId.keySet().retainAll(brokers.keySet());
   }
 
   private Probe sendProbe(Broker peer) {
@@ -148,13 +191,14 @@ final class PeerPathProber {
   }
 
   /** An unanswered probe counts with its age. */
-  private int computeMedianMs(Deque<Probe> probes) {
-    long[] timesMs =
-        probes.stream()
-            .mapToLong(probe -> probe.roundTripMs().getNow(getElapsedMs(probe.startTimeNs())))
-            .sorted()
-            .toArray();
-    return Math.clamp(timesMs[timesMs.length / 2], 0, BrokerHealth.MAX_ROUND_TRIP_MS);
+  private long[] listSortedTimesMs(Deque<Probe> probes) {
+    long[] timesMs = new long[probes.size()];
+    int index = 0;
+    for (Probe probe : probes) {
+      timesMs[index++] = probe.roundTripMs().getNow(getElapsedMs(probe.startTimeNs()));
+    }
+    Arrays.sort(timesMs);
+    return timesMs;
   }
 
   private long getElapsedMs(long startTimeNs) {

@@ -53,7 +53,7 @@ final class OrphanedTransactionAborter implements Log.Listener {
   }
 
   void scheduleCheck() {
-    scheduler.scheduleMs(CHECK_INTERVAL_MS, this::checkTransactions);
+    scheduler.scheduleTick(CHECK_INTERVAL_MS, this::checkTransactions);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.common.ManualScheduler;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,7 +16,7 @@ class GroupMetadataPublisherTest {
   void reportsTheCauseOfFailedCoordinatorStartAndNeverBecomesReady() {
     var coordinator = new CompletableFuture<GroupCoordinator>();
     var cause = new NoClassDefFoundError("assignor");
-    var publisher = new GroupMetadataPublisher(coordinator, () -> ClusterView.EMPTY, Runnable::run);
+    var publisher = new GroupMetadataPublisher(coordinator, () -> ClusterView.EMPTY, Runnable::run, new ManualScheduler());
     publisher.schedulePublication();
     coordinator.completeExceptionally(cause);
 

@@ -9,8 +9,11 @@ import org.slf4j.LoggerFactory;
  * this process. See journal/decisions/frozen-broker-clients.md.
  */
 public final class Watchdog {
-  static final int HEARTBEAT_INTERVAL_MS = 100;
+  /** Equals that of the heartbeats to the controller, which has the same timeout. */
+  static final int HEARTBEAT_INTERVAL_MS = 200;
+
   static final int NO_ACCESS_EXIT_CODE = 3;
+  private static final int CHECK_INTERVAL_MS = 100;
   private static final int ACCEPT_INTERVAL_MS = 10;
 
   private Watchdog() {}
@@ -53,8 +56,8 @@ public final class Watchdog {
   private static void waitUntilFrozen(long timeoutMs) throws IOException, InterruptedException {
     long heartbeatAgeMs = 0;
     while (heartbeatAgeMs < timeoutMs) {
-      Thread.sleep(HEARTBEAT_INTERVAL_MS);
-      heartbeatAgeMs = readHeartbeats() ? 0 : heartbeatAgeMs + HEARTBEAT_INTERVAL_MS;
+      Thread.sleep(CHECK_INTERVAL_MS);
+      heartbeatAgeMs = readHeartbeats() ? 0 : heartbeatAgeMs + CHECK_INTERVAL_MS;
     }
   }
 

@@ -31,6 +31,8 @@ public final class ControllerSession implements AutoCloseable {
   /** The brokerEpoch while the broker has no registration. */
   public static final long NO_EPOCH = -1;
 
+  public static final long HEARTBEAT_INTERVAL_MS = 200;
+
   /** What a broker registers. */
   public record Identity(
       int brokerId,
@@ -68,8 +70,9 @@ public final class ControllerSession implements AutoCloseable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerSession.class);
-  private static final long HEARTBEAT_INTERVAL_MS = 200;
-  private static final long LOAD_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Every fifth heartbeat has a report, even if the timer of an earlier one was late. */
+  private static final long LOAD_REPORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** Limits the damage when two processes have the same id and replace each other. */
   private static final long REGISTRATION_RETRY_DELAY_MS = 3000;
@@ -193,7 +196,7 @@ public final class ControllerSession implements AutoCloseable {
       return;
     }
     Runnable scheduleNext =
-        () -> heartbeatScheduler.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(epoch));
+        () -> heartbeatScheduler.scheduleTick(HEARTBEAT_INTERVAL_MS, () -> sendHeartbeat(epoch));
     if (!isProgressing.getAsBoolean()) {
       scheduleNext.run();
       return;

@@ -158,6 +158,6 @@ public final class SynchronizedClock implements ClusterClock {
   /** An exchange waits for a leader, so it cannot measure the time without one. */
   private void advanceSteadyClock() {
     var _ = steadyClock.readElapsedMs();
-    scheduler.scheduleMs(SteadyClock.READ_INTERVAL_MS, this::advanceSteadyClock);
+    scheduler.scheduleTick(SteadyClock.READ_INTERVAL_MS, this::advanceSteadyClock);
   }
 }
