@@ -96,8 +96,8 @@ public final class ObjectHistory implements History, AutoCloseable {
   }
 
   @Override
-  public void expediteFlush(long holderEpoch) {
-    uploader.expediteFlush(holderEpoch);
+  public void setFlushRate(long holderEpoch, long bytesPerSecond) {
+    uploader.setFlushRate(holderEpoch, bytesPerSecond);
   }
 
   @Override

@@ -232,7 +232,7 @@ class FlushUploadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void spreadsThePutsOfAFlushEvenlyUntilItIsExpedited(boolean expedited) {
+  void spreadsThePutsOfAFlushEvenlyUntilItsLimitIsRemoved(boolean unlimited) {
     var large =
         new HistoryFixture(
             1,
@@ -251,12 +251,12 @@ class FlushUploadTest {
                 member.walEpoch(), member.walEpoch(), large.createSlices(member.walEpoch()), 7000);
     large.scheduler.runFor(1250);
     assertEquals(3, large.store.getKeys().size());
-    if (expedited) {
-      member.history().expediteFlush(member.walEpoch());
+    if (unlimited) {
+      member.history().setFlushRate(member.walEpoch(), Long.MAX_VALUE);
     }
     large.scheduler.runFor(100);
 
-    assertEquals(expedited ? 8 : 3, large.store.getKeys().size());
+    assertEquals(unlimited ? 8 : 3, large.store.getKeys().size());
     large.scheduler.runUntil(upload::isDone, 2700);
     assertEquals(8, large.verifyBucket().objectCount());
   }

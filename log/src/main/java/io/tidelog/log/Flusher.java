@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.history.api.History;
 import java.util.concurrent.CompletableFuture;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.Wal;
@@ -18,6 +19,16 @@ import org.slf4j.LoggerFactory;
  * log's thread.
  */
 final class Flusher {
+  /** Who waits for the WAL's uploads. */
+  enum Urgency {
+    /** The WAL takes appends and is expected to stay. */
+    ACTIVE,
+    /** It is retired or recovered, and its uploads share the network with another WAL's writes. */
+    INACTIVE,
+    /** A drain or the WAL's producers wait for them. */
+    AWAITED
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -34,6 +45,10 @@ final class Flusher {
   /** The time for building the slices, the commit, and the view that shows it. */
   private static final long FLUSH_OVERHEAD_MS = 1000;
 
+  // A backlog is uploaded at this multiple of the rate of the appends, and at least at this rate.
+  private static final int BACKLOG_RATE_FACTOR = 4;
+  private static final long MIN_BACKLOG_BYTES_PER_SECOND = 96 << 20;
+
   private final LogContext context;
   private final Wal wal;
   private final Ring ring;
@@ -46,6 +61,7 @@ final class Flusher {
 
   private final long intervalNs;
 
+  private Urgency urgency = Urgency.ACTIVE;
   private boolean flushing;
   private long flushEndSegmentNumber;
   private long lastCommitVersion;
@@ -86,9 +102,10 @@ final class Flusher {
    * Starts a flush if one is due.
    *
    * @param backlog what the tails need now
-   * @param active whether the WAL takes appends and is expected to stay
    */
-  void flushIfDue(UnuploadedSegments backlog, boolean active) {
+  void flushIfDue(UnuploadedSegments backlog, Urgency newUrgency) {
+    urgency = newUrgency;
+    boolean active = urgency == Urgency.ACTIVE;
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
       readFailureCount = 0;
@@ -100,11 +117,8 @@ final class Flusher {
     if (active) {
       sampleFillTime(backlog.lastSegmentNumber(), nowNs);
     }
-    // A drain or a recovery waits for the upload. One on time ends at two thirds of the next flush.
-    if (flushing
-        && (!active
-            || 4 * (backlog.lastSegmentNumber() - flushEndSegmentNumber) >= 3 * flushSegmentCount)) {
-      context.dependencies.history().expediteFlush(wal.holderEpoch());
+    if (flushing) {
+      adjustRate(backlog);
     }
     if (flushing || context.getView().version() < lastCommitVersion || nowNs - retryTimeNs < 0) {
       return;
@@ -117,6 +131,27 @@ final class Flusher {
       planFlush(backlog, active, full);
     } else {
       segments.releaseReservations();
+    }
+  }
+
+  /** A flush that is on time ends when the next one is two thirds full, and keeps its own rate. */
+  private void adjustRate(UnuploadedSegments backlog) {
+    long backlogBytes =
+        (backlog.lastSegmentNumber() - Math.min(backlog.firstSegmentNumber(), backlog.lastSegmentNumber())) * ring.segmentSizeBytes();
+    boolean late =
+        4 * (backlog.lastSegmentNumber() - flushEndSegmentNumber) >= 3 * flushSegmentCount;
+    History history = context.dependencies.history();
+    if (urgency == Urgency.AWAITED
+        || (urgency == Urgency.ACTIVE && backlogBytes > ring.getSizeBytes() / 3 * 2)) {
+      history.setFlushRate(wal.holderEpoch(), Long.MAX_VALUE);
+    } else if (urgency == Urgency.INACTIVE) {
+      history.setFlushRate(wal.holderEpoch(), MIN_BACKLOG_BYTES_PER_SECOND);
+    } else if (late) {
+      long appendBytesPerSecond =
+          flushSegmentCount * ring.segmentSizeBytes() * 1000 / Math.max(1, fillTimeMs);
+      history.setFlushRate(
+          wal.holderEpoch(),
+          Math.max(MIN_BACKLOG_BYTES_PER_SECOND, BACKLOG_RATE_FACTOR * appendBytesPerSecond));
     }
   }
 
@@ -153,8 +188,7 @@ final class Flusher {
           startFlush(
               new Flush(candidates, runs, endSegmentNumber, segments),
               estimateAvailableMs(
-                  Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active),
-active);
+                  Math.max(0, backlog.lastSegmentNumber() - endSegmentNumber), active));
         },
         error -> {
           throw new IllegalStateException("Invalid run list in walEpoch=" + wal.walEpoch(), error);
@@ -202,7 +236,7 @@ active);
     }
   }
 
-  private void startFlush(Flush flush, long availableMs, boolean active) {
+  private void startFlush(Flush flush, long availableMs) {
     if (flush.isEmpty()) {
       return;
     }
@@ -225,9 +259,7 @@ active);
                 releaseFlush(flush);
               },
               error -> failFlush(flush, error));
-          if (!active) {
-            context.dependencies.history().expediteFlush(wal.holderEpoch());
-          }
+          adjustRate(tails.getUnuploadedSegments());
         },
         error -> {
           readFailureCount = isCorruption(error) ? 0 : readFailureCount + 1;

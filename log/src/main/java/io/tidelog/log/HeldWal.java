@@ -78,7 +78,7 @@ abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder
     if (!isClosed()) {
       LOG.info("Closing walEpoch={}, fenced={}", wal.walEpoch(), fenced);
       opener.close();
-      context.dependencies.history().expediteFlush(wal.holderEpoch());
+      context.dependencies.history().setFlushRate(wal.holderEpoch(), Long.MAX_VALUE);
       onClosed(tails.removeAllTails(), fenced);
     }
   }

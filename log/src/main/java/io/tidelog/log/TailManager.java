@@ -123,12 +123,13 @@ final class TailManager {
     holder.trimSegments(backlog.firstSegmentNumber());
     segments.releaseSegments(backlog.firstSegmentNumber());
     Broker broker = context.getView().brokers().get(wal.holderBrokerId());
-    flusher.flushIfDue(
-        backlog,
-        holder.isWritable()
-            && !holder.hasFullRunLists()
-            && broker != null
-            && broker.phase() == Broker.Phase.ACTIVE);
+    Flusher.Urgency urgency;
+    if (broker == null || broker.phase() != Broker.Phase.ACTIVE || holder.hasFullRunLists()) {
+      urgency = Flusher.Urgency.AWAITED;
+    } else {
+      urgency = holder.isWritable() ? Flusher.Urgency.ACTIVE : Flusher.Urgency.INACTIVE;
+    }
+    flusher.flushIfDue(backlog, urgency);
   }
 
   /** Returns null while the state at the start of a lost tail is unknown. */

@@ -23,10 +23,12 @@ public interface History {
       long walEpoch, long holderEpoch, List<TailSlice> slices, long availableMs);
 
   /**
-   * Lets the running flush of {@code holderEpoch}, if any, use the whole bandwidth. It is otherwise
-   * spread over two thirds of its availableMs.
+   * Changes the rate of the running flush of {@code holderEpoch}, if any. It is otherwise spread
+   * over two thirds of its availableMs.
+   *
+   * @param bytesPerSecond before compression; Long.MAX_VALUE for no limit
    */
-  void expediteFlush(long holderEpoch);
+  void setFlushRate(long holderEpoch, long bytesPerSecond);
 
   /**
    * Reads at least one batch, from the one that contains {@code offset}, and none at or after

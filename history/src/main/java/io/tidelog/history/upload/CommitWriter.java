@@ -165,7 +165,7 @@ final class CommitWriter {
       CompletableFuture<Void> write =
           writer.writeObject(
               content,
-              schedule.createRateLimit(content.getUsage().sizeBytes(), object.endPosition()));
+              schedule.createRateLimit(content.getUsage().sizeBytes(), object.startPosition(), object.endPosition()));
       writes.add(write);
       if (content.computeCompressedBytes() <= MAX_UNAWAITED_HEAP_BYTES) {
         return CompletableFuture.completedFuture(null);

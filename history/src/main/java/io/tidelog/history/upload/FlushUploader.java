@@ -37,7 +37,7 @@ public final class FlushUploader {
   private final ClusterClock clock;
 
   private final int objectBytes;
-  private final Map<Long, CompletableFuture<Void>> expeditionsByHolderEpoch = new ConcurrentHashMap<>();
+  private final Map<Long, FlushSchedule> schedulesByHolderEpoch = new ConcurrentHashMap<>();
   private volatile long lastFlushStartTimeNs;
   private volatile boolean closed;
 
@@ -90,14 +90,12 @@ public final class FlushUploader {
     var writer =
         new ObjectWriter(
             context, store, "upload", _ -> !violation.isDone() && isHolder(walEpoch, holderEpoch));
-    var expedition = new CompletableFuture<Void>();
-    expeditionsByHolderEpoch.put(holderEpoch, expedition);
     var schedule =
         new FlushSchedule(
             context,
             slices.stream().mapToLong(TailSlice::getSizeBytes).sum(),
-            Math.max(0, uploadTimeMs - MIN_PACED_INTERVAL_MS) * 2 / 3,
-            expedition);
+            Math.max(0, uploadTimeMs - MIN_PACED_INTERVAL_MS) * 2 / 3);
+    schedulesByHolderEpoch.put(holderEpoch, schedule);
     var position = new AtomicLong();
     var version = new AtomicLong(context.view().get().version());
     Function<CommitWriter, HistoryCommand> createCommand =
@@ -133,17 +131,17 @@ position.getAndAdd(commit.computeSizeBytes()));
                           .thenAccept(version::set);
                     }))
         .thenApply(_ -> version.get())
-        .whenComplete((_, _) -> expeditionsByHolderEpoch.remove(holderEpoch, expedition))
+        .whenComplete((_, _) -> schedulesByHolderEpoch.remove(holderEpoch, schedule))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(violation.isDone() ? violation.join() : failure));
   }
 
-  /** Implements {@link io.tidelog.history.api.History#expediteFlush}. */
-  public void expediteFlush(long holderEpoch) {
-    CompletableFuture<Void> expedition = expeditionsByHolderEpoch.get(holderEpoch);
-    if (expedition != null) {
-      expedition.complete(null);
+  /** Implements {@link io.tidelog.history.api.History#setFlushRate}. */
+  public void setFlushRate(long holderEpoch, long bytesPerSecond) {
+    FlushSchedule schedule = schedulesByHolderEpoch.get(holderEpoch);
+    if (schedule != null) {
+      schedule.setRate(bytesPerSecond);
     }
   }
 
