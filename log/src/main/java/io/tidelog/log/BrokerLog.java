@@ -156,9 +156,7 @@ public final class BrokerLog implements Log {
     return statistics;
   }
 
-  /**
-   * Returns the recent traffic of the partitions that had some. Any thread may call this.
-   */
+  /** Returns the recent traffic of the partitions that had some. Any thread may call this. */
   public List<PartitionLoad> getPartitionLoads() {
     return partitionLoads;
   }

@@ -178,8 +178,7 @@ final class Checkpointer {
             Math.min(2 * partitionBytes, ringSizeBytes / 3), partitionBytes - ringSizeBytes / 64);
     long roomBytes = ringSizeBytes * 11 / 24 - reservedBytes;
     return backlogBytes > Math.max(roomBytes, ringSizeBytes / 16)
-        || (backlogBytes > ringSizeBytes / 8
-            && totals.packedRunBytes > ringSizeBytes / 8);
+        || (backlogBytes > ringSizeBytes / 8 && totals.packedRunBytes > ringSizeBytes / 8);
   }
 
   /**

@@ -3,7 +3,6 @@ package io.tidelog.log;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.TailSlice;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,13 @@
 package io.tidelog.log;
 
 import io.tidelog.history.api.History;
-import java.util.concurrent.CompletableFuture;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalLayout;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,7 +136,9 @@ final class Flusher {
   /** A flush that is on time ends when the next one is two thirds full, and keeps its own rate. */
   private void adjustRate(UnuploadedSegments backlog) {
     long backlogBytes =
-        (backlog.lastSegmentNumber() - Math.min(backlog.firstSegmentNumber(), backlog.lastSegmentNumber())) * ring.segmentSizeBytes();
+        (backlog.lastSegmentNumber()
+                - Math.min(backlog.firstSegmentNumber(), backlog.lastSegmentNumber()))
+            * ring.segmentSizeBytes();
     boolean late =
         4 * (backlog.lastSegmentNumber() - flushEndSegmentNumber) >= 3 * flushSegmentCount;
     History history = context.dependencies.history();

@@ -1,12 +1,12 @@
 package io.tidelog.log;
 
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import io.tidelog.wal.CorruptWalException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**

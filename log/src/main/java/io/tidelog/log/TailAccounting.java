@@ -4,6 +4,7 @@ import io.tidelog.log.state.ProducerBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -153,7 +154,7 @@ final class TailAccounting {
     }
   }
 
-  private static void moveCount(TreeMap<Long, Integer> counts, long oldNumber, long newNumber) {
+  private static void moveCount(Map<Long, Integer> counts, long oldNumber, long newNumber) {
     if (oldNumber != newNumber && oldNumber != TailUsage.NO_SEGMENT) {
       counts.computeIfPresent(oldNumber, (_, count) -> count == 1 ? null : count - 1);
     }

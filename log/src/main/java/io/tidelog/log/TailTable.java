@@ -1,8 +1,8 @@
 package io.tidelog.log;
 
-import io.tidelog.log.state.ProducerBudget;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.log.api.StateUsage;
+import io.tidelog.log.state.ProducerBudget;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
@@ -18,8 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The tails of one WAL, in a deterministic order. Confined to the log's thread. */
@@ -146,7 +144,6 @@ final class TailTable {
         ? bounds.leaderEpoch() == topic.firstLeaderEpoch() && requiredOffset == topic.firstOffset()
         : requiredOffset <= tail.state.getHighWatermark();
   }
-
 
   private void removeFromPhase(WalTail tail) {
     if (tail.isLast()) {

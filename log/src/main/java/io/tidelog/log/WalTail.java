@@ -8,7 +8,6 @@ import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.Tail;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /// One leader epoch of one partition in one WAL: its state, and where its batches are. Confined to
 /// the log's thread. These are all of its transitions:
@@ -178,7 +177,9 @@ final class WalTail {
     return runs.isEmpty() ? 0 : UNPACKED_RUNS_BYTES + runs.getPackedSizeBytes();
   }
 
-  /** {@code listener} runs at the next {@link #markChanged}, and after each {@link #clearChanged}. */
+  /**
+   * {@code listener} runs at the next {@link #markChanged}, and after each {@link #clearChanged}.
+   */
   void setChangeListener(Consumer<WalTail> listener) {
     changeListener = listener;
     changed = false;

@@ -1,9 +1,5 @@
 package io.tidelog.log;
 
-import io.tidelog.log.state.ProducerBudget;
-import java.util.ArrayList;
-import java.util.Random;
-import java.util.function.ToLongFunction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,12 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.buffer.Unpooled;
 import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.PartitionState;
+import io.tidelog.log.state.ProducerBudget;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -46,7 +46,8 @@ class TailTableTest {
           tails.remove(tail);
         }
         case 1 ->
-            table.applyBounds(tail, new Tail(0, WAL_EPOCH, tail.getUploadedOffset(), highWatermark));
+            table.applyBounds(
+                tail, new Tail(0, WAL_EPOCH, tail.getUploadedOffset(), highWatermark));
         case 2, 3, 4 ->
             table.applyBounds(tail, new Tail(0, WAL_EPOCH, highWatermark, Tail.OPEN_END));
         case 5, 6, 7, 8, 9, 10 -> tail.state.confirmOffsets(tail.state.getEndOffset());

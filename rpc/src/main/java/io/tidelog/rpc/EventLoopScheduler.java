@@ -1,7 +1,5 @@
 package io.tidelog.rpc;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import java.util.concurrent.RejectedExecutionException;

@@ -72,7 +72,6 @@ final class GroupMetadataPublisher {
     propagateFailure(coordinator);
   }
 
-
   /**
    * Returns a future that completes once the coordinator knows the topics. A shard that loaded
    * earlier would revoke the assignments of its consumer groups.
@@ -89,7 +88,9 @@ final class GroupMetadataPublisher {
   /** Must be called on the scheduler with each view. */
   @SuppressWarnings("ReferenceEquality") // A view's unchanged components keep their identity.
   void onViewChanged(ClusterView view) {
-    if (!readiness.isDone() || view.topicsById() != notifiedView.topicsById() || view.entries() != notifiedView.entries()) {
+    if (!readiness.isDone()
+        || view.topicsById() != notifiedView.topicsById()
+        || view.entries() != notifiedView.entries()) {
       schedulePublication();
     }
     notifiedView = view;

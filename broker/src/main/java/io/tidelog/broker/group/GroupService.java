@@ -111,7 +111,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             CoordinatorTopic.GROUPS,
             partition -> new GroupShard(partition, coordinator.join()));
     publisher =
-        new GroupMetadataPublisher(coordinator, logAccess::getView, threads.getMetadataExecutor(), log.getScheduler());
+        new GroupMetadataPublisher(
+            coordinator, logAccess::getView, threads.getMetadataExecutor(), log.getScheduler());
     offsetsLog = new OffsetsLog(logAccess, threads, shards::findShard, verifier, publisher);
     var time = new CoordinatorTime(clock);
     log.getScheduler()

@@ -1,10 +1,5 @@
 package io.tidelog.broker.group;
 
-import org.apache.kafka.server.util.timer.TimerTask;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
-import org.apache.kafka.coordinator.common.runtime.EventAccumulator;
-import org.jspecify.annotations.Nullable;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.LogAccess;
@@ -20,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Plugin;
@@ -27,9 +23,11 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorBackgroundThreadPoolExecutor;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
+import org.apache.kafka.coordinator.common.runtime.EventAccumulator;
 import org.apache.kafka.coordinator.common.runtime.MultiThreadedEventProcessor;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.CoordinatorFactory;
@@ -44,6 +42,8 @@ import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
+import org.apache.kafka.server.util.timer.TimerTask;
+import org.jspecify.annotations.Nullable;
 
 /** Runs Kafka's group coordinator on its own event threads. Thread-safe. */
 final class KafkaCoordinatorThreads implements CoordinatorThreads {
@@ -122,7 +122,7 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                     config.numThreads(),
                     time,
                     monitor,
- new EventQueue(stallDetector)))
+                    new EventQueue(stallDetector)))
             .withExecutorService(
                 new CoordinatorBackgroundThreadPoolExecutor(
                     "group-coordinator-background-", config.numBackgroundThreads(), time, monitor));

@@ -1,26 +1,22 @@
 package io.tidelog.broker.membership;
 
-import io.tidelog.controller.client.ControllerSession;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcServer;
-import io.tidelog.rpc.Transport;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the {@link BrokerHealth} that heartbeats report. Confined to the heartbeats' scheduler,

@@ -1,7 +1,5 @@
 package io.tidelog.broker.membership;
 
-import java.util.Arrays;
-import java.util.HashSet;
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -14,6 +12,7 @@ import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -29,8 +28,8 @@ import java.util.stream.Collectors;
  * Measures the round-trip time to the running brokers that follow this one in id order. Probes are
  * answered on the RPC thread and have their own connections, so client load does not delay them.
  * They get one probe per tick in turn while their times are stable, and one each otherwise. The
- * other brokers are probed in rotation, and continuously once a probe has failed. Confined to
- * the RPC thread, except for the getters.
+ * other brokers are probed in rotation, and continuously once a probe has failed. Confined to the
+ * RPC thread, except for the getters.
  */
 final class PeerPathProber {
   private static final RpcMethod<Integer, Integer> ECHO =
@@ -140,8 +139,9 @@ final class PeerPathProber {
   private void probeInRotation(List<Broker> others) {
     Map<Integer, Broker> selected = new HashMap<>();
     for (int index = 0; index < ROTATING_PEER_COUNT && !others.isEmpty(); index++) {
-      Broker peer = others.get(Math.floorMod(tickCount * ROTATING_PEER_COUNT + index, others.size()));
- selected.put(peer.brokerId(), peer);
+      Broker peer =
+          others.get(Math.floorMod(tickCount * ROTATING_PEER_COUNT + index, others.size()));
+      selected.put(peer.brokerId(), peer);
     }
     if (!failureCountByPeerId.isEmpty()) {
       others.stream()

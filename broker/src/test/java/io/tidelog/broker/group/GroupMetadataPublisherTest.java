@@ -1,10 +1,10 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.common.ManualScheduler;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tidelog.common.ManualScheduler;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,7 +16,9 @@ class GroupMetadataPublisherTest {
   void reportsTheCauseOfFailedCoordinatorStartAndNeverBecomesReady() {
     var coordinator = new CompletableFuture<GroupCoordinator>();
     var cause = new NoClassDefFoundError("assignor");
-    var publisher = new GroupMetadataPublisher(coordinator, () -> ClusterView.EMPTY, Runnable::run, new ManualScheduler());
+    var publisher =
+        new GroupMetadataPublisher(
+            coordinator, () -> ClusterView.EMPTY, Runnable::run, new ManualScheduler());
     publisher.schedulePublication();
     coordinator.completeExceptionally(cause);
 

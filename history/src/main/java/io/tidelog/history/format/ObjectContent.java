@@ -1,6 +1,5 @@
 package io.tidelog.history.format;
 
-import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.metadata.history.BlockLocation;
@@ -9,6 +8,7 @@ import io.tidelog.metadata.protocol.HistoryCommand;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

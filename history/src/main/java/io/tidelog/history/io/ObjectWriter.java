@@ -1,7 +1,5 @@
 package io.tidelog.history.io;
 
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
@@ -19,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package io.tidelog.history.upload;
 
-import java.util.ArrayList;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Completions;
@@ -16,16 +14,16 @@ import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Compresses and writes the objects of one commit of a flush. Each object has the interval of the
@@ -165,7 +163,8 @@ final class CommitWriter {
       CompletableFuture<Void> write =
           writer.writeObject(
               content,
-              schedule.createRateLimit(content.getUsage().sizeBytes(), object.startPosition(), object.endPosition()));
+              schedule.createRateLimit(
+                  content.getUsage().sizeBytes(), object.startPosition(), object.endPosition()));
       writes.add(write);
       if (content.computeCompressedBytes() <= MAX_UNAWAITED_HEAP_BYTES) {
         return CompletableFuture.completedFuture(null);

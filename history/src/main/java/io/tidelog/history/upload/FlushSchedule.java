@@ -58,7 +58,8 @@ final class FlushSchedule {
 
   /** Completes when {@code position} is due. */
   synchronized CompletableFuture<Void> awaitPosition(long position) {
-    long delayMs = (long) (1000 * ((double) position - computeDuePosition()) / (double) bytesPerSecond);
+    long delayMs =
+        (long) (1000 * ((double) position - computeDuePosition()) / (double) bytesPerSecond);
     return delayMs <= 0
         ? CompletableFuture.completedFuture(null)
         : context

@@ -1,7 +1,5 @@
 package io.tidelog.history.upload;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.history.api.TailSlice;
@@ -10,12 +8,12 @@ import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.ObjectWriter;
 import io.tidelog.metadata.history.CorruptDataException;
-import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -124,7 +122,7 @@ public final class FlushUploader {
                               holderEpoch,
                               compressionDeadlineNs,
                               schedule,
-position.getAndAdd(commit.computeSizeBytes()));
+                              position.getAndAdd(commit.computeSizeBytes()));
                       return commitWriter
                           .writeObjects()
                           .thenCompose(_ -> writer.commitCommand(createCommand.apply(commitWriter)))
@@ -148,7 +146,6 @@ position.getAndAdd(commit.computeSizeBytes()));
   public void close() {
     closed = true;
   }
-
 
   private boolean isHolder(long walEpoch, long holderEpoch) {
     Wal wal = context.view().get().wals().get(walEpoch);

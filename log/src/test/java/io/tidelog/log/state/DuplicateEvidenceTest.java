@@ -97,13 +97,15 @@ class DuplicateEvidenceTest {
         assertEquals(APPENDED, partition.appendIdempotent(producerId, sequence));
       }
     }
-    StateFixture.createLargeBudget().advanceSecond(List.of(partition.state), ProducerBudget.Usage.NONE);
+    StateFixture.createLargeBudget()
+        .advanceSecond(List.of(partition.state), ProducerBudget.Usage.NONE);
 
     for (long producerId = 0; producerId < 200; producerId++) {
       assertEquals(DUPLICATE, partition.appendIdempotent(producerId, 0));
       assertEquals(1 + producerId, partition.result.getBaseOffset());
     }
-    new ProducerBudget(64 << 10, 900_000, 900_000).advanceSecond(List.of(partition.state), ProducerBudget.Usage.NONE);
+    new ProducerBudget(64 << 10, 900_000, 900_000)
+        .advanceSecond(List.of(partition.state), ProducerBudget.Usage.NONE);
     assertEquals(OLD_DUPLICATE, partition.appendIdempotent(0, 0));
   }
 
