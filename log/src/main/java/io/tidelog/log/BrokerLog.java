@@ -222,7 +222,7 @@ public final class BrokerLog implements Log {
 
   @Override
   public HotReader createHotReader() {
-    return new HotCacheReader(context.batchIndex);
+    return new HotCacheReader(context);
   }
 
   @Override

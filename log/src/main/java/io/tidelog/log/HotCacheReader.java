@@ -5,10 +5,10 @@ import static io.tidelog.log.BatchIndex.START_POSITION;
 
 import io.tidelog.log.api.BatchRange;
 import io.tidelog.log.api.HotReader;
-import io.tidelog.log.api.ReadablePartition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.BitUtil;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,7 @@ final class HotCacheReader implements HotReader {
   private static final int MAX_PREFETCH_ENTRY_COUNT = 4096;
 
   private final BatchIndex index;
+  private final PublishedOffsets published;
   private final List<HotSegment> pinnedSegments = new ArrayList<>();
 
   /** For each batch, newest first: its index in pinnedSegments, its buffer index and its size. */
@@ -28,35 +29,68 @@ final class HotCacheReader implements HotReader {
 
   private @Nullable HotCache lastCache;
   private long prefetchedEntryCount;
+  private long changePosition;
 
-  HotCacheReader(BatchIndex index) {
-    this.index = index;
+  HotCacheReader(LogContext context) {
+    index = context.batchIndex;
+    published = context.publishedOffsets;
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return published.getChangeCount() != changePosition;
+  }
+
+  @Override
+  public boolean readChanges(IntConsumer consumer) {
+    long startPosition = changePosition;
+    skipChanges();
+    return published.readChanges(startPosition, changePosition, consumer);
+  }
+
+  @Override
+  public void skipChanges() {
+    changePosition = published.getChangeCount();
+  }
+
+  @Override
+  public long getLastStableOffset(int slot) {
+    return published.getField(slot, PublishedOffsets.LAST_STABLE_OFFSET);
+  }
+
+  @Override
+  public long getHighWatermark(int slot) {
+    return published.getField(slot, PublishedOffsets.HIGH_WATERMARK);
+  }
+
+  @Override
+  public boolean hasVersion(int slot, long version) {
+    return published.getField(slot, PublishedOffsets.VERSION) == version;
   }
 
   @Override
   public boolean locateBatches(
-      ReadablePartition partition,
+      int slot,
+      long version,
       long offset,
       long endOffset,
       int maxBytes,
       boolean allowOversize,
       BatchRange range) {
-    var owned = (OwnedPartition) partition;
-    return offset >= owned.getMinHotOffset()
-        && locateInChain(
-            owned.getHotCache(),
-            owned.getLastEntryId(),
-            offset,
-            endOffset,
-            maxBytes,
-            allowOversize,
-            range);
+    HotCache cache = published.findCache(slot);
+    long lastEntryId = published.getField(slot, PublishedOffsets.LAST_ENTRY_ID);
+    long minOffset = published.getField(slot, PublishedOffsets.MIN_HOT_OFFSET);
+    if (cache == null || !hasVersion(slot, version)) {
+      range.setBounds(BatchIndex.NO_ENTRY, 0, offset);
+      return true;
+    }
+    return offset >= minOffset
+        && locateInChain(cache, lastEntryId, offset, endOffset, maxBytes, allowOversize, range);
   }
 
   @Override
-  public long prefetchState(ReadablePartition partition) {
-    var owned = (OwnedPartition) partition;
-    return index.getField(owned.getLastEntryId(), BASE_OFFSET) + owned.prefetchFields();
+  public long prefetchState(int slot) {
+    return index.getField(published.getField(slot, PublishedOffsets.LAST_ENTRY_ID), BASE_OFFSET);
   }
 
   @Override
@@ -89,9 +123,17 @@ final class HotCacheReader implements HotReader {
 
   @Override
   public boolean readBatches(
-      ReadablePartition partition, long offset, BatchRange range, BatchConsumer consumer) {
-    var owned = (OwnedPartition) partition;
-    return offset >= owned.getMinHotOffset() && readRange(owned.getHotCache(), range, consumer);
+      int slot, long version, long offset, BatchRange range, BatchConsumer consumer) {
+    HotCache cache = published.findCache(slot);
+    return cache != null
+        && offset >= published.getField(slot, PublishedOffsets.MIN_HOT_OFFSET)
+        && hasVersion(slot, version)
+        && readRange(cache, range, consumer);
+  }
+
+  @Override
+  public void recordFetch(int slot, int sizeBytes) {
+    published.addFetchedBytes(slot, sizeBytes);
   }
 
   @Override

@@ -258,11 +258,6 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   @Override
-  public void recordFetch(int sizeBytes) {
-    published.addFetchedBytes(slot, sizeBytes);
-  }
-
-  @Override
   public long prefetchState(int step, long producerId) {
     return switch (step) {
       case 0 -> prefetchFields() + tail.getUploadedOffset() + state.getEndOffset();

@@ -87,7 +87,7 @@ final class TailReader {
 
   private CompletableFuture<PeerResponse> readBatches(
       WalTail tail, long offset, long endOffset, int maxBytes) {
-    var reader = new HotCacheReader(context.batchIndex);
+    var reader = new HotCacheReader(context);
     var range = new BatchRange();
     HotCache cache = hotCache;
     if (cache != null

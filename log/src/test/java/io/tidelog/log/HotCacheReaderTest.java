@@ -3,6 +3,7 @@ package io.tidelog.log;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -53,7 +54,7 @@ class HotCacheReaderTest {
     for (int count = 0; count < 30_000; count++) {
       appendBatch(random.nextInt(CHAIN_COUNT));
     }
-    var reader = new HotCacheReader(context.batchIndex);
+    var reader = new HotCacheReader(context);
     for (int count = 0; count < 5_000; count++) {
       assertTrue(readAndVerify(reader, random, Integer.MAX_VALUE));
     }
@@ -69,7 +70,7 @@ class HotCacheReaderTest {
     CompletableFuture<Void> reads =
         CompletableFuture.runAsync(
             () -> {
-              var reader = new HotCacheReader(context.batchIndex);
+              var reader = new HotCacheReader(context);
               var random = new SplittableRandom(2);
               for (int hitCount = 0, missCount = 0; hitCount < 100_000 || missCount < 100_000; ) {
                 boolean hit = readAndVerify(reader, random, 60);
@@ -102,6 +103,49 @@ class HotCacheReaderTest {
     pinned.forEach(each -> each.getBuffer().release());
     cache.reclaimBuffers();
     assertFalse(cache.isExhausted());
+  }
+
+  @Test
+  void readsNothingFromASlotThatAnotherPartitionReuses() {
+    createCache(1 << 20);
+    appendBatch(0);
+    appendBatch(1);
+    PublishedOffsets published = context.publishedOffsets;
+    var reader = new HotCacheReader(context);
+    var range = new BatchRange();
+    int slot = published.allocateSlot(cache);
+    published.publishOffsets(slot, lastEntryIds.get(0), 2, 2);
+    long version = published.advanceVersion(slot);
+    assertTrue(reader.locateBatches(slot, version, 0, 2, 1000, true, range));
+    assertEquals(2, range.getNextOffset());
+
+    published.releaseSlot(slot);
+    assertEquals(slot, published.allocateSlot(cache));
+    published.publishOffsets(slot, lastEntryIds.get(1), 2, 2);
+    assertFalse(reader.hasVersion(slot, version));
+    assertFalse(reader.readBatches(slot, version, 0, range, (_, _, _) -> fail("Got a batch")));
+    assertTrue(reader.locateBatches(slot, version, 0, 2, 1000, true, range));
+    assertEquals(0, range.getSizeBytes());
+  }
+
+  @Test
+  void reportsChangedSlotsOrThatItMissedSome() {
+    createCache(1 << 20);
+    PublishedOffsets published = context.publishedOffsets;
+    var reader = new HotCacheReader(context);
+    int slot = IntStream.range(0, 2000).map(_ -> published.allocateSlot(cache)).max().orElseThrow();
+    published.publishOffsets(slot, 0, 7, 5);
+    var _ = published.advanceVersion(3);
+    List<Integer> changedSlots = new ArrayList<>();
+    assertTrue(reader.readChanges(changedSlots::add));
+    assertEquals(List.of(1999, 3), changedSlots);
+    assertEquals(7, reader.getHighWatermark(slot));
+    assertFalse(reader.hasChanges());
+
+    IntStream.rangeClosed(0, PublishedOffsets.RING_CAPACITY)
+        .forEach(offset -> published.publishOffsets(3, 0, offset, offset));
+    assertFalse(reader.readChanges(changedSlots::add));
+    assertFalse(reader.hasChanges());
   }
 
   /** Returns whether the batches were cached. */

@@ -178,9 +178,17 @@ final class SimulatedReader {
     HotReader reader = broker.getLog().createHotReader();
     var range = new BatchRange();
     boolean cached =
-        reader.locateBatches(partition, offset, endOffset, maxBytes, true, range)
+        reader.locateBatches(
+                partition.getSlot(),
+                partition.getVersion(),
+                offset,
+                endOffset,
+                maxBytes,
+                true,
+                range)
             && reader.readBatches(
-                partition,
+                partition.getSlot(),
+                partition.getVersion(),
                 offset,
                 range,
                 (segment, index, sizeBytes) ->

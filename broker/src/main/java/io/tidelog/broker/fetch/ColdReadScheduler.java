@@ -50,10 +50,9 @@ final class ColdReadScheduler {
   /** The entries of the latest evaluation whose read of a tail had no memory, in their order. */
   private final ArrayDeque<FetchEntry> deferredEntries = new ArrayDeque<>();
 
-  ColdReadScheduler(
-      PartitionDirectory directory, Connection connection, FetchRequest request, Executor worker) {
+  ColdReadScheduler(PartitionDirectory directory, FetchRequest request, Executor worker) {
     this.directory = directory;
-    this.connection = connection;
+    connection = request.connection;
     this.request = request;
     this.worker = worker;
     MemoryBudget tails = connection.getResources().tailReadMemory();
@@ -92,12 +91,13 @@ final class ColdReadScheduler {
 
   /** Starts a read unless one is running, the last one has failed, or memory is short. */
   void startColdRead(FetchEntry entry) {
-    if (entry.coldRead != null && entry.coldRead.hasFailed()) {
+    EntryDetails details = entry.getOrCreateDetails();
+    if (details.coldRead != null && details.coldRead.hasFailed()) {
       entry.discardColdRead();
     }
-    if (entry.coldRead != null) {
+    if (details.coldRead != null) {
       readRunning = true;
-    } else if (entry.coldReadFailed) {
+    } else if (details.coldReadFailed) {
       failedEntries.add(entry);
     } else if (!startFirstRead(entry) && isInTail(entry, entry.fetchOffset)) {
       deferredEntries.add(entry);
@@ -110,10 +110,12 @@ final class ColdReadScheduler {
       return;
     }
     long timeNs = connection.getTimeNs();
-    failedEntries.sort(Comparator.comparingLong(entry -> entry.coldRetryTimeNs - timeNs));
+    failedEntries.sort(
+        Comparator.comparingLong(entry -> entry.getOrCreateDetails().coldRetryTimeNs - timeNs));
     for (FetchEntry entry : failedEntries) {
-      if (entry.coldRetryTimeNs - timeNs > 0) {
-        connection.wakeUpAt(entry.coldRetryTimeNs);
+      EntryDetails details = entry.getOrCreateDetails();
+      if (details.coldRetryTimeNs - timeNs > 0) {
+        connection.wakeUpAt(details.coldRetryTimeNs);
         break;
       }
       startFirstRead(entry);
@@ -123,7 +125,7 @@ final class ColdReadScheduler {
 
   /** Reads the batches that follow {@code result}, for a request that is below its minBytes. */
   void extendResult(FetchEntry entry, ReadResult result) {
-    ColdRead read = requireNonNull(entry.coldRead);
+    ColdRead read = requireNonNull(entry.getOrCreateDetails().coldRead);
     int remainingBytes = getMaxBytes(entry) - result.batches().readableBytes();
     connection.wakeUpAt(connection.getTimeNs() + MEMORY_CHECK_INTERVAL_NS);
     if (result.nextOffset() >= entry.getEndOffset(request)) {
@@ -159,22 +161,25 @@ final class ColdReadScheduler {
   /** Returns false if memory is short. */
   @CanIgnoreReturnValue
   private boolean startFirstRead(FetchEntry entry) {
+    EntryDetails details = entry.getOrCreateDetails();
     int maxBytes = getMaxBytes(entry);
     // The margin avoids most repetitions of a read that needs more than its predecessor.
     int expectedBytes =
-        (int) Math.max(entry.requiredColdBytes, Math.min(maxBytes, 2L * entry.requiredColdBytes));
-    entry.coldRead = startRead(entry, entry.fetchOffset, maxBytes, expectedBytes);
-    if (entry.coldRead != null) {
-      entry.coldRetryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
+        (int)
+            Math.max(details.requiredColdBytes, Math.min(maxBytes, 2L * details.requiredColdBytes));
+    details.coldRead = startRead(entry, entry.fetchOffset, maxBytes, expectedBytes);
+    if (details.coldRead != null) {
+      details.coldRetryTimeNs = connection.getTimeNs() + RETRY_DELAY_NS;
     }
-    return entry.coldRead != null;
+    return details.coldRead != null;
   }
 
   private @Nullable ColdRead startRead(
       FetchEntry entry, long startOffset, int maxBytes, int expectedBytes) {
+    EntryDetails details = entry.getOrCreateDetails();
     boolean inTail = isInTail(entry, startOffset);
     ColdReadAccount account =
-        inTail ? tailAccount : entry.coldReadFailed ? retryAccount : objectAccount;
+        inTail ? tailAccount : details.coldReadFailed ? retryAccount : objectAccount;
     // Enough for two responses may run, so that reading overlaps sending.
     ColdReadAccount.Reservation reservation =
         account.reserveRead(
@@ -197,8 +202,7 @@ final class ColdReadScheduler {
         EmptyBatchSkipper.readRecords(
             startOffset,
             endOffset,
-            request.hasTrait(
-                ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, connection.getClient(), entry),
+            request.hasTrait(ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, entry),
             worker,
             offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
         reservation,
@@ -217,7 +221,8 @@ final class ColdReadScheduler {
   }
 
   private boolean isInTail(FetchEntry entry, long offset) {
-    if (offset == entry.knownObjectOffset) {
+    EntryDetails details = entry.getOrCreateDetails();
+    if (offset == details.knownObjectOffset) {
       return false;
     }
     Partition partition = directory.getLog().getView().findPartition(entry.partitionId);
@@ -226,7 +231,7 @@ final class ColdReadScheduler {
             .anyMatch(tail -> tail.startOffset() <= offset && offset < tail.endOffset())) {
       return true;
     }
-    entry.knownObjectOffset = offset;
+    details.knownObjectOffset = offset;
     return false;
   }
 }

@@ -5,7 +5,7 @@ import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.LostRangeTracker;
 import io.tidelog.broker.partition.PartitionDirectory;
-import io.tidelog.broker.security.DataRequestAuthorizer;
+import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
@@ -16,59 +16,92 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a Fetch response says about a partition, and starts the ownership checks that it
- * needs. Reused by one connection; confined to its network loop.
+ * needs. Confined to one network loop.
  */
 final class FetchEvaluator {
   private final PartitionDirectory directory;
-  private final Connection connection;
-  private final DataRequestAuthorizer guard;
-  private final FetchRequest request;
+  private final HotReader hotReader;
 
-  FetchEvaluator(
-      PartitionDirectory directory,
-      Connection connection,
-      DataRequestAuthorizer guard,
-      FetchRequest request) {
-    this.guard = guard;
+  FetchEvaluator(PartitionDirectory directory, HotReader hotReader) {
     this.directory = directory;
-    this.connection = connection;
-    this.request = request;
+    this.hotReader = hotReader;
   }
 
   /** Sets the entry's error and offsets, and returns whether it has records to read. */
-  boolean evaluateEntry(FetchEntry entry) {
+  boolean evaluateEntry(FetchSession session, FetchRequest request, FetchEntry entry) {
     entry.recordBytes = 0;
-    entry.error = Errors.NONE;
     entry.needsEvaluation = true;
-    if (!guard.isTopicAllowed(entry.topic)) {
-      setError(entry, Errors.TOPIC_AUTHORIZATION_FAILED);
+    if (entry.error != Errors.NONE) {
+      entry.error = Errors.NONE;
+    }
+    if (!request.guard.isTopicAllowed(entry.topic)) {
+      entry.setError(Errors.TOPIC_AUTHORIZATION_FAILED);
       return false;
     }
+    if (!(entry.verified && !request.mayBeFenced && tryUpdateOffsets(entry))
+        && !verifyPartition(session, request, entry)) {
+      return false;
+    }
+    if (request.version >= FetchRequest.FIRST_HINT_VERSION
+        && request.connection.getClient().consumeRefreshRequest()) {
+      entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
+      return false;
+    }
+    if (entry.details != null && !checkColdRead(request, entry, entry.details.coldRead)) {
+      return false;
+    }
+    entry.needsEvaluation = entry.getReadOffset() < entry.getEndOffset(request);
+    return entry.needsEvaluation;
+  }
+
+  /** Returns false if the partition has another version, or the fetch offset is out of range. */
+  private boolean tryUpdateOffsets(FetchEntry entry) {
+    long lastStableOffset = hotReader.getLastStableOffset(entry.slot);
+    long highWatermark = hotReader.getHighWatermark(entry.slot);
+    long logStartOffset = entry.logStartOffset;
+    if (!hotReader.hasVersion(entry.slot, entry.version)
+        || entry.fetchOffset < logStartOffset
+        || entry.fetchOffset > highWatermark) {
+      return false;
+    }
+    entry.setOffsets(logStartOffset, Math.max(logStartOffset, lastStableOffset), highWatermark);
+    return true;
+  }
+
+  /** Makes all checks, and returns whether the client may read at its position. */
+  private boolean verifyPartition(FetchSession session, FetchRequest request, FetchEntry entry) {
+    entry.verified = false;
     ReadablePartition partition = entry.partition;
     if (partition == null || partition.getStatus() == ReadablePartition.Status.CLOSED) {
       partition =
           entry.partitionId < 0
               ? null
               : directory.getLog().findReadablePartition(entry.partitionId);
-      entry.setPartition(partition);
+      session.entries.setPartition(entry, partition);
       if (partition == null) {
-        setError(entry, getAbsenceError(entry));
+        entry.setError(getAbsenceError(session, request, entry));
         return false;
       }
     }
     if (request.mayBeFenced) {
-      setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
       return false;
     }
     // The check is read first, so that the offsets and the status are not older than its result.
-    boolean ownershipConfirmed = entry.ownershipCheck != null && entry.ownershipCheck.getNow(false);
-    entry.logStartOffset = partition.getLogStartOffset();
-    entry.lastStableOffset = partition.getLastStableOffset();
-    entry.highWatermark = partition.getHighWatermark();
+    boolean ownershipConfirmed =
+        entry.details != null
+            && entry.details.ownershipCheck != null
+            && entry.details.ownershipCheck.getNow(false);
+    entry.version = partition.getVersion();
+    entry.setOffsets(
+        partition.getLogStartOffset(),
+        partition.getLastStableOffset(),
+        partition.getHighWatermark());
+    Connection connection = request.connection;
     if (partition.getStatus() != ReadablePartition.Status.ACTIVE) {
       long deadlineNs = directory.getPauseDeadlineNs(partition);
       if (connection.getTimeNs() - deadlineNs >= 0) {
-        setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+        entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
       } else {
         connection.wakeUpAt(deadlineNs);
       }
@@ -76,84 +109,99 @@ final class FetchEvaluator {
     }
     Errors epochError = PartitionDirectory.checkLeaderEpoch(partition, entry.expectedLeaderEpoch);
     if (epochError != Errors.NONE) {
-      setError(entry, epochError);
+      entry.setError(epochError);
       return false;
     }
-    // KafkaJS does not advance past empty batches, and so would never reach a range behind them.
-    long position =
-        entry.reachedLostRange
-                && request.hasTrait(
-                    ClientTrait.ADVANCES_ONLY_BY_RECORDS, connection.getClient(), entry)
-            ? entry.firstLostOffset
-            : Math.max(entry.fetchOffset, entry.withheldEndOffset);
-    LostRange lostRange = findNextLostRange(entry, position, partition.getLostRanges());
-    entry.firstLostOffset = lostRange == null ? Long.MAX_VALUE : lostRange.startOffset();
-    entry.reachedLostRange &= lostRange != null && lostRange.containsOffset(position);
-    if (entry.fetchOffset < entry.logStartOffset
-        || entry.fetchOffset > entry.highWatermark
-        || position >= entry.firstLostOffset) {
-      if (ownershipConfirmed) {
-        if (lostRange != null && lostRange.containsOffset(position)) {
-          connection.getClient().getLostRanges().recordError(entry.partitionId, lostRange);
-        }
-        setError(entry, Errors.OFFSET_OUT_OF_RANGE);
-      } else {
-        startOwnershipCheck(entry);
+    List<LostRange> lostRanges = partition.getLostRanges();
+    LostRange reachedRange = applyLostRanges(request, entry, lostRanges);
+    if (reachedRange != null
+        || entry.fetchOffset < entry.logStartOffset
+        || entry.fetchOffset > entry.highWatermark) {
+      if (!ownershipConfirmed) {
+        startOwnershipCheck(connection, entry);
+        return false;
       }
+      if (reachedRange != null) {
+        connection.getClient().getLostRanges().recordError(entry.partitionId, reachedRange);
+      }
+      entry.setError(Errors.OFFSET_OUT_OF_RANGE);
       return false;
     }
-    if (request.version >= FetchRequest.FIRST_HINT_VERSION
-        && connection.getClient().consumeRefreshRequest()) {
-      setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
-      return false;
+    entry.verified = lostRanges.isEmpty();
+    return true;
+  }
+
+  /** Returns false if {@code read} failed permanently. */
+  private static boolean checkColdRead(
+      FetchRequest request, FetchEntry entry, @Nullable ColdRead read) {
+    if (read == null) {
+      return true;
     }
     // An earlier request, with another isolation level, may have started the read.
-    if (entry.coldRead != null
-        && (entry.coldRead.getLimitOffset() > entry.getEndOffset(request)
-            || (request.readCommitted && !entry.coldRead.isStable()))) {
+    if (read.getLimitOffset() > entry.getEndOffset(request)
+        || (request.readCommitted && !read.isStable())) {
       entry.discardColdRead();
-    }
-    if (entry.coldRead != null && entry.coldRead.hasFailedPermanently()) {
+    } else if (read.hasFailedPermanently()) {
       entry.discardColdRead();
-      setError(entry, Errors.KAFKA_STORAGE_ERROR);
+      entry.setError(Errors.KAFKA_STORAGE_ERROR);
       return false;
     }
-    entry.needsEvaluation =
-        Math.max(entry.fetchOffset, entry.withheldEndOffset) < entry.getEndOffset(request);
-    return entry.needsEvaluation;
+    return true;
   }
 
   /**
    * A former owner has a stale end offset, and its OFFSET_OUT_OF_RANGE would reset the consumer.
    */
-  private void startOwnershipCheck(FetchEntry entry) {
-    if (entry.ownershipCheck == null) {
-      entry.ownershipCheck = directory.getLog().confirmOwnership();
-      var _ = entry.ownershipCheck.thenRun(connection::wakeUp);
-    } else if (!entry.ownershipCheck.getNow(true)) {
+  private void startOwnershipCheck(Connection connection, FetchEntry entry) {
+    EntryDetails details = entry.getOrCreateDetails();
+    if (details.ownershipCheck == null) {
+      details.ownershipCheck = directory.getLog().confirmOwnership();
+      var _ = details.ownershipCheck.thenRun(connection::wakeUp);
+    } else if (!details.ownershipCheck.getNow(true)) {
       // Without a WAL the check fails at once, so repeating it here would be a busy loop.
-      entry.ownershipCheck = null;
-      setError(entry, Errors.NOT_LEADER_OR_FOLLOWER);
+      details.ownershipCheck = null;
+      entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
-  private Errors getAbsenceError(FetchEntry entry) {
+  private Errors getAbsenceError(FetchSession session, FetchRequest request, FetchEntry entry) {
     ClusterView view = directory.getLog().getView();
     if (entry.partitionId >= 0 && view.findPartition(entry.partitionId) != null) {
       return Errors.NOT_LEADER_OR_FOLLOWER;
     }
     // The topic may be created again under the same name, with other partition ids.
-    entry.session.invalidateEpoch();
+    session.invalidateEpoch();
     return entry.topic.getUnknownPartitionError(view, request.version);
   }
 
+  /**
+   * Ends the entry's reads at the next range that the client may not read, and returns that range
+   * if the client's position is in it.
+   */
+  private static @Nullable LostRange applyLostRanges(
+      FetchRequest request, FetchEntry entry, List<LostRange> ranges) {
+    if (ranges.isEmpty() && entry.details == null) {
+      return null;
+    }
+    EntryDetails details = entry.getOrCreateDetails();
+    // KafkaJS does not advance past empty batches, and so would never reach a range behind them.
+    long position =
+        details.reachedLostRange && request.hasTrait(ClientTrait.ADVANCES_ONLY_BY_RECORDS, entry)
+            ? details.firstLostOffset
+            : entry.getReadOffset();
+    LostRange next = findNextLostRange(request.connection.getClient(), entry, position, ranges);
+    boolean reached = next != null && next.containsOffset(position);
+    details.firstLostOffset = next == null ? Long.MAX_VALUE : next.startOffset();
+    details.reachedLostRange &= reached;
+    return reached ? next : null;
+  }
+
   /** Returns the first range that ends after {@code position} and that the client may not read. */
-  private @Nullable LostRange findNextLostRange(
-      FetchEntry entry, long position, List<LostRange> ranges) {
+  private static @Nullable LostRange findNextLostRange(
+      ClientState client, FetchEntry entry, long position, List<LostRange> ranges) {
     if (ranges.isEmpty()) {
       return null;
     }
-    ClientState client = connection.getClient();
     LostRangeTracker tracker = client.getLostRanges();
     // Other libraries may reset to the timestamp of their last record.
     boolean resetsToLogStart = client.hasTrait(ClientTrait.RESETS_TO_LOG_START);
@@ -167,12 +215,5 @@ final class FetchEvaluator {
             range -> range.endOffset() > position && !tracker.isReadable(entry.partitionId, range))
         .min(Comparator.comparingLong(LostRange::startOffset))
         .orElse(null);
-  }
-
-  private static void setError(FetchEntry entry, Errors error) {
-    entry.error = error;
-    entry.highWatermark = -1;
-    entry.lastStableOffset = -1;
-    entry.logStartOffset = -1;
   }
 }

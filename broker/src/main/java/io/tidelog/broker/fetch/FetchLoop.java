@@ -1,224 +1,239 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.Pacer;
-import io.tidelog.broker.network.WakeUpTimer;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.Step;
 import io.tidelog.log.api.HotReader;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The Fetch state of one network loop: which entries follow each partition, and which requests are
- * answered next. It answers for a fraction of a millisecond at a time, so that consumers never
- * delay acknowledgements; when there are too many, each is answered less often. Confined to the
- * loop, except for {@link #publishChanges}.
+ * The Fetch step of one network loop: finds the sessions whose partitions changed, and gives them
+ * their turns. It answers for a fraction of a millisecond at a time, so that consumers never delay
+ * acknowledgements; when there are too many, each is answered less often. Confined to the loop,
+ * except for {@link #signalChanges}.
  */
 final class FetchLoop {
-
   private static final long TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(400);
 
-  /** About the responses of one time slice. */
-  private static final int PREFETCH_COUNT = 24;
+  /** About the small responses of one time slice. */
+  private static final int PREFETCH_COUNT = 16;
 
   final HotReader hotReader;
+  final Subscriptions subscriptions = new Subscriptions(this::onSessionChanged);
+
+  // All sessions share these, which therefore stay in the CPU's cache.
+  final List<FetchEntry> servedEntries = new ArrayList<>();
+  final FetchPlan plan;
   final FetchResponseWriter responseWriter;
+
   private final Scheduler scheduler;
   private final Pacer pacer;
-  private final WakeUpTimer timer;
+  private final Step step;
+  private final TurnQueue turns = new TurnQueue();
+  private final IntConsumer markSlot = subscriptions::markSlot;
+  private final AtomicBoolean commitSignaled = new AtomicBoolean();
+  private final AtomicBoolean urgentSignaled = new AtomicBoolean();
+  private @Nullable FetchProcessor[] processorBySession = new FetchProcessor[0];
+  private volatile int sessionCount;
 
-  /** The first entry of each partition's doubly linked list. */
-  private final Long2ObjectHashMap<FetchEntry> subscribersByPartitionId =
-      new Long2ObjectHashMap<>();
+  /** The due tail turns from nextTurnIndex to prefetchedCount, which have left the queue. */
+  private final int[] prefetchedSessions = new int[PREFETCH_COUNT];
 
-  private volatile boolean hasSubscribers;
+  private int prefetchedCount;
+  private int nextTurnIndex;
 
-  /** The partition ids whose subscribers are notified before the next responses. */
-  private final List<long[]> pendingChanges = new ArrayList<>();
+  /** The delay of the sessions whose changes are being read. */
+  private int changeDelayCycles;
 
-  private final List<FetchEntry> changedEntries = new ArrayList<>();
-
-  private final DelayedTurns<FetchProcessor> delayedTurns = new DelayedTurns<>();
+  /** The earliest start of the next cycle. */
   private long nextCycleNs;
 
-  // Each kind has its own time slice, so that no number of large responses delays tail consumers.
-  private final ArrayDeque<FetchProcessor> tailTurns = new ArrayDeque<>();
-  private final ArrayDeque<FetchProcessor> laggingTurns = new ArrayDeque<>();
-
-  private boolean turnsScheduled;
-
   @SuppressWarnings("UnusedVariable") // See RequestProcessor.prefetchState.
-  private int prefetchResult;
+  private long prefetchResult;
 
   FetchLoop(Scheduler scheduler, PartitionDirectory directory, Pacer pacer) {
     this.scheduler = scheduler;
     this.pacer = pacer;
     hotReader = directory.getLog().createHotReader();
-    responseWriter = new FetchResponseWriter(hotReader, new LeaderHints(directory));
-    timer = new WakeUpTimer(scheduler, this::advanceCycle);
+    plan = new FetchPlan(hotReader, new FetchEvaluator(directory, hotReader));
+    responseWriter = new FetchResponseWriter(hotReader, plan, new LeaderHints(directory));
+    step = scheduler.createStep(CycleStage.FETCH, this::runStep);
     nextCycleNs = scheduler.getTimeNs();
   }
 
   /**
-   * Notifies the subscribers of these partitions, in a later task if {@code urgent}, and otherwise
-   * within three cycles. Any thread may call this.
+   * Follows published changes and a full fence. With {@code urgent}, their sessions do not wait for
+   * a later cycle. Any thread may call this.
    */
-  void publishChanges(long[] partitionIds, boolean urgent) {
+  void signalChanges(boolean urgent) {
     // An entry that subscribes later is evaluated after that, and so sees the change.
-    if (hasSubscribers) {
-      scheduler.execute(() -> addChanges(partitionIds, urgent));
+    if (sessionCount > 0) {
+      (urgent ? urgentSignaled : commitSignaled).set(true);
+      step.requestRun();
     }
   }
 
-  void addSubscriber(FetchEntry entry) {
-    FetchEntry next = subscribersByPartitionId.put(entry.partitionId, entry);
-    entry.nextSubscriber = next;
-    if (next != null) {
-      next.previousSubscriber = entry;
+  /** Returns the index of the processor's session on this loop. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+  int addSession(FetchProcessor processor) {
+    if (sessionCount++ == 0) {
+      hotReader.skipChanges();
     }
-    hasSubscribers = true;
+    int session = subscriptions.allocateSession();
+    if (session >= processorBySession.length) {
+      processorBySession = Arrays.copyOf(processorBySession, 2 * session + 1);
+    }
+    processorBySession[session] = processor;
+    turns.resetSession(session);
+    return session;
   }
 
-  void removeSubscriber(FetchEntry entry) {
-    FetchEntry previous = entry.previousSubscriber;
-    FetchEntry next = entry.nextSubscriber;
-    entry.previousSubscriber = null;
-    entry.nextSubscriber = null;
-    if (next != null) {
-      next.previousSubscriber = previous;
-    }
-    if (previous != null) {
-      previous.nextSubscriber = next;
-    } else if (next != null) {
-      subscribersByPartitionId.put(entry.partitionId, next);
-    } else {
-      subscribersByPartitionId.remove(entry.partitionId);
-      hasSubscribers = !subscribersByPartitionId.isEmpty();
-    }
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+  void removeSession(int session) {
+    sessionCount--;
+    processorBySession[session] = null;
+    turns.resetSession(session);
+    subscriptions.releaseGroup(session);
   }
 
   /** Calls {@link FetchProcessor#takeTurn} as soon as earlier requests have had theirs. */
-  void requestLaggingTurn(FetchProcessor processor) {
-    laggingTurns.add(processor);
-    scheduleTurns();
+  void requestLaggingTurn(int session) {
+    turns.addLaggingTurn(session);
+    step.requestRun();
+  }
+
+  /** As {@link #requestLaggingTurn}, but a consumer that was answered recently waits its cycle. */
+  void requestTailTurn(int session, long lastResponseNs, long deadlineNs, long nowNs) {
+    long cycleNs = pacer.getCycleNs(nowNs);
+    int delayCycles =
+        cycleNs == 0
+            ? 0
+            : Math.clamp(
+                (deadlineNs - nowNs) / cycleNs,
+                0,
+                turns.getRequestDelayCycles((nowNs - lastResponseNs) / cycleNs));
+    turns.addTailTurn(session, delayCycles);
+    if (delayCycles == 0) {
+      step.requestRun();
+    } else {
+      step.requestRunAt(getTimerCycleNs(cycleNs, nowNs));
+    }
   }
 
   /**
-   * As {@link #requestLaggingTurn}, but a consumer that was answered recently waits for its cycle.
-   * See {@link DelayedTurns#addTurn} for {@code phase}.
+   * Follows a response with records to a tail consumer, in its turn. While the loop is paced, the
+   * next request stays in the socket until another turn, which comes within {@code maxDelayNs}.
+   *
+   * @param stable whether that request probably has the session's current partitions, whose changes
+   *     give it an earlier turn
    */
-  void requestTailTurn(FetchProcessor processor, int phase, long lastResponseNs, long deadlineNs) {
-    long nowNs = scheduler.getTimeNs();
+  void deferNextRead(
+      int session, Connection connection, boolean stable, long maxDelayNs, long nowNs) {
     long cycleNs = pacer.getCycleNs(nowNs);
-    int period = delayedTurns.getPeriod(tailTurns.size());
-    if (nowNs - lastResponseNs >= period * cycleNs || deadlineNs - nowNs < cycleNs) {
-      tailTurns.add(processor);
-      scheduleTurns();
-    } else {
-      delayedTurns.addTurn(processor, period, phase, (deadlineNs - nowNs) / cycleNs);
-      scheduleCycle(nowNs);
+    if (cycleNs > 0 && maxDelayNs >= cycleNs && connection.deferReads()) {
+      int delayCycles = stable ? TurnQueue.MAX_DELAY_CYCLES : turns.getRequestDelayCycles(0);
+      turns.addTailTurn(session, (int) Math.min(delayCycles, maxDelayNs / cycleNs));
     }
+  }
+
+  void countResponse() {
+    turns.countResponse();
   }
 
   /** Under load a confirmation starts each cycle, so that the responses include its records. */
-  private void addChanges(long[] partitionIds, boolean urgent) {
-    pendingChanges.add(partitionIds);
-    if (urgent || pacer.getCycleNs(scheduler.getTimeNs()) == 0) {
-      notifySubscribers();
-    }
-    advanceCycle();
-  }
-
-  private void advanceCycle() {
+  private void runStep() {
     long nowNs = scheduler.getTimeNs();
-    if (nowNs - nextCycleNs >= 0) {
-      long cycleNs = pacer.getCycleNs(nowNs);
+    long cycleNs = pacer.getCycleNs(nowNs);
+    boolean urgent = urgentSignaled.getAndSet(false) || cycleNs == 0;
+    boolean committed = commitSignaled.getAndSet(false);
+    boolean cycleStart = nowNs - nextCycleNs >= (committed ? 0 : cycleNs);
+    if (cycleStart) {
       nextCycleNs = nowNs + Math.max(cycleNs / 2, cycleNs - (nowNs - nextCycleNs));
-      timer.cancelTimer();
-      if (delayedTurns.isSharedCycleNext()) {
-        notifySubscribers();
+      turns.advanceCycle();
+    }
+    changeDelayCycles = urgent ? 0 : turns.getChangeDelayCycles(cycleStart);
+    if ((changeDelayCycles == 0 || turns.isHolding() || hasDueTurns())
+        && !hotReader.readChanges(markSlot)) {
+      subscriptions.markAllSlots();
+    }
+    if (hasDueTurns()) {
+      prefetchResult += changeDelayCycles == 0 && !urgent ? hotReader.prefetchNewBatches() : 0;
+      runTailTurns();
+      runLaggingTurns();
+      hotReader.unpinSegments();
+    }
+    if (hasDueTurns()) {
+      step.requestRunAt(nowNs);
+    } else if (turns.hasDelayedTurns() || (sessionCount > 0 && hotReader.hasChanges())) {
+      step.requestRunAt(getTimerCycleNs(cycleNs, nowNs));
+    }
+  }
+
+  /** Returns when the next cycle starts without a confirmation. The loop wakes up then anyway. */
+  private long getTimerCycleNs(long cycleNs, long nowNs) {
+    return pacer.getNextPollTimeNs(nextCycleNs + cycleNs, nowNs);
+  }
+
+  private void onSessionChanged(int session) {
+    turns.addTailTurn(session, changeDelayCycles);
+  }
+
+  private boolean hasDueTurns() {
+    return nextTurnIndex < prefetchedCount || turns.hasDueTurns();
+  }
+
+  private void runTailTurns() {
+    long endNs = scheduler.getTimeNs() + TIME_SLICE_NS;
+    while ((nextTurnIndex < prefetchedCount || prefetchTailTurns())
+        && scheduler.getTimeNs() - endNs < 0) {
+      takeTurn(prefetchedSessions[nextTurnIndex++]);
+    }
+  }
+
+  private void runLaggingTurns() {
+    long endNs = scheduler.getTimeNs() + TIME_SLICE_NS;
+    for (int session = turns.pollTurn(true); session != TurnQueue.NO_SESSION; ) {
+      takeTurn(session);
+      session = scheduler.getTimeNs() - endNs < 0 ? turns.pollTurn(true) : TurnQueue.NO_SESSION;
+    }
+  }
+
+  /** Returns false if no tail turn is due. */
+  private boolean prefetchTailTurns() {
+    nextTurnIndex = 0;
+    prefetchedCount = 0;
+    while (prefetchedCount < PREFETCH_COUNT) {
+      int session = turns.pollTurn(false);
+      if (session == TurnQueue.NO_SESSION) {
+        break;
       }
-      if (delayedTurns.advanceCycle(tailTurns)) {
-        prefetchResult += delayedTurns.isEmpty() ? (int) hotReader.prefetchNewBatches() : 0;
-        scheduleTurns();
+      prefetchedSessions[prefetchedCount++] = session;
+    }
+    long sum = 0;
+    for (int level = 0; level < FetchProcessor.PREFETCH_LEVEL_COUNT; level++) {
+      for (int index = 0; index < prefetchedCount; index++) {
+        FetchProcessor processor = processorBySession[prefetchedSessions[index]];
+        sum += processor == null ? 0 : processor.prefetchLevel(level);
       }
-    }
-    scheduleCycle(nowNs);
-  }
-
-  /** Starts the next cycle if no confirmation does, at a time at which the loop wakes up anyway. */
-  private void scheduleCycle(long nowNs) {
-    if (!delayedTurns.isEmpty() || !pendingChanges.isEmpty()) {
-      timer.scheduleAt(pacer.getNextPollTimeNs(nextCycleNs + pacer.getCycleNs(nowNs), nowNs));
-    }
-  }
-
-  /**
-   * Walks the lists breadth first and before any other work, so that their cache misses overlap.
-   */
-  private void notifySubscribers() {
-    for (long[] partitionIds : pendingChanges) {
-      for (long partitionId : partitionIds) {
-        FetchEntry first = subscribersByPartitionId.get(partitionId);
-        if (first != null) {
-          changedEntries.add(first);
-        }
-      }
-    }
-    pendingChanges.clear();
-    for (int index = 0; index < changedEntries.size(); index++) {
-      FetchEntry next = changedEntries.get(index).nextSubscriber;
-      if (next != null) {
-        changedEntries.add(next);
-      }
-    }
-    for (FetchEntry entry : changedEntries) {
-      entry.session.onEntryChanged(entry);
-    }
-    changedEntries.clear();
-  }
-
-  /**
-   * A timer, unlike a task, runs only after the loop has run its other tasks and polled its
-   * sockets.
-   */
-  private void scheduleTurns() {
-    if (!turnsScheduled) {
-      turnsScheduled = true;
-      scheduler.scheduleNs(
-          0,
-          () -> {
-            turnsScheduled = false;
-            runTurns();
-          });
-    }
-  }
-
-  private void runTurns() {
-    notifySubscribers();
-    runTimeSlice(tailTurns);
-    runTimeSlice(laggingTurns);
-    hotReader.unpinSegments();
-    if (!tailTurns.isEmpty() || !laggingTurns.isEmpty()) {
-      scheduleTurns();
-    }
-  }
-
-  private void runTimeSlice(ArrayDeque<FetchProcessor> turns) {
-    int sum = 0;
-    Iterator<FetchProcessor> next = turns.iterator();
-    for (int count = 0; count < PREFETCH_COUNT && next.hasNext(); count++) {
-      sum += next.next().prefetchConnection();
     }
     prefetchResult += sum;
-    long endNs = scheduler.getTimeNs() + TIME_SLICE_NS;
-    while (!turns.isEmpty() && scheduler.getTimeNs() - endNs < 0) {
-      turns.removeFirst().takeTurn();
+    return prefetchedCount > 0;
+  }
+
+  private void takeTurn(int session) {
+    FetchProcessor processor = processorBySession[session];
+    if (processor != null) {
+      processor.takeTurn();
     }
   }
 }

@@ -1,35 +1,36 @@
 package io.tidelog.broker.fetch;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.BatchRange;
 import io.tidelog.log.api.HotReader;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Divides a response's bytes among its partitions, without reading a record. The caller may discard
- * the plan. Reused by one connection, and confined to its network loop.
+ * the plan. It is valid until the next evaluation on its network loop, to which it is confined.
  */
 final class FetchPlan {
   private static final int LOW_MEMORY_MAX_BYTES = 16 << 10;
 
-  private static final Comparator<FetchEntry> LEAST_RECENTLY_SERVED =
-      Comparator.comparingLong(entry -> entry.servedResponseNumber);
-
-  private final FetchRequest request;
-  private final Connection connection;
+  private final HotReader hotReader;
   private final FetchEvaluator evaluator;
-  private final ColdReadScheduler coldReads;
+
+  /** The first rangeCount belong to the entries of the latest evaluation. */
+  private final List<BatchRange> ranges = new ArrayList<>();
+
+  private int rangeCount;
   private int maxBytes;
   private boolean allowsOversize;
   private int recordBytes;
   private int coldBytes;
+  private int coldReadCount;
   private boolean hasErrors;
   private boolean truncated;
   private boolean awaitingOwnership;
@@ -37,14 +38,8 @@ final class FetchPlan {
   @SuppressWarnings("UnusedVariable") // See HotReader.prefetchState.
   private long prefetchResult;
 
-  FetchPlan(
-      FetchRequest request,
-      Connection connection,
-      FetchEvaluator evaluator,
-      ColdReadScheduler coldReads) {
-    this.coldReads = coldReads;
-    this.request = request;
-    this.connection = connection;
+  FetchPlan(HotReader hotReader, FetchEvaluator evaluator) {
+    this.hotReader = hotReader;
     this.evaluator = evaluator;
   }
 
@@ -55,7 +50,9 @@ final class FetchPlan {
    * @param rotate whether to prefer the entries that were served least recently to the list's order
    */
   void evaluateEntries(
-      List<FetchEntry> entries, HotReader hotReader, boolean throttled, boolean rotate) {
+      FetchProcessor processor, List<FetchEntry> entries, boolean throttled, boolean rotate) {
+    FetchRequest request = processor.getRequest();
+    Connection connection = request.connection;
     boolean lowMemory = connection.getResources().responseMemory().isExhausted();
     maxBytes =
         throttled
@@ -68,34 +65,38 @@ final class FetchPlan {
     hasErrors = false;
     truncated = false;
     awaitingOwnership = false;
-    coldReads.beginEvaluation();
-    long sum = FetchEntry.prefetchEntries(entries);
-    for (int index = 0; index < entries.size(); index++) {
-      FetchEntry entry = entries.get(index);
-      sum += entry.partition == null ? 0 : hotReader.prefetchState(entry.partition);
+    coldReadCount = 0;
+    rangeCount = 0;
+    ColdReadScheduler coldReads = processor.findColdReads();
+    if (coldReads != null) {
+      coldReads.beginEvaluation();
     }
-    prefetchResult += sum;
-    List<FetchEntry> ordered =
-        rotate ? entries.stream().sorted(LEAST_RECENTLY_SERVED).toList() : entries;
+    prefetchEntries(entries);
+    FetchSession session = processor.getSession();
+    List<FetchEntry> ordered = rotate ? sortByLastService(session, entries) : entries;
     for (int index = 0; index < ordered.size(); index++) {
       FetchEntry entry = ordered.get(index);
-      if (evaluator.evaluateEntry(entry)) {
-        planRecords(entry, hotReader, throttled);
+      if (evaluator.evaluateEntry(session, request, entry)) {
+        planRecords(processor, entry, throttled);
         recordBytes += entry.recordBytes;
       } else {
         hasErrors |= entry.error != Errors.NONE;
         awaitingOwnership |= entry.isAwaitingOwnership();
       }
     }
-    coldReads.retryFailedReads();
-    if (coldBytes > 0 && recordBytes < request.minBytes && !truncated) {
-      for (FetchEntry entry : ordered) {
-        if (entry.recordBytes > 0 && entry.coldResult != null) {
-          coldReads.extendResult(entry, entry.coldResult);
-        }
-      }
-      truncated = !coldReads.allowsWaiting();
+    if (coldReadCount > 0) {
+      continueColdReads(processor.getOrCreateColdReads(), request, ordered);
     }
+  }
+
+  /** Returns the batches of an entry that has recordBytes and no cold result. */
+  BatchRange getHotRange(FetchEntry entry) {
+    return ranges.get(entry.rangeIndex);
+  }
+
+  /** Returns whether an entry missed the hot cache. */
+  boolean hasColdReads() {
+    return coldReadCount > 0;
   }
 
   int getRecordBytes() {
@@ -119,44 +120,94 @@ final class FetchPlan {
     return awaitingOwnership;
   }
 
-  private void planRecords(FetchEntry entry, HotReader hotReader, boolean throttled) {
+  private void prefetchEntries(List<FetchEntry> entries) {
+    long sum = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      sum += entries.get(index).prefetchFields();
+    }
+    for (int index = 0; index < entries.size(); index++) {
+      FetchEntry entry = entries.get(index);
+      sum += entry.verified ? hotReader.prefetchState(entry.slot) : 0;
+    }
+    prefetchResult += sum;
+  }
+
+  private static List<FetchEntry> sortByLastService(
+      FetchSession session, List<FetchEntry> entries) {
+    return entries.stream()
+        .sorted(
+            Comparator.comparingInt(
+                entry -> entry.servedResponseNumber - session.getResponseNumber()))
+        .toList();
+  }
+
+  private void continueColdReads(
+      ColdReadScheduler coldReads, FetchRequest request, List<FetchEntry> entries) {
+    coldReads.retryFailedReads();
+    if (coldBytes > 0 && recordBytes < request.minBytes && !truncated) {
+      for (FetchEntry entry : entries) {
+        ReadResult result = entry.getColdResult();
+        if (entry.recordBytes > 0 && result != null) {
+          coldReads.extendResult(entry, result);
+        }
+      }
+      truncated = !coldReads.allowsWaiting();
+    }
+  }
+
+  private void planRecords(FetchProcessor processor, FetchEntry entry, boolean throttled) {
     int limitBytes = Math.clamp(maxBytes - recordBytes, 0, entry.maxBytes);
     // As in Kafka, the first batch of a response may exceed the limits, so that consumers progress.
     boolean allowOversize = allowsOversize && recordBytes == 0;
-    long endOffset = entry.getEndOffset(request);
-    ReadResult coldResult = entry.coldRead == null ? null : entry.coldRead.getResult();
-    // After a response with only empty batches, kafka-go continues at offset 1.
-    if (coldResult != null
-        && request.hasTrait(ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, connection.getClient(), entry)
-        && !EmptyBatchSkipper.hasRecords(coldResult.batches())) {
-      entry.withheldEndOffset = coldResult.nextOffset();
-      entry.discardColdRead();
-      if (entry.withheldEndOffset < endOffset && !throttled) {
-        coldReads.startColdRead(entry);
-      }
+    long endOffset = entry.getEndOffset(processor.getRequest());
+    if ((entry.details == null || !entry.details.missedHotCache)
+        && planHotRecords(entry, endOffset, limitBytes, allowOversize)) {
       return;
     }
-    entry.coldResult = coldResult;
-    if (coldResult != null) {
-      entry.recordBytes = planColdBytes(coldResult.batches(), limitBytes, allowOversize);
-      coldBytes += entry.recordBytes;
-      truncated |= entry.recordBytes < coldResult.batches().readableBytes();
-    } else if (!entry.missedHotCache
-        && hotReader.locateBatches(
-            requireNonNull(entry.partition),
-            entry.fetchOffset,
-            endOffset,
-            limitBytes,
-            allowOversize,
-            entry.hotRange)) {
-      entry.recordBytes = entry.hotRange.getSizeBytes();
-      truncated |= entry.hotRange.getNextOffset() < endOffset;
-    } else {
-      entry.missedHotCache = true;
-      if (!throttled) {
-        coldReads.startColdRead(entry);
-      }
+    coldReadCount++;
+    EntryDetails details = entry.getOrCreateDetails();
+    details.missedHotCache = true;
+    ReadResult result = details.coldRead == null ? null : details.coldRead.getResult();
+    // After a response with only empty batches, kafka-go continues at offset 1.
+    if (result != null
+        && processor.getRequest().hasTrait(ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, entry)
+        && !EmptyBatchSkipper.hasRecords(result.batches())) {
+      details.withheldEndOffset = result.nextOffset();
+      details.discardColdRead();
+      result = null;
     }
+    details.coldResult = result;
+    if (result != null) {
+      entry.recordBytes = planColdBytes(result.batches(), limitBytes, allowOversize);
+      coldBytes += entry.recordBytes;
+      truncated |= entry.recordBytes < result.batches().readableBytes();
+    } else if (!throttled && details.withheldEndOffset < endOffset) {
+      processor.getOrCreateColdReads().startColdRead(entry);
+    }
+  }
+
+  /** Returns false if the entry's next batch is not in the hot cache. */
+  private boolean planHotRecords(
+      FetchEntry entry, long endOffset, int limitBytes, boolean allowOversize) {
+    if (rangeCount == ranges.size()) {
+      ranges.add(new BatchRange());
+    }
+    BatchRange range = ranges.get(rangeCount);
+    if (!hotReader.locateBatches(
+        entry.slot,
+        entry.version,
+        entry.fetchOffset,
+        endOffset,
+        limitBytes,
+        allowOversize,
+        range)) {
+      return false;
+    }
+    entry.rangeIndex = rangeCount;
+    entry.recordBytes = range.getSizeBytes();
+    rangeCount += entry.recordBytes > 0 ? 1 : 0;
+    truncated |= range.getNextOffset() < endOffset;
+    return true;
   }
 
   /** Sends a cold result whole, or keeps it for a later response unless this one would be empty. */

@@ -11,6 +11,7 @@ import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Fetch requests of one connection, one at a time: decides when each is answered. A session
@@ -18,16 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
  * connection's network loop.
  */
 final class FetchProcessor implements RequestProcessor, PendingResponse {
-  private enum Phase {
-    /** There is no request. */
-    IDLE,
-    /** The request waits for a change of a partition, or for a time. */
-    WAITING,
-    /** The {@link FetchLoop} will call {@link #takeTurn}. */
-    QUEUED,
-    /** The next {@link #tryWrite} evaluates the request. */
-    RUNNING
-  }
+  static final int PREFETCH_LEVEL_COUNT = 4;
 
   /** Java consumers repeat a failed fetch without backoff. */
   private static final long REPEATED_ERROR_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -44,12 +36,25 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final Connection connection;
   private final DataRequestAuthorizer guard;
   private final TrafficCounters principalCounters;
+  private final FetchRequest request;
   private final FetchSession session;
-  private final FetchRequest request = new FetchRequest();
-  private final ColdReadScheduler coldReads;
-  private final FetchPlan plan;
 
-  private Phase phase = Phase.IDLE;
+  /** Is created for the first cold read. */
+  private @Nullable ColdReadScheduler coldReads;
+
+  private FetchLoop loop;
+
+  /** The index by which the loop knows the session. */
+  private int sessionIndex;
+
+  private boolean hasRequest;
+
+  /** Whether the next {@link #tryWrite} evaluates the request, instead of asking for a turn. */
+  private boolean inTurn;
+
+  /** Whether a request that starts may have been in the socket since the last response. */
+  private boolean resumingReads;
+
   private Errors sessionError = Errors.NONE;
   private long startNs;
   private long deadlineNs;
@@ -65,24 +70,14 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private boolean lastResponseFailed;
 
   FetchProcessor(FetchService service, Connection connection, DataRequestAuthorizer guard) {
-    this.guard = guard;
-    principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
     this.service = service;
     this.connection = connection;
-    session = new FetchSession(service, connection, guard, this::onSessionChanged);
-    coldReads =
-        new ColdReadScheduler(
-            service.directory,
-            connection,
-            request,
-            task -> service.getWorker.apply(connection).execute(task));
-    plan =
-        new FetchPlan(
-            request,
-            connection,
-            new FetchEvaluator(service.directory, connection, guard, request),
-            coldReads);
-
+    this.guard = guard;
+    principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
+    loop = service.getLoop(connection);
+    sessionIndex = loop.addSession(this);
+    request = new FetchRequest(connection, guard);
+    session = new FetchSession(service, request, new EntryTable(loop.subscriptions, sessionIndex));
     lastResponseNs = connection.getTimeNs();
     lastUnthrottledResponseNs = lastResponseNs;
     connection.getClient().markAsConsumer();
@@ -90,7 +85,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
-    coldReads.clearDeferredReads();
+    clearDeferredColdReads();
     reader.checkElementCount(
         Math.max(reader.getSizeBytes() / MIN_PARTITION_BYTES, session.getCandidates().size()));
     guard.beginRequest(version, reader);
@@ -99,22 +94,21 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         correlationId,
         reader,
         Math.min(service.maxResponseBytes, guard.getMaxResponseBytes()));
-    sessionError = session.applyRequest(request, reader);
+    sessionError = session.applyRequest(reader);
     long waitNs =
         sessionError != Errors.NONE ? 0 : TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs);
     startNs = connection.getTimeNs();
-    readDeadlineNs = startNs + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
+    readDeadlineNs =
+        (resumingReads ? lastResponseNs : startNs)
+            + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
     deadlineNs = request.minBytes <= 0 ? startNs : readDeadlineNs;
-    phase = Phase.WAITING;
+    hasRequest = true;
     return this;
   }
 
   @Override
   public int prefetchState() {
-    return request.version
-        + plan.getRecordBytes()
-        + session.prefetchState()
-        + (guard.hasAcls() ? 1 : 0);
+    return request.version + session.entries.getCount() + (guard.hasAcls() ? 1 : 0);
   }
 
   @Override
@@ -125,70 +119,42 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public boolean tryWrite(ResponseOutput output) {
-    if (phase != Phase.RUNNING) {
-      onSessionChanged();
-      return false;
-    }
-    FetchLoop loop = service.getLoop(connection);
     long nowNs = connection.getTimeNs();
-    request.mayBeFenced = !service.fenceCheck.checkOwnership(startNs, nowNs);
-    if (request.mayBeFenced) {
-      if (!awaitingFenceCheck) {
-        awaitingFenceCheck = true;
-        fenceDeadlineNs = nowNs + FenceCheck.TIMEOUT_NS;
-      }
-      if (nowNs - fenceDeadlineNs < 0) {
-        phase = Phase.WAITING;
-        connection.wakeUpAt(nowNs + FenceCheck.RETRY_INTERVAL_NS);
+    if (lastResponseFailed) {
+      long retryNs =
+          lastResponseNs + Math.min(REPEATED_ERROR_DELAY_NS, deadlineNs - lastResponseNs);
+      if (retryNs - nowNs > 0) {
+        connection.wakeUpAt(retryNs);
         return false;
       }
-      session.forEachEntry(session::onEntryChanged);
     }
-    awaitingFenceCheck = false;
+    if (!inTurn) {
+      if (lastResponseTruncated) {
+        loop.requestLaggingTurn(sessionIndex);
+      } else {
+        loop.requestTailTurn(sessionIndex, lastResponseNs, deadlineNs, nowNs);
+      }
+      return false;
+    }
+    inTurn = false;
+    if (!checkFence(nowNs)) {
+      return false;
+    }
+    session.collectChanges();
     int throttleMs = guard.checkThrottleTimeMs();
     List<FetchEntry> entries = sessionError == Errors.NONE ? session.getCandidates() : List.of();
-    plan.evaluateEntries(
-        entries, loop.hotReader, throttleMs > 0, request.isFull() && lastResponseTruncated);
-    boolean expired = nowNs - deadlineNs >= 0 || throttleMs > 0;
-    boolean complete =
-        expired
-            || plan.hasErrors()
-            || plan.getRecordBytes() >= request.minBytes
-            || (plan.getRecordBytes() > 0 && plan.isTruncated());
-    if (!complete || (plan.isAwaitingOwnership() && nowNs - startNs < OWNERSHIP_WAIT_NS)) {
-      phase = Phase.WAITING;
-      connection.wakeUpAt(complete ? startNs + OWNERSHIP_WAIT_NS : deadlineNs);
+    loop.plan.evaluateEntries(
+        this, entries, throttleMs > 0, request.isFull() && lastResponseTruncated);
+    if (throttleMs == 0 && !isComplete(entries, nowNs)) {
       return false;
     }
-    if (throttleMs == 0 && nowNs - readDeadlineNs < 0 && isAwaitingFirstBatch(entries)) {
-      phase = Phase.WAITING;
-      connection.wakeUpAt(readDeadlineNs);
-      return false;
-    }
-    int sizeBytes = FetchResponseWriter.estimateSizeBytes(entries.size(), plan.getRecordBytes());
-    var header =
-        new FetchResponseWriter.Header(
-            sessionError,
-            sessionError == Errors.NONE ? session.getSessionId() : 0,
-            throttleMs > 0 ? throttleMs : guard.chargeBytes(sizeBytes),
-            connection.getClient());
-    loop.responseWriter.writeResponse(output, request, header, entries);
-    if (sessionError == Errors.NONE) {
-      session.commitResponse(service.metrics, principalCounters);
-    }
-    phase = Phase.IDLE;
-    lastResponseNs = nowNs;
-    if (throttleMs == 0) {
-      lastUnthrottledResponseNs = nowNs;
-    }
-    lastResponseTruncated = plan.isTruncated() || plan.hasColdRecords();
-    lastResponseFailed = plan.hasErrors() && plan.getRecordBytes() == 0;
+    writeResponse(output, entries, throttleMs, nowNs);
     return true;
   }
 
   @Override
   public void onWakeUp() {
-    if (phase == Phase.IDLE) {
+    if (!hasRequest && coldReads != null) {
       coldReads.startDeferredReads();
     }
   }
@@ -197,69 +163,171 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   public void onPeriodicCheck(long nowNs) {
     session.removeForgottenEntries();
     if (nowNs - lastUnthrottledResponseNs > COLD_RESULT_LIFETIME_NS
-        && (phase == Phase.IDLE || nowNs - readDeadlineNs > 0)) {
-      coldReads.clearDeferredReads();
+        && (!hasRequest || nowNs - readDeadlineNs > 0)) {
+      clearDeferredColdReads();
       session.discardColdReads();
     }
   }
 
   @Override
   public void onLeavingLoop() {
-    session.forEachEntry(service.getLoop(connection)::removeSubscriber);
+    session.entries.releaseSubscriptions();
+    loop.removeSession(sessionIndex);
   }
 
   @Override
   public void onJoinedLoop() {
-    session.forEachEntry(service.getLoop(connection)::addSubscriber);
-    session.forEachEntry(session::onEntryChanged);
+    loop = service.getLoop(connection);
+    sessionIndex = loop.addSession(this);
+    session.entries.restoreSubscriptions(loop.subscriptions, sessionIndex);
+    session.addAllCandidates();
   }
 
   @Override
   public void onConnectionClosed() {
-    coldReads.clearDeferredReads();
+    clearDeferredColdReads();
     session.removeAllEntries();
+    loop.removeSession(sessionIndex);
   }
 
-  int prefetchConnection() {
-    return connection.prefetchState();
+  FetchRequest getRequest() {
+    return request;
+  }
+
+  FetchSession getSession() {
+    return session;
+  }
+
+  @Nullable ColdReadScheduler findColdReads() {
+    return coldReads;
+  }
+
+  ColdReadScheduler getOrCreateColdReads() {
+    if (coldReads == null) {
+      coldReads =
+          new ColdReadScheduler(
+              service.directory,
+              request,
+              task -> service.getWorker.apply(connection).execute(task));
+    }
+    return coldReads;
+  }
+
+  /**
+   * Loads what a turn needs. Each level follows the references that the previous one loaded, so it
+   * needs a loop of its own. See {@link RequestProcessor#prefetchState}.
+   */
+  long prefetchLevel(int level) {
+    return switch (level) {
+      case 0 -> startNs + sessionIndex + (coldReads == null ? 0 : 1);
+      case 1 -> prefetchState() + (connection.isClosed() ? 1 : 0);
+      case 2 -> connection.prefetchState() + session.getCandidates().size();
+      default -> session.entries.getCount() == 0 ? 0 : prefetchEntry(session.entries.getEntry(0));
+    };
   }
 
   /** If the socket has not yet accepted an earlier response, the request waits for another turn. */
   void takeTurn() {
-    phase = Phase.RUNNING;
-    connection.resumeNow();
-    if (phase == Phase.RUNNING) {
-      phase = Phase.WAITING;
+    inTurn = true;
+    resumingReads = true;
+    connection.resumeReads();
+    resumingReads = false;
+    if (inTurn && hasRequest) {
+      connection.resumeNow();
+    }
+    inTurn = false;
+  }
+
+  private long prefetchEntry(FetchEntry entry) {
+    return entry.prefetchFields() + (entry.verified ? loop.hotReader.prefetchState(entry.slot) : 0);
+  }
+
+  private void clearDeferredColdReads() {
+    if (coldReads != null) {
+      coldReads.clearDeferredReads();
     }
   }
 
-  /** As in Kafka, a request with a minBytes of 0 gets the first batch if one exists. */
-  private boolean isAwaitingFirstBatch(List<FetchEntry> entries) {
-    return request.minBytes <= 0
+  /** Returns false if the request must wait for evidence that this broker was not taken over. */
+  private boolean checkFence(long nowNs) {
+    request.mayBeFenced = !service.fenceCheck.checkOwnership(startNs, nowNs);
+    if (request.mayBeFenced) {
+      if (!awaitingFenceCheck) {
+        awaitingFenceCheck = true;
+        fenceDeadlineNs = nowNs + FenceCheck.TIMEOUT_NS;
+      }
+      if (nowNs - fenceDeadlineNs < 0) {
+        connection.wakeUpAt(nowNs + FenceCheck.RETRY_INTERVAL_NS);
+        return false;
+      }
+      session.addAllCandidates();
+    }
+    awaitingFenceCheck = false;
+    return true;
+  }
+
+  /** Returns whether to send the plan, and otherwise arranges a wake-up at the end of the wait. */
+  private boolean isComplete(List<FetchEntry> entries, long nowNs) {
+    FetchPlan plan = loop.plan;
+    if (nowNs - deadlineNs < 0
+        && !plan.hasErrors()
+        && plan.getRecordBytes() < request.minBytes
+        && (plan.getRecordBytes() == 0 || !plan.isTruncated())) {
+      connection.wakeUpAt(deadlineNs);
+      return false;
+    }
+    if (plan.isAwaitingOwnership() && nowNs - startNs < OWNERSHIP_WAIT_NS) {
+      connection.wakeUpAt(startNs + OWNERSHIP_WAIT_NS);
+      return false;
+    }
+    // As in Kafka, a request with a minBytes of 0 gets the first batch if one exists.
+    if (request.minBytes <= 0
+        && nowNs - readDeadlineNs < 0
         && plan.getRecordBytes() == 0
         && !plan.hasErrors()
-        && entries.stream().anyMatch(entry -> entry.isMissingRecords(request));
+        && entries.stream().anyMatch(entry -> entry.isMissingRecords(request))) {
+      connection.wakeUpAt(readDeadlineNs);
+      return false;
+    }
+    return true;
   }
 
-  private void onSessionChanged() {
-    if (phase != Phase.WAITING) {
-      return;
+  private void writeResponse(
+      ResponseOutput output, List<FetchEntry> entries, int throttleMs, long nowNs) {
+    FetchPlan plan = loop.plan;
+    int sizeBytes = FetchResponseWriter.estimateSizeBytes(entries.size(), plan.getRecordBytes());
+    int reportedThrottleMs = throttleMs > 0 ? throttleMs : guard.chargeBytes(sizeBytes);
+    loop.responseWriter.writeResponse(
+        output,
+        request,
+        sessionError,
+        sessionError == Errors.NONE ? session.getSessionId() : 0,
+        reportedThrottleMs,
+        entries);
+    if (sessionError == Errors.NONE) {
+      session.commitResponse(loop, principalCounters);
     }
-    if (lastResponseFailed) {
-      long retryNs =
-          lastResponseNs + Math.min(REPEATED_ERROR_DELAY_NS, deadlineNs - lastResponseNs);
-      if (retryNs - connection.getTimeNs() > 0) {
-        connection.wakeUpAt(retryNs);
-        return;
+    hasRequest = false;
+    lastResponseNs = nowNs;
+    if (throttleMs == 0) {
+      lastUnthrottledResponseNs = nowNs;
+    }
+    lastResponseTruncated = plan.isTruncated() || plan.hasColdRecords();
+    lastResponseFailed = plan.hasErrors() && plan.getRecordBytes() == 0;
+    if (plan.getRecordBytes() > 0 && !lastResponseTruncated) {
+      loop.countResponse();
+      // The next request is read just before its response, so the connection is loaded only once.
+      if (!plan.hasErrors()
+          && !plan.hasColdReads()
+          && reportedThrottleMs == 0
+          && request.minBytes > 0) {
+        loop.deferNextRead(
+            sessionIndex,
+            connection,
+            session.isStable(),
+            TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs),
+            nowNs);
       }
-    }
-    phase = Phase.QUEUED;
-    if (lastResponseTruncated) {
-      service.getLoop(connection).requestLaggingTurn(this);
-    } else {
-      service
-          .getLoop(connection)
-          .requestTailTurn(this, session.getPartitionHash(), lastResponseNs, deadlineNs);
     }
   }
 }

@@ -1,8 +1,9 @@
 package io.tidelog.broker.fetch;
 
 import io.tidelog.broker.compatibility.ClientTrait;
-import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.broker.security.DataRequestAuthorizer;
 
 /** The fields of a Fetch request that precede its topics. Reused by one connection. */
 final class FetchRequest {
@@ -24,6 +25,9 @@ final class FetchRequest {
   private static final short LAST_REPLICA_ID_VERSION = 14;
   private static final byte READ_COMMITTED = 1;
 
+  final Connection connection;
+  final DataRequestAuthorizer guard;
+
   short version;
   int correlationId;
   int maxWaitMs;
@@ -36,6 +40,11 @@ final class FetchRequest {
 
   int sessionId;
   int sessionEpoch;
+
+  FetchRequest(Connection connection, DataRequestAuthorizer guard) {
+    this.connection = connection;
+    this.guard = guard;
+  }
 
   void parseFields(short version, int correlationId, WireReader reader, int brokerMaxBytes) {
     this.version = version;
@@ -55,10 +64,11 @@ final class FetchRequest {
   }
 
   /** Tests a trait that depends on the Fetch request. */
-  boolean hasTrait(ClientTrait trait, ClientState client, FetchEntry entry) {
+  boolean hasTrait(ClientTrait trait, FetchEntry entry) {
     return sessionEpoch == FINAL_EPOCH
         && entry.expectedLeaderEpoch < 0
-        && client
+        && connection
+            .getClient()
             .getProfile()
             .hasSessionlessFetchTrait(trait, version, entry.requestHasLogStartOffset);
   }

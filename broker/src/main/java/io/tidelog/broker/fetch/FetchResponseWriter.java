@@ -4,16 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.compatibility.ClientTrait;
-import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.BatchRange;
 import io.tidelog.log.api.CachedSegment;
 import io.tidelog.log.api.HotReader;
-import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * one network loop.
  */
 final class FetchResponseWriter implements HotReader.BatchConsumer {
-  /** The fields of a response that precede its topics. */
-  record Header(Errors error, int sessionId, int throttleMs, ClientState client) {}
-
   private static final int CURRENT_LEADER_TAG = 1;
   private static final int NO_READ_REPLICA = -1;
   private static final int ENTRY_SIZE_BYTES = 64;
@@ -37,13 +33,14 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   private static final int MIN_UNCOPIED_BATCH_BYTES = 16 << 10;
 
   private final HotReader hotReader;
+  private final FetchPlan plan;
   private final LeaderHints hints;
   private final List<ResponseOutput.Insertion> insertions = new ArrayList<>();
-  private FetchRequest request = new FetchRequest();
   private WireWriter writer = new WireWriter();
   private int insertedBytes;
 
-  FetchResponseWriter(HotReader hotReader, LeaderHints hints) {
+  FetchResponseWriter(HotReader hotReader, FetchPlan plan, LeaderHints hints) {
+    this.plan = plan;
     this.hints = hints;
     this.hotReader = hotReader;
   }
@@ -53,19 +50,23 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   void writeResponse(
-      ResponseOutput output, FetchRequest fetchRequest, Header header, List<FetchEntry> entries) {
-    request = fetchRequest;
+      ResponseOutput output,
+      FetchRequest request,
+      Errors error,
+      int sessionId,
+      int throttleMs,
+      List<FetchEntry> entries) {
     writer = output.getWriter(request.version >= FetchRequest.FIRST_FLEXIBLE_VERSION);
     insertedBytes = 0;
     ByteBuf buffer = writer.getBuffer();
     int startIndex = writer.beginResponse(request.correlationId);
-    buffer.writeInt(header.throttleMs());
+    buffer.writeInt(throttleMs);
     if (request.version >= FetchRequest.FIRST_SESSION_VERSION) {
-      buffer.writeShort(header.error().code()).writeInt(header.sessionId());
+      buffer.writeShort(error.code()).writeInt(sessionId);
     }
     try {
-      writeTopics(entries, header.client());
-      hints.writeResponseTags(writer, header.client().getListenerName());
+      writeTopics(request, entries);
+      hints.writeResponseTags(writer, request.connection.getClient().getListenerName());
       writer.endResponse(startIndex);
       if (!insertions.isEmpty()) {
         buffer.setInt(startIndex, buffer.getInt(startIndex) + insertedBytes);
@@ -82,11 +83,11 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   @SuppressWarnings("ReferenceEquality") // The entries of one topic share its instance.
-  private void writeTopics(List<FetchEntry> entries, ClientState client) {
+  private void writeTopics(FetchRequest request, List<FetchEntry> entries) {
     int topicCountIndex = writer.reserveLength();
     int topicCount = 0;
     for (int index = 0; index < entries.size(); ) {
-      if (!isListed(entries.get(index))) {
+      if (!isListed(request, entries.get(index))) {
         index++;
         continue;
       }
@@ -95,8 +96,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
       int partitionCountIndex = writer.reserveLength();
       int partitionCount = 0;
       for (; index < entries.size() && entries.get(index).topic == topic; index++) {
-        if (isListed(entries.get(index))) {
-          writeEntry(entries.get(index), client);
+        if (isListed(request, entries.get(index))) {
+          writeEntry(request, entries.get(index));
           partitionCount++;
         }
       }
@@ -107,14 +108,14 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     writer.setLength(topicCountIndex, topicCount);
   }
 
-  private boolean isListed(FetchEntry entry) {
+  private static boolean isListed(FetchRequest request, FetchEntry entry) {
     return entry.recordBytes > 0
         || request.isFull()
         || entry.error != Errors.NONE
-        || entry.hasNewOffsets();
+        || entry.hasNewOffsets;
   }
 
-  private void writeEntry(FetchEntry entry, ClientState client) {
+  private void writeEntry(FetchRequest request, FetchEntry entry) {
     ByteBuf buffer = writer.getBuffer();
     int errorIndex = buffer.writerIndex() + Integer.BYTES;
     buffer
@@ -125,11 +126,11 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     if (request.version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION) {
       buffer.writeLong(entry.logStartOffset);
     }
-    ReadResult coldResult = entry.coldResult;
+    ReadResult coldResult = entry.getColdResult();
     if (entry.recordBytes == 0) {
-      beginRecords(List.of(), 0);
+      beginRecords(request, List.of(), 0);
     } else if (coldResult == null) {
-      writeHotRecords(entry, client);
+      writeHotRecords(request, entry);
     } else {
       ByteBuf batches =
           coldResult.batches().slice(coldResult.batches().readerIndex(), entry.recordBytes);
@@ -139,8 +140,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         sorter.addBatches(batches, 0, entry.recordBytes);
         aborted = sorter.listTransactions();
       }
-      beginRecords(aborted, entry.recordBytes);
-      if (needsReplacement(entry, client, aborted)) {
+      beginRecords(request, aborted, entry.recordBytes);
+      if (needsReplacement(request, entry, aborted)) {
         var replacer = new AbortedBatchReplacer(aborted);
         int lengthIndex = buffer.writerIndex() - Integer.BYTES;
         for (int index = 0;
@@ -154,7 +155,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     // After an empty response below the last stable offset, brod skips the fetch offset. This error
     // makes it repeat the request. The check follows writeHotRecords, which detects an eviction.
-    if (request.hasTrait(ClientTrait.SKIPS_OFFSET_AFTER_EMPTY_RESPONSE, client, entry)
+    if (request.hasTrait(ClientTrait.SKIPS_OFFSET_AFTER_EMPTY_RESPONSE, entry)
         && entry.isMissingRecords(request)) {
       entry.error = Errors.REQUEST_TIMED_OUT;
       buffer.setShort(errorIndex, entry.error.code());
@@ -166,47 +167,49 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         request.version >= FetchRequest.FIRST_HINT_VERSION ? entry.error : Errors.NONE);
   }
 
-  private void writeHotRecords(FetchEntry entry, ClientState client) {
-    ReadablePartition partition = requireNonNull(entry.partition);
+  private void writeHotRecords(FetchRequest request, FetchEntry entry) {
+    BatchRange range = plan.getHotRange(entry);
     int startIndex = writer.getBuffer().writerIndex();
     List<AbortedTransaction> aborted =
         request.readCommitted
-            ? partition.getAbortedTransactions(entry.fetchOffset, entry.hotRange.getNextOffset())
+            ? requireNonNull(entry.partition)
+                .getAbortedTransactions(entry.fetchOffset, range.getNextOffset())
             : List.of();
     if (aborted.size() > 1) {
       var sorter = new AbortedTransactionSorter(aborted);
       // After an eviction, the read below fails too.
       var _ =
           hotReader.readBatches(
-              partition,
+              entry.slot,
+              entry.version,
               entry.fetchOffset,
-              entry.hotRange,
+              range,
               (segment, index, sizeBytes) ->
                   sorter.addBatches(segment.getBuffer(), index, sizeBytes));
       aborted = sorter.listTransactions();
     }
-    beginRecords(aborted, entry.recordBytes);
+    beginRecords(request, aborted, entry.recordBytes);
     HotReader.BatchConsumer consumer = this;
-    if (needsReplacement(entry, client, aborted)) {
+    if (needsReplacement(request, entry, aborted)) {
       var replacer = new AbortedBatchReplacer(aborted);
       int lengthIndex = writer.getBuffer().writerIndex() - Integer.BYTES;
       consumer =
           (segment, index, _) ->
               writeOrReplaceBatch(replacer, lengthIndex, segment.getBuffer(), index, segment);
     }
-    if (!hotReader.readBatches(partition, entry.fetchOffset, entry.hotRange, consumer)) {
-      // The batches were evicted after the plan. The next request starts a cold read.
+    if (!hotReader.readBatches(entry.slot, entry.version, entry.fetchOffset, range, consumer)) {
+      // The batches were evicted, or the partition changed, after the plan.
       entry.recordBytes = 0;
       writer.getBuffer().writerIndex(startIndex);
-      beginRecords(List.of(), 0);
+      beginRecords(request, List.of(), 0);
     }
   }
 
-  private boolean needsReplacement(
-      FetchEntry entry, ClientState client, List<AbortedTransaction> aborted) {
+  private static boolean needsReplacement(
+      FetchRequest request, FetchEntry entry, List<AbortedTransaction> aborted) {
     return !aborted.isEmpty()
         && request.readCommitted
-        && request.hasTrait(ClientTrait.DETECTS_MARKERS_BY_KEY, client, entry);
+        && request.hasTrait(ClientTrait.DETECTS_MARKERS_BY_KEY, entry);
   }
 
   /**
@@ -239,7 +242,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
   }
 
   /** Writes the fields up to the records. */
-  private void beginRecords(List<AbortedTransaction> aborted, int recordBytes) {
+  private void beginRecords(
+      FetchRequest request, List<AbortedTransaction> aborted, int recordBytes) {
     writer.writeLength(request.readCommitted ? aborted.size() : -1);
     for (int index = 0; request.readCommitted && index < aborted.size(); index++) {
       writer

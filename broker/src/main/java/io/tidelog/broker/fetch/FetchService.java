@@ -15,6 +15,7 @@ import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,8 +24,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Fetch: what all connections share. Requests are answered on their network loops, from what the
- * log has published. The log's thread only tells each loop which partitions have changed.
- * Thread-safe.
+ * log has published. The log's thread only wakes each loop after a change. Thread-safe.
  */
 public final class FetchService implements Log.Listener {
   final PartitionDirectory directory;
@@ -80,23 +80,18 @@ public final class FetchService implements Log.Listener {
 
   @Override
   public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
-    publishChanges(advanced, false);
+    signalChanges(false);
   }
 
   @Override
   public void onPartitionsChanged(List<? extends LeaderPartition> partitions) {
-    publishChanges(partitions, true);
+    signalChanges(true);
   }
 
-  private void publishChanges(List<? extends LeaderPartition> partitions, boolean urgent) {
-    if (!partitions.isEmpty()) {
-      var partitionIds = new long[partitions.size()];
-      for (int index = 0; index < partitionIds.length; index++) {
-        partitionIds[index] = partitions.get(index).getPartitionId();
-      }
-      for (FetchLoop loop : loops) {
-        loop.publishChanges(partitionIds, urgent);
-      }
+  private void signalChanges(boolean urgent) {
+    VarHandle.fullFence();
+    for (int index = 0; index < loops.size(); index++) {
+      loops.get(index).signalChanges(urgent);
     }
   }
 

@@ -1,16 +1,13 @@
 package io.tidelog.broker.fetch;
 
-import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.partition.TrafficCounters;
-import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.protocol.WireReader;
-import io.tidelog.broker.security.DataRequestAuthorizer;
+import io.tidelog.history.api.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Hashing;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -23,19 +20,17 @@ final class FetchSession {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
   private static final int NO_LEADER_EPOCH = -1;
 
+  final EntryTable entries;
   private final FetchService service;
-  private final Connection connection;
-  private final DataRequestAuthorizer guard;
-  private final Runnable onChanged;
-  private final Long2ObjectHashMap<FetchEntry> entries = new Long2ObjectHashMap<>();
-  private final ArrayList<FetchEntry> candidates = new ArrayList<>();
-  private final ArrayList<FetchEntry> servedCandidates = new ArrayList<>();
+  private final FetchRequest request;
+  private final ArrayList<FetchEntry> candidates = new ArrayList<>(2);
+  private final Consumer<FetchEntry> candidateAdder = this::addCandidate;
   private int sessionId;
   private int nextEpoch;
-  private int partitionHash;
   private int fullRequestNumber;
-  private long responseNumber;
+  private int responseNumber;
   private boolean hasForgottenEntries;
+  private boolean partitionsChanged;
 
   @SuppressWarnings("UnusedVariable") // See RequestProcessor.prefetchState.
   private long prefetchResult;
@@ -43,15 +38,10 @@ final class FetchSession {
   /** Includes the entries of unknown partitions, which are only candidates, until one response. */
   private int entryCount;
 
-  FetchSession(
-      FetchService service,
-      Connection connection,
-      DataRequestAuthorizer guard,
-      Runnable onChanged) {
-    this.guard = guard;
-    this.onChanged = onChanged;
+  FetchSession(FetchService service, FetchRequest request, EntryTable entries) {
     this.service = service;
-    this.connection = connection;
+    this.request = request;
+    this.entries = entries;
   }
 
   /** Returns the session's id, or 0 if the client has none. */
@@ -59,150 +49,82 @@ final class FetchSession {
     return sessionId;
   }
 
+  int getResponseNumber() {
+    return responseNumber;
+  }
+
   /** Makes the client's next incremental request fail, so that it lists its partitions again. */
   void invalidateEpoch() {
     nextEpoch = FetchRequest.FINAL_EPOCH;
   }
 
-  /** Returns a value that is equal for sessions with the same partitions. */
-  int getPartitionHash() {
-    return partitionHash;
+  /** Returns whether the next request probably adds no partition. */
+  boolean isStable() {
+    return !partitionsChanged && !hasForgottenEntries;
   }
 
   List<FetchEntry> getCandidates() {
     return candidates;
   }
 
-  /** See {@link RequestProcessor#prefetchState}. */
-  int prefetchState() {
-    return entries.size()
-        + (candidates.isEmpty() ? 0 : candidates.getFirst().hotRange.getSizeBytes());
+  /** Makes the entries whose partitions changed since the previous call candidates. */
+  void collectChanges() {
+    entries.takeChanges(candidateAdder);
   }
 
-  void forEachEntry(Consumer<FetchEntry> action) {
-    entries.values().forEach(action);
-  }
-
-  /** Makes the next response evaluate {@code entry}, whose partition has changed. */
-  void onEntryChanged(FetchEntry entry) {
-    if (!entry.forgotten) {
-      addCandidate(entry);
-      onChanged.run();
+  void addAllCandidates() {
+    for (int index = 0; index < entries.getCount(); index++) {
+      addCandidate(entries.getEntry(index));
     }
   }
 
   /** Reads the request's partitions, and returns the error of the whole request. */
-  Errors applyRequest(FetchRequest request, WireReader reader) {
+  Errors applyRequest(WireReader reader) {
+    partitionsChanged = false;
     if (request.isFull()) {
-      applyFullRequest(request, reader);
+      applyFullRequest(reader);
       return Errors.NONE;
     }
     if (request.sessionId == 0 || request.sessionId != sessionId) {
       return Errors.FETCH_SESSION_ID_NOT_FOUND;
     }
-    return request.sessionEpoch == nextEpoch && applyIncrementalRequest(request, reader)
+    return request.sessionEpoch == nextEpoch && applyIncrementalRequest(reader)
         ? Errors.NONE
         : Errors.INVALID_FETCH_SESSION_EPOCH;
-  }
-
-  /** The next request lists the partitions that got records, which are still candidates. */
-  private void prefetchCandidates() {
-    long sum = FetchEntry.prefetchEntries(candidates);
-    for (int index = 0; index < candidates.size(); index++) {
-      sum += entries.containsKey(candidates.get(index).partitionId) ? 1 : 0;
-    }
-    prefetchResult += sum;
-  }
-
-  private void addCandidate(FetchEntry entry) {
-    if (!entry.candidate) {
-      entry.candidate = true;
-      candidates.add(entry);
-    }
-  }
-
-  /** Replaces the partitions with those of a full request, which become candidates in its order. */
-  private void applyFullRequest(FetchRequest request, WireReader reader) {
-    removeUnknownEntries();
-    candidates.forEach(entry -> entry.candidate = false);
-    candidates.clear();
-    fullRequestNumber++;
-    boolean allKnown = readPartitions(request, reader);
-    if (!allKnown || entries.size() > candidates.size()) {
-      List.copyOf(entries.values()).stream()
-          .filter(entry -> entry.fullRequestNumber != fullRequestNumber)
-          .forEach(this::removeEntry);
-    }
-    // A session cannot hold unknown partitions, and its client would not list them again.
-    sessionId =
-        request.sessionEpoch == FetchRequest.INITIAL_EPOCH && allKnown
-            ? service.allocateSessionId()
-            : 0;
-    nextEpoch = 1;
-  }
-
-  /**
-   * Returns false if the request adds an unknown partition, which only a full request can report.
-   */
-  private boolean applyIncrementalRequest(FetchRequest request, WireReader reader) {
-    nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
-    prefetchCandidates();
-    if (!readPartitions(request, reader)) {
-      invalidateEpoch();
-      return false;
-    }
-    boolean anyRemoved = false;
-    for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
-      WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
-      for (int partitionCount = reader.readCount(MAX_ENTRY_COUNT);
-          partitionCount > 0;
-          partitionCount--) {
-        FetchEntry entry = entries.get(topic.getPartitionId(reader.readInt()));
-        if (entry != null) {
-          entry.markAsForgotten();
-          hasForgottenEntries = true;
-          anyRemoved |= entry.candidate;
-          entry.candidate = false;
-        }
-      }
-      reader.skipTaggedFields();
-    }
-    if (anyRemoved) {
-      candidates.removeIf(entry -> entry.forgotten);
-    }
-    return true;
   }
 
   /**
    * Records that the evaluated candidates were sent. Those that got records move to the end, so
    * that a size limit starves no partition.
    */
-  void commitResponse(TrafficMetrics metrics, TrafficCounters principalCounters) {
+  void commitResponse(FetchLoop loop, TrafficCounters principalCounters) {
+    List<FetchEntry> servedEntries = loop.servedEntries;
     responseNumber++;
     int recordBytes = 0;
     int keptCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       FetchEntry entry = candidates.get(index);
-      entry.markAsSent(metrics, principalCounters);
+      markAsSent(entry, principalCounters);
       if (entry.recordBytes > 0) {
         recordBytes += entry.recordBytes;
+        loop.hotReader.recordFetch(entry.slot, entry.recordBytes);
         entry.servedResponseNumber = responseNumber;
-        servedCandidates.add(entry);
+        servedEntries.add(entry);
       } else if (entry.needsEvaluation) {
         candidates.set(keptCount++, entry);
       } else {
         entry.candidate = false;
       }
     }
-    for (int index = 0; index < servedCandidates.size(); index++) {
-      candidates.set(keptCount++, servedCandidates.get(index));
+    for (int index = 0; index < servedEntries.size(); index++) {
+      candidates.set(keptCount++, servedEntries.get(index));
     }
-    servedCandidates.clear();
+    servedEntries.clear();
     while (candidates.size() > keptCount) {
       candidates.removeLast();
     }
     removeUnknownEntries();
-    metrics.recordFetch(recordBytes, principalCounters);
+    service.metrics.recordFetch(recordBytes, principalCounters);
   }
 
   /** Removes the forgotten entries that no request has listed since the previous call. */
@@ -211,7 +133,8 @@ final class FetchSession {
       return;
     }
     hasForgottenEntries = false;
-    for (FetchEntry entry : List.copyOf(entries.values())) {
+    for (int index = entries.getCount() - 1; index >= 0; index--) {
+      FetchEntry entry = entries.getEntry(index);
       if (entry.forgotten && !entry.listedSinceCheck) {
         removeEntry(entry);
       } else {
@@ -227,28 +150,118 @@ final class FetchSession {
 
   void removeAllEntries() {
     removeUnknownEntries();
-    List.copyOf(entries.values()).forEach(this::removeEntry);
+    while (entries.getCount() > 0) {
+      removeEntry(entries.getEntry(entries.getCount() - 1));
+    }
     candidates.clear();
+  }
+
+  private void addCandidate(FetchEntry entry) {
+    if (!entry.candidate && !entry.forgotten) {
+      entry.candidate = true;
+      candidates.add(entry);
+    }
+  }
+
+  private void markAsSent(FetchEntry entry, TrafficCounters principalCounters) {
+    entry.hasNewOffsets = false;
+    if (entry.error != Errors.NONE) {
+      if (entry.details != null) {
+        entry.details.reachedLostRange = false;
+      }
+      service.metrics.recordError(entry.error, entry.topic, principalCounters);
+    } else if (entry.recordBytes > 0) {
+      entry.topic.getCounters().recordFetch(entry.recordBytes);
+      ReadResult coldResult = entry.getColdResult();
+      if (coldResult != null) {
+        service.metrics.recordColdBytes(entry.recordBytes);
+        entry.getOrCreateDetails().markAsSent(coldResult);
+      }
+    }
+  }
+
+  /** Replaces the partitions with those of a full request, which become candidates in its order. */
+  private void applyFullRequest(WireReader reader) {
+    removeUnknownEntries();
+    for (int index = 0; index < candidates.size(); index++) {
+      candidates.get(index).candidate = false;
+    }
+    candidates.clear();
+    fullRequestNumber++;
+    boolean allKnown = readPartitions(reader);
+    if (!allKnown || entries.getCount() > candidates.size()) {
+      partitionsChanged = true;
+      for (int index = entries.getCount() - 1; index >= 0; index--) {
+        if (entries.getEntry(index).fullRequestNumber != fullRequestNumber) {
+          removeEntry(entries.getEntry(index));
+        }
+      }
+    }
+    // A session cannot hold unknown partitions, and its client would not list them again.
+    sessionId =
+        request.sessionEpoch == FetchRequest.INITIAL_EPOCH && allKnown
+            ? service.allocateSessionId()
+            : 0;
+    nextEpoch = 1;
+  }
+
+  /**
+   * Returns false if the request adds an unknown partition, which only a full request can report.
+   */
+  private boolean applyIncrementalRequest(WireReader reader) {
+    nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
+    // The request lists the partitions that got records, which are still candidates.
+    long sum = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      sum += candidates.get(index).prefetchFields();
+    }
+    prefetchResult += sum;
+    if (!readPartitions(reader)) {
+      invalidateEpoch();
+      return false;
+    }
+    boolean anyRemoved = false;
+    for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
+      WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
+      for (int partitionCount = reader.readCount(MAX_ENTRY_COUNT);
+          partitionCount > 0;
+          partitionCount--) {
+        FetchEntry entry = entries.findEntry(topic.getPartitionId(reader.readInt()));
+        if (entry != null) {
+          entry.forgotten = true;
+          entry.hasNewOffsets = true;
+          hasForgottenEntries = true;
+          anyRemoved |= entry.candidate;
+          entry.candidate = false;
+        }
+      }
+      reader.skipTaggedFields();
+    }
+    if (anyRemoved) {
+      candidates.removeIf(entry -> entry.forgotten);
+    }
+    return true;
   }
 
   /**
    * Returns whether every partition exists. A denied one counts as unknown, which reveals nothing.
    */
-  private boolean readPartitions(FetchRequest request, WireReader reader) {
+  private boolean readPartitions(WireReader reader) {
+    WireTopicTable topics = service.directory.getTopics();
     boolean allKnown = true;
     int remainingCount = MAX_ENTRY_COUNT;
     for (int topicCount = reader.readCount(MAX_ENTRY_COUNT); topicCount > 0; topicCount--) {
-      WireTopic topic = service.directory.getTopics().readTopic(reader, request.version);
+      WireTopic topic = topics.readTopic(reader, request.version);
       for (int partitionCount = reader.readCount(remainingCount);
           partitionCount > 0;
           partitionCount--) {
         FetchEntry entry = findOrAddEntry(topic, reader.readInt());
-        readPosition(entry, request, reader);
+        readPosition(entry, reader);
         entry.fullRequestNumber = fullRequestNumber;
         entry.forgotten = false;
         entry.listedSinceCheck = true;
         addCandidate(entry);
-        allKnown &= entry.partitionId >= 0 && guard.isTopicAllowed(topic);
+        allKnown &= entry.partitionId >= 0 && request.guard.isTopicAllowed(topic);
         remainingCount--;
       }
       reader.skipTaggedFields();
@@ -256,11 +269,11 @@ final class FetchSession {
     return allKnown;
   }
 
-  private void readPosition(FetchEntry entry, FetchRequest request, WireReader reader) {
+  private void readPosition(FetchEntry entry, WireReader reader) {
     short version = request.version;
-    entry.expectedLeaderEpoch =
+    int leaderEpoch =
         version >= FetchRequest.FIRST_LEADER_EPOCH_VERSION ? reader.readInt() : NO_LEADER_EPOCH;
-    entry.setFetchOffset(reader.readLong());
+    entry.setPosition(reader.readLong(), leaderEpoch);
     reader.skipBytes(reader.isFlexible() ? Integer.BYTES : 0); // The last fetched epoch.
     entry.requestHasLogStartOffset =
         version >= FetchRequest.FIRST_LOG_START_OFFSET_VERSION && reader.readLong() >= 0;
@@ -268,29 +281,31 @@ final class FetchSession {
     reader.skipTaggedFields();
   }
 
+  @SuppressWarnings("ReferenceEquality") // An unchanged topic keeps its instance.
   private FetchEntry findOrAddEntry(WireTopic topic, int partitionIndex) {
-    FetchEntry entry = entries.get(topic.getPartitionId(partitionIndex));
+    FetchEntry entry = entries.findEntry(topic.getPartitionId(partitionIndex));
     if (entry == null) {
       if (entryCount > 0 && entryCount % FetchEntryBudget.BLOCK_ENTRY_COUNT == 0) {
-        service.entryBudget.reserveBlock(connection.getClient().getTenant());
+        service.entryBudget.reserveBlock(request.connection.getClient().getTenant());
       }
       entryCount++;
-      entry = new FetchEntry(this, topic, partitionIndex);
+      partitionsChanged = true;
+      entry = new FetchEntry(topic, partitionIndex);
+      entry.servedResponseNumber = responseNumber - Integer.MAX_VALUE / 2;
       if (entry.partitionId >= 0) {
-        service.getLoop(connection).addSubscriber(entry);
-        entries.put(entry.partitionId, entry);
-        partitionHash ^= Hashing.hash(entry.partitionId);
+        entries.addEntry(entry);
       }
+    } else if (entry.topic != topic) {
+      entry.topic = topic;
     }
-    entry.topic = topic;
     return entry;
   }
 
   private void removeUnknownEntries() {
-    if (entryCount > entries.size()) {
+    if (entryCount > entries.getCount()) {
       candidates.removeIf(entry -> entry.partitionId < 0);
       candidates.trimToSize();
-      while (entryCount > entries.size()) {
+      while (entryCount > entries.getCount()) {
         releaseEntry();
       }
     }
@@ -299,15 +314,12 @@ final class FetchSession {
   private void releaseEntry() {
     entryCount--;
     if (entryCount > 0 && entryCount % FetchEntryBudget.BLOCK_ENTRY_COUNT == 0) {
-      service.entryBudget.releaseBlock(connection.getClient().getTenant());
+      service.entryBudget.releaseBlock(request.connection.getClient().getTenant());
     }
   }
 
   private void removeEntry(FetchEntry entry) {
-    entries.remove(entry.partitionId);
-    partitionHash ^= Hashing.hash(entry.partitionId);
-    service.getLoop(connection).removeSubscriber(entry);
+    entries.removeEntry(entry);
     releaseEntry();
-    entry.setPartition(null);
   }
 }

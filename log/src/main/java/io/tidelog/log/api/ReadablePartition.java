@@ -81,7 +81,4 @@ public interface ReadablePartition {
 
   /** Finds the first record with the highest timestamp in [logStartOffset, highWatermark). */
   CompletableFuture<Optional<TimestampedOffset>> findMaxTimestamp();
-
-  /** Counts bytes sent to a consumer, for the balancer. */
-  void recordFetch(int sizeBytes);
 }

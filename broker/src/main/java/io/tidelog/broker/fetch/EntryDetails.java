@@ -1,0 +1,74 @@
+package io.tidelog.broker.fetch;
+
+import io.tidelog.history.api.ReadResult;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a {@link FetchEntry} that has a cold read, a lost range or an offset out of range.
+ * Confined to the connection's network loop.
+ */
+final class EntryDetails {
+  /** The start of the lost range at which reads stop, or Long.MAX_VALUE. */
+  long firstLostOffset = Long.MAX_VALUE;
+
+  /** Whether the last response had only empty batches from fetchOffset to firstLostOffset. */
+  boolean reachedLostRange;
+
+  /** The end of the empty batches at fetchOffset that were withheld from the client, or -1. */
+  long withheldEndOffset = -1;
+
+  /** Completes with whether this broker still owned the partition after it saw the fetch offset. */
+  @Nullable CompletableFuture<Boolean> ownershipCheck;
+
+  @Nullable ColdRead coldRead;
+
+  /** Has the entry's recordBytes, if they are not in the hot cache. */
+  @Nullable ReadResult coldResult;
+
+  /** Whether the latest read at fetchOffset failed, other than for lack of memory. */
+  boolean coldReadFailed;
+
+  long coldRetryTimeNs;
+
+  /** The memory that the latest cold read needed, or 0 if that is unknown. */
+  int requiredColdBytes;
+
+  /** An offset that is in no tail, which saves a lookup for each response. */
+  long knownObjectOffset = -1;
+
+  /** Saves a search of the hot cache for each response while the entry awaits a cold read. */
+  boolean missedHotCache;
+
+  /** Follows a change of the fetch offset. */
+  void resetPosition() {
+    resetPartition();
+    reachedLostRange = false;
+    withheldEndOffset = -1;
+    coldReadFailed = false;
+  }
+
+  /** Follows a change of the entry's partition. */
+  void resetPartition() {
+    missedHotCache = false;
+    ownershipCheck = null;
+    discardColdRead();
+  }
+
+  void discardColdRead() {
+    if (coldRead != null) {
+      coldReadFailed = coldRead.hasFailed() && !coldRead.getReservation().wasRefused();
+      requiredColdBytes = coldRead.getReservation().getRequiredBytes();
+      coldRead.discardResult();
+      coldRead = null;
+      coldResult = null;
+    }
+  }
+
+  /** Follows a response with records of {@code result}. */
+  void markAsSent(ReadResult result) {
+    reachedLostRange =
+        result.nextOffset() >= firstLostOffset && !EmptyBatchSkipper.hasRecords(result.batches());
+    discardColdRead();
+  }
+}

@@ -1,0 +1,159 @@
+package io.tidelog.broker.fetch;
+
+import static io.tidelog.broker.fetch.Subscriptions.GROUP_SIZE;
+
+import io.tidelog.log.api.ReadablePartition;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one session, at dense indexes, and their {@link Subscriptions}. An entry follows
+ * the slot of its partition, as the bit at its index. Confined to the connection's network loop.
+ */
+final class EntryTable {
+  /** Up to this count, a search touches less memory than a hash table does. */
+  private static final int MAX_SEARCHED_COUNT = 4;
+
+  private FetchEntry[] entries = new FetchEntry[MAX_SEARCHED_COUNT];
+  private int count;
+  private @Nullable Long2ObjectHashMap<FetchEntry> entryByPartitionId;
+  private Subscriptions subscriptions;
+
+  /** The session's index, which is also the group of the first entries. */
+  private int session;
+
+  /** The groups after the first. */
+  private final IntArrayList furtherGroups = new IntArrayList();
+
+  EntryTable(Subscriptions subscriptions, int session) {
+    this.subscriptions = subscriptions;
+    this.session = session;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  FetchEntry getEntry(int index) {
+    return entries[index];
+  }
+
+  @Nullable FetchEntry findEntry(long partitionId) {
+    if (entryByPartitionId != null) {
+      return entryByPartitionId.get(partitionId);
+    }
+    for (int index = 0; index < count; index++) {
+      if (entries[index].partitionId == partitionId) {
+        return entries[index];
+      }
+    }
+    return null;
+  }
+
+  /** Passes the entries whose partitions changed since the previous call. */
+  void takeChanges(Consumer<FetchEntry> consumer) {
+    for (int start = 0; start < count; start += GROUP_SIZE) {
+      for (long bits = subscriptions.takeChanges(getGroup(start)); bits != 0; bits &= bits - 1) {
+        consumer.accept(entries[start + Long.numberOfTrailingZeros(bits)]);
+      }
+    }
+  }
+
+  /** {@code entry} has no partition yet. */
+  void addEntry(FetchEntry entry) {
+    if (count == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * count);
+    }
+    entry.index = count;
+    entries[count++] = entry;
+    allocateGroups();
+    if (entryByPartitionId != null) {
+      entryByPartitionId.put(entry.partitionId, entry);
+    } else if (count > MAX_SEARCHED_COUNT) {
+      entryByPartitionId = new Long2ObjectHashMap<>();
+      for (int index = 0; index < count; index++) {
+        entryByPartitionId.put(entries[index].partitionId, entries[index]);
+      }
+    }
+  }
+
+  /** The last entry takes the index of {@code entry}, and keeps its change. */
+  void removeEntry(FetchEntry entry) {
+    setPartition(entry, null);
+    if (entryByPartitionId != null) {
+      entryByPartitionId.remove(entry.partitionId);
+    }
+    FetchEntry last = entries[--count];
+    if (last.slot != FetchEntry.NO_SLOT) {
+      subscriptions.moveSubscriber(
+          last.slot, getSubscriber(last.index), getSubscriber(entry.index));
+    }
+    last.index = entry.index;
+    entries[last.index] = last;
+    Arrays.fill(entries, count, count + 1, null);
+    if (count > 0 && count % GROUP_SIZE == 0) {
+      subscriptions.releaseGroup(furtherGroups.popInt());
+    }
+  }
+
+  /** Subscribes {@code entry} to the changes that are published from now on. */
+  void setPartition(FetchEntry entry, @Nullable ReadablePartition partition) {
+    unsubscribeEntry(entry);
+    entry.partition = partition;
+    entry.slot = partition == null ? FetchEntry.NO_SLOT : partition.getSlot();
+    entry.verified = false;
+    subscribeEntry(entry);
+    if (entry.details != null) {
+      entry.details.resetPartition();
+    }
+  }
+
+  /** Precedes a move to another loop. */
+  void releaseSubscriptions() {
+    for (int index = 0; index < count; index++) {
+      unsubscribeEntry(entries[index]);
+    }
+    while (!furtherGroups.isEmpty()) {
+      subscriptions.releaseGroup(furtherGroups.popInt());
+    }
+  }
+
+  /** Follows {@link #releaseSubscriptions}. The changes in between are not reported. */
+  void restoreSubscriptions(Subscriptions newSubscriptions, int newSession) {
+    subscriptions = newSubscriptions;
+    session = newSession;
+    allocateGroups();
+    for (int index = 0; index < count; index++) {
+      subscribeEntry(entries[index]);
+    }
+  }
+
+  private void allocateGroups() {
+    while (count > (furtherGroups.size() + 1) * GROUP_SIZE) {
+      furtherGroups.addInt(subscriptions.allocateGroup(session));
+    }
+  }
+
+  private void subscribeEntry(FetchEntry entry) {
+    if (entry.slot != FetchEntry.NO_SLOT) {
+      subscriptions.addSubscriber(entry.slot, getSubscriber(entry.index));
+    }
+  }
+
+  private void unsubscribeEntry(FetchEntry entry) {
+    if (entry.slot != FetchEntry.NO_SLOT) {
+      subscriptions.removeSubscriber(entry.slot, getSubscriber(entry.index));
+    }
+  }
+
+  private int getSubscriber(int index) {
+    return getGroup(index) * GROUP_SIZE + index % GROUP_SIZE;
+  }
+
+  private int getGroup(int index) {
+    return index < GROUP_SIZE ? session : furtherGroups.getInt(index / GROUP_SIZE - 1);
+  }
+}

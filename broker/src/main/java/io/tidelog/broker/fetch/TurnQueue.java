@@ -1,0 +1,160 @@
+package io.tidelog.broker.fetch;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntArrayQueue;
+
+/**
+ * The order in which one loop evaluates its sessions, which it knows only by their indexes. A
+ * session has at most one turn, and the earliest request for it applies. Not thread-safe. See
+ * journal/decisions/fetch-path.md.
+ *
+ * <p>A few consumers share every third cycle, so that only the first reads the new batches from
+ * memory. With many, the responses cost more than the records in them. Each is then answered a
+ * fixed time after its first new batch, which gives the fewest responses for that maximum delay.
+ */
+final class TurnQueue {
+  static final int NO_SESSION = -1;
+  static final int MAX_DELAY_CYCLES = 20;
+
+  private static final int SHARED_PERIOD_CYCLES = 3;
+  private static final int HOLD_CYCLES = 4;
+
+  // Responses per cycle. Holding at most halves their rate, so the policy does not oscillate.
+  private static final int MIN_RATE_TO_START_HOLDING = 24;
+  private static final int MIN_RATE_TO_KEEP_HOLDING = 10;
+  private static final int RATE_WINDOW_CYCLES = 30;
+
+  private static final long NO_TURN = Long.MAX_VALUE;
+  private static final long DUE = -1;
+
+  /** A timing wheel. An element counts only while cycleBySession has its cycle. */
+  private final IntArrayList[] sessionsByCycle =
+      Stream.generate(IntArrayList::new).limit(MAX_DELAY_CYCLES + 1).toArray(IntArrayList[]::new);
+
+  // Each kind has its own time slice, so that no number of large responses delays tail consumers.
+  private final IntArrayQueue tailSessions = new IntArrayQueue(NO_SESSION);
+  private final IntArrayQueue laggingSessions = new IntArrayQueue(NO_SESSION);
+
+  private long[] cycleBySession = new long[0];
+  private long cycleNumber;
+  private int delayedCount;
+  private int windowResponseCount;
+  private boolean holding;
+
+  /** Precedes the other calls for {@code session}, and cancels its turn. */
+  void resetSession(int session) {
+    int length = cycleBySession.length;
+    if (session >= length) {
+      cycleBySession = Arrays.copyOf(cycleBySession, 2 * session + 1);
+      Arrays.fill(cycleBySession, length, cycleBySession.length, NO_TURN);
+    }
+    setCycle(session, NO_TURN);
+  }
+
+  boolean hasDelayedTurns() {
+    return delayedCount > 0;
+  }
+
+  boolean hasDueTurns() {
+    return !tailSessions.isEmpty() || !laggingSessions.isEmpty();
+  }
+
+  boolean isHolding() {
+    return holding;
+  }
+
+  /** Returns the cycles between two responses of a consumer that always has new records. */
+  private int getPeriodCycles() {
+    return holding ? HOLD_CYCLES + 1 : SHARED_PERIOD_CYCLES;
+  }
+
+  /** Returns the delay of a request that follows a response of {@code elapsedCycles} ago. */
+  int getRequestDelayCycles(long elapsedCycles) {
+    if (elapsedCycles >= getPeriodCycles()) {
+      return 0;
+    }
+    return holding ? getPeriodCycles() - (int) elapsedCycles : getCyclesUntilShared();
+  }
+
+  /** Returns the delay of a session whose first new batch is found at or after a cycle's start. */
+  int getChangeDelayCycles(boolean cycleStart) {
+    if (holding) {
+      return HOLD_CYCLES;
+    }
+    return cycleStart ? getCyclesUntilShared() % SHARED_PERIOD_CYCLES : getCyclesUntilShared();
+  }
+
+  /** Gives {@code session} a turn within {@code delayCycles}, from 0 to MAX_DELAY_CYCLES. */
+  void addTailTurn(int session, int delayCycles) {
+    long cycle = cycleNumber + delayCycles;
+    if (delayCycles == 0) {
+      addDueTurn(session, tailSessions);
+    } else if (cycle < cycleBySession[session]) {
+      setCycle(session, cycle);
+      getSessions(cycle).addInt(session);
+    }
+  }
+
+  void addLaggingTurn(int session) {
+    addDueTurn(session, laggingSessions);
+  }
+
+  /** Removes and returns the session of the oldest due turn of one kind, or NO_SESSION. */
+  int pollTurn(boolean lagging) {
+    IntArrayQueue sessions = lagging ? laggingSessions : tailSessions;
+    int session = sessions.pollInt();
+    while (session != NO_SESSION && cycleBySession[session] != DUE) {
+      session = sessions.pollInt();
+    }
+    if (session != NO_SESSION) {
+      cycleBySession[session] = NO_TURN;
+    }
+    return session;
+  }
+
+  void countResponse() {
+    windowResponseCount++;
+  }
+
+  void advanceCycle() {
+    IntArrayList sessions = getSessions(++cycleNumber);
+    for (int index = 0; index < sessions.size(); index++) {
+      if (cycleBySession[sessions.getInt(index)] == cycleNumber) {
+        addDueTurn(sessions.getInt(index), tailSessions);
+      }
+    }
+    sessions.clear();
+    if (cycleNumber % RATE_WINDOW_CYCLES == 0) {
+      holding =
+          windowResponseCount / RATE_WINDOW_CYCLES
+              >= (holding ? MIN_RATE_TO_KEEP_HOLDING : MIN_RATE_TO_START_HOLDING);
+      windowResponseCount = 0;
+    }
+  }
+
+  private int getCyclesUntilShared() {
+    return SHARED_PERIOD_CYCLES - (int) (cycleNumber % SHARED_PERIOD_CYCLES);
+  }
+
+  private void addDueTurn(int session, IntArrayQueue sessions) {
+    if (cycleBySession[session] != DUE) {
+      setCycle(session, DUE);
+      sessions.addInt(session);
+    }
+  }
+
+  private void setCycle(int session, long cycle) {
+    delayedCount += (isDelayed(cycle) ? 1 : 0) - (isDelayed(cycleBySession[session]) ? 1 : 0);
+    cycleBySession[session] = cycle;
+  }
+
+  private static boolean isDelayed(long cycle) {
+    return cycle != DUE && cycle != NO_TURN;
+  }
+
+  private IntArrayList getSessions(long cycle) {
+    return sessionsByCycle[(int) (cycle % sessionsByCycle.length)];
+  }
+}

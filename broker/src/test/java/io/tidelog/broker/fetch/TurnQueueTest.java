@@ -1,0 +1,105 @@
+package io.tidelog.broker.fetch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TurnQueueTest {
+  private static final int SESSION_COUNT = 900;
+
+  private final TurnQueue turns = new TurnQueue();
+
+  TurnQueueTest() {
+    IntStream.range(0, SESSION_COUNT).forEach(turns::resetSession);
+  }
+
+  @Test
+  void answersAFewConsumersTogetherInEveryThirdCycle() {
+    assertEquals(List.of(0, 0, 12, 0, 0, 12), countResponsesByCycle(12, 1, 306).subList(300, 306));
+  }
+
+  @Test
+  void answersManyBusyConsumersInEveryFifthCycle() {
+    assertEquals(10 * 900, sumLast(countResponsesByCycle(900, 1, 150), 50));
+  }
+
+  @Test
+  void sendsTwoBatchesThatAreFourCyclesApartInOneResponse() {
+    assertEquals(10 * 900, sumLast(countResponsesByCycle(900, 4, 180), 80));
+  }
+
+  @Test
+  void stopsHoldingOnceFewConsumersRemain() {
+    var _ = countResponsesByCycle(900, 1, 60);
+    assertTrue(turns.isHolding());
+    var _ = countResponsesByCycle(12, 1, 90);
+    assertFalse(turns.isHolding());
+  }
+
+  @Test
+  void keepsOnlyTheEarliestTurnOfASession() {
+    turns.addTailTurn(7, TurnQueue.MAX_DELAY_CYCLES);
+    turns.addTailTurn(7, 1);
+    turns.addTailTurn(7, 2);
+    turns.advanceCycle();
+    assertEquals(List.of(7), pollTurns(false));
+    assertFalse(turns.hasDelayedTurns());
+    IntStream.range(0, 2 * TurnQueue.MAX_DELAY_CYCLES).forEach(_ -> turns.advanceCycle());
+    assertEquals(List.of(), pollTurns(false));
+  }
+
+  @Test
+  void neverDelaysALaggingConsumer() {
+    turns.addTailTurn(7, 3);
+    turns.addLaggingTurn(7);
+    assertEquals(List.of(7), pollTurns(true));
+    assertFalse(turns.hasDelayedTurns());
+  }
+
+  @Test
+  void cancelsTheTurnOfARemovedSession() {
+    turns.addTailTurn(1, 0);
+    turns.addTailTurn(2, 1);
+    turns.resetSession(1);
+    turns.resetSession(2);
+    assertFalse(turns.hasDelayedTurns());
+    turns.advanceCycle();
+    assertEquals(List.of(), pollTurns(false));
+  }
+
+  /**
+   * Each consumer gets a new batch every {@code batchIntervalCycles}, before that cycle's turns.
+   */
+  private List<Integer> countResponsesByCycle(
+      int consumerCount, int batchIntervalCycles, int cycleCount) {
+    List<Integer> counts = new ArrayList<>();
+    for (int cycle = 0; cycle < cycleCount; cycle++) {
+      turns.advanceCycle();
+      for (int session = cycle % batchIntervalCycles;
+          session < consumerCount;
+          session += batchIntervalCycles) {
+        turns.addTailTurn(session, turns.getChangeDelayCycles(true));
+      }
+      List<Integer> answered = pollTurns(false);
+      answered.forEach(_ -> turns.countResponse());
+      counts.add(answered.size());
+    }
+    return counts;
+  }
+
+  private List<Integer> pollTurns(boolean lagging) {
+    return IntStream.generate(() -> turns.pollTurn(lagging))
+        .takeWhile(session -> session != TurnQueue.NO_SESSION)
+        .boxed()
+        .toList();
+  }
+
+  private static int sumLast(List<Integer> counts, int cycleCount) {
+    return counts.reversed().stream().limit(cycleCount).mapToInt(Integer::intValue).sum();
+  }
+}
