@@ -1,9 +1,6 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.tidelog.history.api.RecordBatches;
 import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.StateWriter;
@@ -45,7 +42,7 @@ final class Checkpointer {
   private final StateWriter writer;
   private final Runnable onSpaceFreed;
   private final long ringSizeBytes;
-  private final ByteBuf descriptors = Unpooled.buffer();
+  private final Descriptors descriptors = new Descriptors();
   private final ArrayDeque<WalTail> rotationQueue = new ArrayDeque<>();
 
   private long segmentNumber;
@@ -59,6 +56,9 @@ final class Checkpointer {
 
   /** The size of the snapshot frames of the current or last rotation. */
   private long rotationBytes;
+
+  /** What packing has saved since the last rotation began. It does not shorten a replay. */
+  private long savedDescriptorBytes;
 
   /** The size of the snapshots from handoffs since the last rotation began. */
   private long receivedBytes;
@@ -84,16 +84,11 @@ final class Checkpointer {
   }
 
   /** Describes the batch that was just applied to {@code tail}. */
-  void describeBatch(
-      WalTail tail, ByteBuf segment, int batchIndex, int batchSizeBytes, long digest) {
-    int headerBytes = DataEntries.getHeaderSizeBytes(digest);
-    int sizeBytes =
-        headerBytes
-            + (tail.state.needsRecords(segment, batchIndex)
-                ? batchSizeBytes
-                : RecordBatches.HEADER_SIZE_BYTES);
-    descriptors.writeInt(sizeBytes).writeBytes(segment, batchIndex - headerBytes, sizeBytes);
-    if (descriptors.writerIndex() >= Math.min(MAX_DESCRIPTOR_RECORD_BYTES, ringSizeBytes / 32)) {
+  void describeBatch(WalTail tail, ByteBuf segment, int batchIndex, long digest, boolean mayPack) {
+    descriptors.addDescriptor(
+        segment, batchIndex, digest, tail.state.needsRecords(segment, batchIndex), mayPack);
+    if (descriptors.getUnpackedSizeBytes()
+        >= Math.min(MAX_DESCRIPTOR_RECORD_BYTES, ringSizeBytes / 32)) {
       queueDescriptors(null, this::startRotationIfDue);
     }
   }
@@ -216,7 +211,8 @@ final class Checkpointer {
     long intervalBytes =
         Math.min(Math.max(MIN_ROTATION_INTERVAL_BYTES, stateBytes / 2), ringSizeBytes / 8);
     long roomBytes = Math.max(ringSizeBytes / 2 - stateBytes, ringSizeBytes / 16);
-    if (writer.getUsedBytes() > stateBytes + Math.min(intervalBytes, roomBytes / 2)
+    if (writer.getUsedBytes() + savedDescriptorBytes
+            > stateBytes + Math.min(intervalBytes, roomBytes / 2)
         || getNonRotationBytes() > ringSizeBytes / 2) {
       startRotation();
     }
@@ -243,6 +239,7 @@ final class Checkpointer {
       receivedBytes = 0;
       rotationQueue.addAll(tails.getAllTails());
       queueDescriptors(position -> rotationStartPosition = position, this::continueRotation);
+      savedDescriptorBytes = 0;
     }
   }
 
@@ -301,12 +298,13 @@ final class Checkpointer {
 
   private void queueDescriptors(@Nullable LongConsumer onStartPosition, Runnable onConfirmed) {
     long scanPosition = committer.getFramePosition();
+    savedDescriptorBytes += descriptors.getUnpackedSizeBytes();
+    byte[] entries = descriptors.takeEntries();
+    savedDescriptorBytes -= entries.length;
     byte[] record =
         StateRecord.CODEC.encodeValue(
-            new StateRecord.BatchDescriptors(
-                segmentNumber, scanPosition, ByteBufUtil.getBytes(descriptors), timeSeconds));
+            new StateRecord.BatchDescriptors(segmentNumber, scanPosition, entries, timeSeconds));
     recordedTimeSeconds = timeSeconds;
-    descriptors.clear();
     queuedDescriptorBytes += record.length;
     writer.queueRecord(
         record,

@@ -17,9 +17,8 @@ sealed interface StateRecord {
       implements StateRecord {}
 
   /**
-   * The batches appended to one segment since the previous record of this type. Each entry is a
-   * 4-byte size and a {@link DataEntries data entry}, cut after the batch header unless the state
-   * needs the records.
+   * The batches appended to one segment since the previous record of this type, as {@link
+   * Descriptors}.
    *
    * @param scanPosition the data frame from which later batches are found
    * @param timeSeconds the WAL's age as its producer tables count it, which is also the time of the

@@ -1,9 +1,7 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
-import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -15,7 +13,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,44 +155,10 @@ final class TailReplay {
     scanPosition = record.value().scanPosition();
     lastDescriptorsPosition = record.position();
     timeSeconds = record.timeSeconds();
-    ByteBuf entries = Unpooled.wrappedBuffer(record.value().entries());
-    for (int index = 0;
-        index < entries.writerIndex();
-        index += Integer.BYTES + entries.getInt(index)) {
-      int entryIndex = index + Integer.BYTES;
-      long digest =
-          entries.writerIndex() - entryIndex < Long.BYTES
-              ? BatchDigests.NONE
-              : DataEntries.getDigest(entries, entryIndex);
-      int batchIndex = entryIndex + DataEntries.getHeaderSizeBytes(digest);
-      if (!hasValidSizes(entries, index, batchIndex)
-          || entries.getByte(batchIndex + RecordBatches.MAGIC_OFFSET)
-              != RecordBatch.MAGIC_VALUE_V2) {
-        throw new CorruptWalException(
-            "The batch descriptor at index=%d of the record at position=%d has an invalid size or magic byte",
-            index, record.position());
-      }
-      replayBatch(
-          DataEntries.getKey(entries, batchIndex),
-          record.value().segmentNumber(),
-          entries,
-          batchIndex,
-          digest,
-          view);
-    }
-  }
-
-  /** A descriptor has either its batch's header or the whole batch. */
-  private static boolean hasValidSizes(ByteBuf entries, int index, int batchIndex) {
-    int remainingBytes = entries.writerIndex() - batchIndex;
-    if (remainingBytes < RecordBatches.HEADER_SIZE_BYTES) {
-      return false;
-    }
-    int storedBytes = entries.getInt(index) - (batchIndex - index - Integer.BYTES);
-    int batchSizeBytes = RecordBatches.getSizeBytes(entries, batchIndex);
-    return batchSizeBytes >= RecordBatches.HEADER_SIZE_BYTES
-        && storedBytes <= remainingBytes
-        && (storedBytes == RecordBatches.HEADER_SIZE_BYTES || storedBytes == batchSizeBytes);
+    Descriptors.visitEntries(
+        record.value(),
+        (key, buffer, index, digest) ->
+            replayBatch(key, record.value().segmentNumber(), buffer, index, digest, view));
   }
 
   private @Nullable WalTail createFirstTail(TailKey key, long baseOffset, ClusterView view) {

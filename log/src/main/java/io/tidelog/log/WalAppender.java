@@ -43,7 +43,7 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private long segmentNumber;
   private long firstNeededSegmentNumber;
   private boolean appendRefused;
-  private boolean digestLevelActive;
+  private int featureLevel;
 
   @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
   private long prefetchResult;
@@ -104,7 +104,10 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
       result.setOutcome(result.getStatus(), result.getBaseOffset(), requestCommit());
       return;
     }
-    long storedDigest = digest != BatchDigests.NONE && storesDigests() ? digest : BatchDigests.NONE;
+    long storedDigest =
+        digest != BatchDigests.NONE && isLevelActive(FeatureLevel.BATCH_DIGESTS)
+            ? digest
+            : BatchDigests.NONE;
     int entrySizeBytes = DataEntries.getHeaderSizeBytes(storedDigest) + sizeBytes;
     if (!hasCapacity(entrySizeBytes, tail.state.needsRecords(source, sourceIndex))) {
       appendRefused = true;
@@ -134,7 +137,8 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
         RecordBatches.getOffsetCount(buffer, batchIndex),
         BatchIndex.toLocation(target.id, batchIndex),
         sizeBytes);
-    checkpointer.describeBatch(tail, buffer, batchIndex, sizeBytes, storedDigest);
+    checkpointer.describeBatch(
+        tail, buffer, batchIndex, storedDigest, isLevelActive(FeatureLevel.PACKED_DESCRIPTORS));
     long commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
     if (partition.recordAppend(sizeBytes, commitSequence)) {
       appendedPartitions.add(partition);
@@ -257,12 +261,11 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
             entrySizeBytes, fromCoordinator ? 0 : ring.segmentCount() / RESERVE_DIVISOR);
   }
 
-  private boolean storesDigests() {
-    digestLevelActive =
-        digestLevelActive
-            || ActiveFeatureLevel.getLevel(context.getView().entries())
-                >= FeatureLevel.BATCH_DIGESTS;
-    return digestLevelActive;
+  private boolean isLevelActive(int level) {
+    if (featureLevel < level) {
+      featureLevel = ActiveFeatureLevel.getLevel(context.getView().entries());
+    }
+    return featureLevel >= level;
   }
 
   private void releaseCapacity() {

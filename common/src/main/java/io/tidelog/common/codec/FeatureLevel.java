@@ -31,6 +31,9 @@ public final class FeatureLevel {
   /** A WAL entry may start with its batch's digest. */
   public static final int BATCH_DIGESTS = 2;
 
+  /** The state ring may have packed batch descriptors. */
+  public static final int PACKED_DESCRIPTORS = 2;
+
   /** A WAL may have several volumes, and a broker a second writable WAL. */
   public static final int REPLICATED_WAL = 2;
 

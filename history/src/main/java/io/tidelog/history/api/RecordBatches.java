@@ -36,20 +36,20 @@ public final class RecordBatches {
   public static final long HIGHEST_TIMESTAMP = Long.MIN_VALUE;
 
   public static final int LENGTH_OFFSET = 8;
-  private static final int LEADER_EPOCH_OFFSET = 12;
+  public static final int LEADER_EPOCH_OFFSET = 12;
   public static final int MAGIC_OFFSET = 16;
   public static final int CHECKSUM_OFFSET = 17;
   public static final int ATTRIBUTES_OFFSET = 21;
-  private static final int LAST_OFFSET_DELTA_OFFSET = 23;
+  public static final int LAST_OFFSET_DELTA_OFFSET = 23;
   public static final int BASE_TIMESTAMP_OFFSET = 27;
   public static final int MAX_TIMESTAMP_OFFSET = 35;
-  private static final int PRODUCER_ID_OFFSET = 43;
-  private static final int PRODUCER_EPOCH_OFFSET = 51;
-  private static final int BASE_SEQUENCE_OFFSET = 53;
+  public static final int PRODUCER_ID_OFFSET = 43;
+  public static final int PRODUCER_EPOCH_OFFSET = 51;
+  public static final int BASE_SEQUENCE_OFFSET = 53;
   public static final int RECORD_COUNT_OFFSET = 57;
 
-  private static final int TRANSACTIONAL_FLAG = 0x10;
-  private static final int CONTROL_FLAG = 0x20;
+  public static final int TRANSACTIONAL_FLAG = 0x10;
+  public static final int CONTROL_FLAG = 0x20;
 
   private RecordBatches() {}
 

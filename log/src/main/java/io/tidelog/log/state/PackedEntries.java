@@ -16,12 +16,17 @@ import java.util.stream.IntStream;
 ///     0 to 64 the remaining bytes of the words
 ///
 /// Eight zero bytes follow the last entry, so that every word is accessed as a long.
-final class PackedEntries {
+public final class PackedEntries {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  static final int WORDS_PER_ENTRY = ProducerEntries.ENTRY_SIZE_BYTES / Long.BYTES;
+  public static final int WORDS_PER_ENTRY = ProducerEntries.ENTRY_SIZE_BYTES / Long.BYTES;
+
+  /** How far from its start an entry may be read or written. */
+  public static final int MAX_ACCESSED_BYTES =
+      Integer.BYTES + ProducerEntries.ENTRY_SIZE_BYTES + Long.BYTES;
+
   private static final int SIZE_BIT_COUNT = 4;
   private static final int SIZE_MASK = (1 << SIZE_BIT_COUNT) - 1;
 
@@ -35,16 +40,19 @@ final class PackedEntries {
 
   /** Packs the {@code entryCount} entries of {@code slots} whose first word is not 0. */
   static byte[] packEntries(ByteBuffer slots, int entryCount) {
-    int maxEntryBytes = Integer.BYTES + ProducerEntries.ENTRY_SIZE_BYTES + Long.BYTES;
-    var packed = new byte[entryCount * (ProducerEntries.ENTRY_SIZE_BYTES / 4) + maxEntryBytes];
+    var packed = new byte[entryCount * (ProducerEntries.ENTRY_SIZE_BYTES / 4) + MAX_ACCESSED_BYTES];
+    var words = new long[WORDS_PER_ENTRY];
     var previousWords = new long[WORDS_PER_ENTRY];
     int index = 0;
     for (int slot = 0; slot < slots.capacity(); slot += ProducerEntries.ENTRY_SIZE_BYTES) {
       if (slots.getLong(slot) != 0) {
-        if (packed.length - index < maxEntryBytes) {
+        if (packed.length - index < MAX_ACCESSED_BYTES) {
           packed = Arrays.copyOf(packed, 2 * packed.length);
         }
-        index = packEntry(slots, slot, previousWords, packed, index);
+        for (int word = 0; word < WORDS_PER_ENTRY; word++) {
+          words[word] = slots.getLong(slot + word * Long.BYTES);
+        }
+        index = packEntry(words, previousWords, packed, index);
       }
     }
     return Arrays.copyOf(packed, index + Long.BYTES);
@@ -55,12 +63,8 @@ final class PackedEntries {
     int endIndex = packed.length - Long.BYTES;
     int index = 0;
     int foundCount = 0;
-    for (; index < endIndex; foundCount++) {
+    for (; index < endIndex && hasValidSizes(packed, index); foundCount++) {
       int sizes = (int) INTS.get(packed, index);
-      // A size above 8 has its highest bit and another one set.
-      if ((sizes & ((sizes & 0x7777_7777) + 0x7777_7777) & 0x8888_8888) != 0) {
-        break;
-      }
       int pairSums = (sizes & 0x0F0F_0F0F) + ((sizes >>> SIZE_BIT_COUNT) & 0x0F0F_0F0F);
       index += Integer.BYTES + ((pairSums * 0x0101_0101) >>> 24);
     }
@@ -70,11 +74,18 @@ final class PackedEntries {
     }
   }
 
+  /** Returns whether no word of the entry at {@code index} exceeds 8 bytes. */
+  public static boolean hasValidSizes(byte[] packed, int index) {
+    int sizes = (int) INTS.get(packed, index);
+    // A size above 8 has its highest bit and another one set.
+    return (sizes & ((sizes & 0x7777_7777) + 0x7777_7777) & 0x8888_8888) == 0;
+  }
+
   /**
    * Replaces the previous entry in {@code words} with the one at {@code index}, and returns the
    * index of the next.
    */
-  static int unpackEntry(byte[] packed, int index, long[] words) {
+  public static int unpackEntry(byte[] packed, int index, long[] words) {
     int sizes = (int) INTS.get(packed, index);
     int wordIndex = index + Integer.BYTES;
     for (int word = 0; word < WORDS_PER_ENTRY; word++) {
@@ -85,13 +96,16 @@ final class PackedEntries {
     return wordIndex;
   }
 
-  private static int packEntry(
-      ByteBuffer slots, int slot, long[] previousWords, byte[] packed, int index) {
+  /**
+   * Packs {@code words} at {@code index}, copies them to {@code previousWords}, and returns the
+   * next index.
+   */
+  public static int packEntry(long[] words, long[] previousWords, byte[] packed, int index) {
     int sizes = 0;
     int wordIndex = index + Integer.BYTES;
     for (int word = 0; word < WORDS_PER_ENTRY; word++) {
-      long difference = slots.getLong(slot + word * Long.BYTES) ^ previousWords[word];
-      previousWords[word] ^= difference;
+      long difference = words[word] ^ previousWords[word];
+      previousWords[word] = words[word];
       int sizeBytes = Long.BYTES - (Long.numberOfLeadingZeros(difference) >>> 3);
       LONGS.set(packed, wordIndex, difference);
       sizes |= sizeBytes << (word * SIZE_BIT_COUNT);
