@@ -103,7 +103,8 @@ final class Checkpointer {
   void advanceSecond() {
     timeSeconds++;
     if (!isStateRingNearlyFull()) {
-      recordTime(TIME_RECORD_INTERVAL_SECONDS);
+      // Until a batch is described, only its frame's checksum protects its partition id and offset.
+      recordTime(descriptors.getUnpackedSizeBytes() > 0 ? 1 : TIME_RECORD_INTERVAL_SECONDS);
     }
   }
 

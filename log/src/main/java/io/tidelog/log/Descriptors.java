@@ -91,8 +91,12 @@ final class Descriptors {
         long digest = DataEntries.getDigest(entries, index + Integer.BYTES);
         int batchIndex = index + Integer.BYTES + DataEntries.getHeaderSizeBytes(digest);
         checkDescriptor(isValidUnpacked(entries, index, batchIndex, endIndex), record, index);
+        int nextIndex = index + Integer.BYTES + entries.getInt(index);
+        if (nextIndex - batchIndex > RecordBatches.HEADER_SIZE_BYTES) {
+          DataEntries.verifyBatch(entries, batchIndex);
+        }
         visitor.visitEntry(DataEntries.getKey(entries, batchIndex), entries, batchIndex, digest);
-        index += Integer.BYTES + entries.getInt(index);
+        index = nextIndex;
         continue;
       }
       padded[index] &= ~PACKED_FLAG;
