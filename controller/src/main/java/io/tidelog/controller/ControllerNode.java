@@ -36,6 +36,10 @@ import io.tidelog.rpc.Transport;
 import java.io.Closeable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -43,6 +47,9 @@ import java.util.stream.IntStream;
 final class ControllerNode implements Node {
   private static final long PROBE_TIMEOUT_MS = BrokerProbes.PING_TIMEOUT_MS + 500;
   private static final long PEER_CHECK_TIMEOUT_MS = 2000;
+
+  /** Of each pool. A full view of a million partitions takes 80 MB until it is encoded. */
+  private static final int MAX_WORKER_COUNT = 4;
 
   private final ResourceStack resources = new ResourceStack();
   private final RaftMember member;
@@ -63,9 +70,14 @@ final class ControllerNode implements Node {
       var server = new RpcServer(networkGroup, settings);
       var client = new RpcClient(networkGroup.next(), settings);
       requireSupportedPeers(settings, client);
+      var workers =
+          new Workers(
+              createWorkerPool("controller-encoder"), createWorkerPool("controller-scanner"));
       var service =
           new ControllerService(
-              context, createLeadershipFactory(settings, context, client, registry));
+              context,
+              workers,
+              createLeadershipFactory(settings, context, workers, client, registry));
       var options =
           new RaftOptions(
               settings.getValue(ControllerSettings.ELECTION_TIMEOUT_MS),
@@ -131,6 +143,23 @@ final class ControllerNode implements Node {
     resources.close();
   }
 
+  /** A task that arrives after the node has closed is dropped, since its connection is closed. */
+  private Executor createWorkerPool(String name) {
+    int threadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+    var pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    resources.addResource(pool::shutdownNow);
+    return pool;
+  }
+
   /** Runs before this node can lead, and so activate a level at which its running peers exit. */
   @SuppressWarnings("NullAway") // A request of type Void is null.
   private static void requireSupportedPeers(Settings settings, RpcClient client) {
@@ -168,7 +197,11 @@ final class ControllerNode implements Node {
   }
 
   private static ControllerService.LeadershipFactory createLeadershipFactory(
-      Settings settings, MirrorContext context, RpcClient client, PrometheusRegistry registry) {
+      Settings settings,
+      MirrorContext context,
+      Workers workers,
+      RpcClient client,
+      PrometheusRegistry registry) {
     Scheduler scheduler = context.scheduler();
     VolumeManager volumes = context.volumeManager();
     var provisioner = Provisioner.fromSettings(settings);
@@ -192,6 +225,7 @@ final class ControllerNode implements Node {
     return (state, submit, backupSource, backups) ->
         new Leadership(
             scheduler,
+            workers,
             context.volumeHost().getHostId(),
             followerIds,
             state,

@@ -3,6 +3,7 @@ package io.tidelog.controller;
 import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
@@ -14,7 +15,6 @@ import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.LeaderTerm;
 import io.tidelog.controller.client.ControllerProtocol.QueryRequest;
 import io.tidelog.controller.client.ControllerProtocol.QueryResponse;
-import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.mirror.MirrorLeader;
 import io.tidelog.controller.mirror.MirrorStatus;
@@ -23,12 +23,15 @@ import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.ReplicatedState;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
-import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.metadata.state.SnapshotImage;
 import io.tidelog.rpc.RpcConnection;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +72,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
   private final Map<Integer, BrokerConnection> connectionsByBrokerId = new HashMap<>();
   private final Scheduler scheduler;
+  private final Workers workers;
   private final LeadershipFactory leadershipFactory;
   private @Nullable RaftMember member;
   private @Nullable Leadership leadership;
@@ -78,7 +83,8 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   /** The term in which Raft has elected this controller, which may not serve yet. */
   private long electedTerm = NOT_LEADER;
 
-  ControllerService(MirrorContext context, LeadershipFactory leadershipFactory) {
+  ControllerService(MirrorContext context, Workers workers, LeadershipFactory leadershipFactory) {
+    this.workers = workers;
     scheduler = context.scheduler();
     log = new MirroredLog(context);
     backups = context.backups();
@@ -117,7 +123,8 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                     new IOException("This controller has no cluster id yet"))
                 : backups.isProbeMissing(clusterId, key));
     server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
-    server.addHandler(ControllerProtocol.POLL_UPDATE, this::pollUpdate);
+    server.addHandler(
+        ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));
     server.addHandler(
         ControllerProtocol.HEARTBEAT,
         (heartbeat, connection) ->
@@ -145,8 +152,8 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   }
 
   @Override
-  public byte[] encodeSnapshot() {
-    return runTask(log::encodeSnapshot).join();
+  public SnapshotImage captureSnapshot() {
+    return runTask(log::captureSnapshot).join();
   }
 
   @Override
@@ -277,8 +284,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
         () ->
             started.complete(
                 leadership == null
-                    ? CompletableFuture.failedFuture(
-                        new IOException("This controller is not the leader"))
+                    ? CompletableFuture.failedFuture(Leadership.createNotLeaderError())
                     : action.apply(leadership)));
     return started.thenCompose(response -> response);
   }
@@ -290,47 +296,43 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
         : leader.submitAfterTimeCheck(command, requireNonNull(submit));
   }
 
+  /** A query changes nothing, so one that fails is reported to its sender only. */
   private CompletableFuture<QueryResponse> answerQuery(
       RaftMember raftMember, QueryRequest request) {
     return raftMember
         .confirmLeadership()
         .thenCompose(
             _ ->
-                callLeadership(
-                    leader -> CompletableFuture.completedFuture(runQuery(leader, request))));
+                CompletableFuture.completedFuture(request.query())
+                    .thenApply(RecordCodec.of(Query.class)::decodeValue)
+                    .thenCompose(query -> runQuery((Query<?>) query))
+                    .exceptionallyCompose(ControllerService::describeQueryFailure));
   }
 
-  /** The thread that completes a response also encodes it, which takes 100 ms for 200,000 ACLs. */
-  private CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
-    var response = new CompletableFuture<ClusterUpdate>();
-    var _ =
-        callLeadership(leader -> leader.pollUpdate(poll))
-            .whenComplete(
-                (update, failure) -> {
-                  if (failure != null) {
-                    response.completeExceptionally(failure);
-                  } else if (update.acls() == null || update.acls().added().isEmpty()) {
-                    response.complete(update);
-                  } else {
-                    var _ = response.completeAsync(() -> update);
-                  }
-                });
-    return response;
+  private <R> CompletableFuture<QueryResponse> runQuery(Query<R> query) {
+    // The answer to a clock report is small and frequent. A scan may return the whole state.
+    Executor encoder =
+        switch (query) {
+          case ClockQuery<R> _ -> Runnable::run;
+          case ClusterQuery.GetUpdate _, HistoryQuery.DescribeHistory _ -> workers.scanner();
+          default -> workers.encoder();
+        };
+    return callLeadership(leader -> leader.runQuery(query))
+        .thenApplyAsync(
+            result ->
+                new QueryResponse(RecordCodec.of(query.getResultType()).encodeValue(result), null),
+            encoder);
   }
 
-  /** A query changes nothing, so one that fails is reported to its sender only. */
-  private static QueryResponse runQuery(Leadership leader, QueryRequest request) {
-    try {
-      Query<?> query = RecordCodec.of(Query.class).decodeValue(request.query());
-      return new QueryResponse(encodeResult(leader, query), null);
-    } catch (RuntimeException e) {
-      LOG.warn("A query failed", e);
-      return new QueryResponse(new byte[0], "The controller rejected the query: " + e);
+  /** After an IOException, the client repeats the query with the next leader. */
+  private static CompletableFuture<QueryResponse> describeQueryFailure(Throwable error) {
+    Throwable cause = Completions.unwrapFailure(error);
+    if (cause instanceof IOException) {
+      return CompletableFuture.failedFuture(cause);
     }
-  }
-
-  private static <R> byte[] encodeResult(Leadership leader, Query<R> query) {
-    return RecordCodec.of(query.getResultType()).encodeValue(leader.runQuery(query));
+    LOG.warn("A query failed", cause);
+    return CompletableFuture.completedFuture(
+        new QueryResponse(new byte[0], "The controller rejected the query: " + cause));
   }
 
   private CompletableFuture<Void> handleHeartbeat(

@@ -1,5 +1,7 @@
 package io.tidelog.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
@@ -13,10 +15,12 @@ import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.state.ClusterState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leadership implements AutoCloseable {
 
+  private final Scheduler scheduler;
+  private final ClusterState state;
+  private final Workers workers;
+  private final DeferredTasks deferredTasks;
   private final UpdatePolls polls;
   private final ClockAgreement clocks;
   private final JobTimeCheck jobTimes;
@@ -35,17 +43,24 @@ public final class Leadership implements AutoCloseable {
   /** Of the policies in this term's FindJob queries, or 0. */
   private long minEraseDelayMs;
 
+  private boolean closed;
+
   public Leadership(
       Scheduler scheduler,
+      Workers workers,
       String hostId,
       List<Integer> followerIds,
       ClusterState state,
       Function<Command, CompletableFuture<CommandResult>> submit,
       Supervisor supervisor,
       BackupWriter backups) {
+    this.scheduler = scheduler;
+    this.state = state;
+    this.workers = workers;
     this.backups = backups;
+    deferredTasks = new DeferredTasks(scheduler);
     trimFailures = new TrimFailures(state);
-    polls = new UpdatePolls(scheduler, state);
+    polls = new UpdatePolls(scheduler, state, deferredTasks, workers);
     clocks = new ClockAgreement(scheduler, hostId, followerIds, state, submit);
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
     this.supervisor = supervisor;
@@ -79,8 +94,35 @@ public final class Leadership implements AutoCloseable {
     supervisor.onConnectionClosed(brokerId, brokerEpoch);
   }
 
-  /** The result is linearizable only if the caller has confirmed the leadership. */
-  public <R> R runQuery(Query<R> query) {
+  static IOException createNotLeaderError() {
+    return new IOException("This controller is not the leader");
+  }
+
+  /**
+   * The result is immutable, and may complete on any thread. It is linearizable only if the caller
+   * has confirmed the leadership. An IOException means that the term has ended.
+   */
+  public <R> CompletableFuture<R> runQuery(Query<R> query) {
+    var turn = new CompletableFuture<Void>();
+    if (query instanceof ClockQuery) {
+      // A delay would widen the bounds of the time that it measures.
+      turn.complete(null);
+    } else {
+      deferredTasks.addTask(() -> completeUnlessClosed(turn, null));
+    }
+    return turn.thenCompose(
+        _ -> {
+          if (query instanceof HistoryQuery.FindJob request) {
+            return findJob(request).thenApply(query.getResultType()::cast);
+          }
+          Supplier<R> scan = state.prepareScan(query);
+          return scan == null
+              ? CompletableFuture.completedFuture(answerQuery(query))
+              : CompletableFuture.supplyAsync(scan, workers.scanner());
+        });
+  }
+
+  private <R> R answerQuery(Query<R> query) {
     if (query instanceof ClockQuery<R> clockQuery) {
       return clocks.answerQuery(clockQuery);
     }
@@ -94,20 +136,39 @@ public final class Leadership implements AutoCloseable {
       problems.addAll(trimFailures.listProblems());
       return query.getResultType().cast(new HistoryQuery.JobProblems(problems));
     }
-    if (query instanceof HistoryQuery.FindJob request) {
-      long eraseDelayMs = request.policy().eraseDelayMs();
-      minEraseDelayMs =
-          minEraseDelayMs == 0 ? eraseDelayMs : Math.min(minEraseDelayMs, eraseDelayMs);
-      HistoryQuery.FoundJob found = backups.findJob(request);
-      return query
-          .getResultType()
-          .cast(
-              jobTimes.mayRunJob(found.job(), request.timeMs())
-                  ? new HistoryQuery.FoundJob(
-                      jobTimes.addOutageDuration(found.job(), request.policy()))
-                  : new HistoryQuery.FoundJob(null));
-    }
     return supervisor.runQuery(query);
+  }
+
+  private CompletableFuture<HistoryQuery.FoundJob> findJob(HistoryQuery.FindJob request) {
+    long eraseDelayMs = request.policy().eraseDelayMs();
+    minEraseDelayMs = minEraseDelayMs == 0 ? eraseDelayMs : Math.min(minEraseDelayMs, eraseDelayMs);
+    return backups
+        .findJob(request, this::planJob)
+        .thenApply(
+            found ->
+                new HistoryQuery.FoundJob(
+                    jobTimes.mayRunJob(found.job(), request.timeMs())
+                        ? jobTimes.addOutageDuration(found.job(), request.policy())
+                        : null));
+  }
+
+  /** Completes on the scheduler. */
+  private CompletableFuture<HistoryQuery.FoundJob> planJob(HistoryQuery.FindJob request) {
+    var found = new CompletableFuture<HistoryQuery.FoundJob>();
+    scheduler.onCompletion(
+        CompletableFuture.supplyAsync(
+            requireNonNull(state.prepareScan(request)), workers.scanner()),
+        job -> completeUnlessClosed(found, job),
+        found::completeExceptionally);
+    return found;
+  }
+
+  private <T> void completeUnlessClosed(CompletableFuture<T> future, @Nullable T value) {
+    if (closed) {
+      future.completeExceptionally(createNotLeaderError());
+    } else {
+      future.complete(value);
+    }
   }
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
@@ -117,6 +178,7 @@ public final class Leadership implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     supervisor.close();
     backups.close();
     polls.close();

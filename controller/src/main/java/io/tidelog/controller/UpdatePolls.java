@@ -1,26 +1,22 @@
 package io.tidelog.controller;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.common.Scheduler;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.metadata.state.PreparedUpdate;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Answers the brokers' long polls for updates during one term. Confined to the state's scheduler.
  */
 final class UpdatePolls implements AutoCloseable {
   private record PendingPoll(
-      UpdatePoll request,
-      long startTimeNs,
-      CompletableFuture<ClusterUpdate> response,
-      Scheduler.Timer timer) {}
+      UpdatePoll request, long startTimeNs, CompletableFuture<ClusterUpdate> response) {}
 
   /** An unchanged state is sent this often, so that a broker's version follows the controller's. */
   private static final long POLL_TIMEOUT_MS = 1000;
@@ -31,16 +27,25 @@ final class UpdatePolls implements AutoCloseable {
    */
   private static final long ROUTE_INTERVAL_PER_BROKER_NS = 1_000_000;
 
+  /** Encoding a smaller update takes less time than waking another thread. */
+  private static final int MAX_INLINE_ITEM_COUNT = 64;
+
   private final Scheduler scheduler;
   private final ClusterState state;
-  private final Map<Long, PendingPoll> pollsByNumber = new LinkedHashMap<>();
-  private long nextPollNumber;
+  private final DeferredTasks deferredTasks;
+  private final Workers workers;
+  private final List<PendingPoll> polls = new ArrayList<>();
   private boolean pollCheckScheduled;
   private boolean routeCheckScheduled;
+  private boolean closed;
 
-  UpdatePolls(Scheduler scheduler, ClusterState state) {
+  UpdatePolls(
+      Scheduler scheduler, ClusterState state, DeferredTasks deferredTasks, Workers workers) {
     this.scheduler = scheduler;
     this.state = state;
+    this.deferredTasks = deferredTasks;
+    this.workers = workers;
+    scheduler.scheduleMs(POLL_TIMEOUT_MS, this::answerAllPolls);
   }
 
   void onStateChanged() {
@@ -50,7 +55,10 @@ final class UpdatePolls implements AutoCloseable {
     }
   }
 
-  /** Fails if this leader is behind the broker, which shows that it has been replaced. */
+  /**
+   * Fails if this leader is behind the broker, which shows that it has been replaced. A worker
+   * completes a large update, and so also encodes it.
+   */
   CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
     if (state.getVersion() < Math.max(poll.minVersion(), poll.knownVersion())) {
       return CompletableFuture.failedFuture(
@@ -58,35 +66,24 @@ final class UpdatePolls implements AutoCloseable {
               "The controller's version=%d is below minVersion=%d or knownVersion=%d"
                   .formatted(state.getVersion(), poll.minVersion(), poll.knownVersion())));
     }
-    if (isUpdateDue(poll, scheduler.getTimeNs())) {
-      return CompletableFuture.completedFuture(
-          state.getUpdate(poll.brokerId(), poll.knownVersion()));
+    var pending = new PendingPoll(poll, scheduler.getTimeNs(), new CompletableFuture<>());
+    if (isUpdateDue(pending)) {
+      queueAnswer(pending);
+    } else {
+      polls.add(pending);
     }
-    long number = nextPollNumber++;
-    var response = new CompletableFuture<ClusterUpdate>();
-    pollsByNumber.put(
-        number,
-        new PendingPoll(
-            poll,
-            scheduler.getTimeNs(),
-            response,
-            scheduler.scheduleMs(POLL_TIMEOUT_MS, () -> answerPoll(number))));
-    return response;
+    return pending.response();
   }
 
   @Override
   public void close() {
-    List<PendingPoll> polls = List.copyOf(pollsByNumber.values());
-    pollsByNumber.clear();
-    for (PendingPoll poll : polls) {
-      poll.timer().cancelTask();
-      poll.response()
-          .completeExceptionally(new IOException("This controller is no longer the leader"));
-    }
+    closed = true;
+    queueAnswers(_ -> true);
   }
 
   /** Schedules another check if there is an update that is not due yet. */
-  private boolean isUpdateDue(UpdatePoll poll, long startTimeNs) {
+  private boolean isUpdateDue(PendingPoll pending) {
+    UpdatePoll poll = pending.request();
     if (poll.knownVersion() == 0 || state.hasUrgentUpdate(poll.brokerId(), poll.knownVersion())) {
       return true;
     }
@@ -94,7 +91,7 @@ final class UpdatePolls implements AutoCloseable {
       return false;
     }
     long intervalNs = state.getFleet().getBrokers().size() * ROUTE_INTERVAL_PER_BROKER_NS;
-    boolean due = scheduler.getTimeNs() - startTimeNs >= intervalNs;
+    boolean due = scheduler.getTimeNs() - pending.startTimeNs() >= intervalNs;
     if (!due && !routeCheckScheduled) {
       routeCheckScheduled = true;
       scheduler.scheduleNs(
@@ -109,17 +106,51 @@ final class UpdatePolls implements AutoCloseable {
 
   private void answerPolls() {
     pollCheckScheduled = false;
-    pollsByNumber.entrySet().stream()
-        .filter(entry -> isUpdateDue(entry.getValue().request(), entry.getValue().startTimeNs()))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::answerPoll);
+    queueAnswers(this::isUpdateDue);
   }
 
-  private void answerPoll(long number) {
-    PendingPoll poll = requireNonNull(pollsByNumber.remove(number));
-    poll.timer().cancelTask();
-    poll.response()
-        .complete(state.getUpdate(poll.request().brokerId(), poll.request().knownVersion()));
+  /** One timer for all brokers wakes this thread and the network's once instead of for each. */
+  private void answerAllPolls() {
+    if (!closed) {
+      scheduler.scheduleMs(POLL_TIMEOUT_MS, this::answerAllPolls);
+      queueAnswers(_ -> true);
+    }
+  }
+
+  private void queueAnswers(Predicate<PendingPoll> isDue) {
+    polls.removeIf(
+        poll -> {
+          boolean due = isDue.test(poll);
+          if (due) {
+            queueAnswer(poll);
+          }
+          return due;
+        });
+  }
+
+  /** The recoverer and the targets of a takeover precede the brokers that only learn of it. */
+  private void queueAnswer(PendingPoll poll) {
+    if (state.hasOwnUpdate(poll.request().brokerId(), poll.request().knownVersion())) {
+      deferredTasks.addUrgentTask(() -> answerPoll(poll));
+    } else {
+      deferredTasks.addTask(() -> answerPoll(poll));
+    }
+  }
+
+  private void answerPoll(PendingPoll poll) {
+    if (closed) {
+      poll.response().completeExceptionally(Leadership.createNotLeaderError());
+      return;
+    }
+    PreparedUpdate update =
+        state.prepareUpdate(poll.request().brokerId(), poll.request().knownVersion());
+    if (update.countItems() <= MAX_INLINE_ITEM_COUNT) {
+      poll.response().complete(update.buildUpdate());
+    } else {
+      var _ =
+          poll.response()
+              .completeAsync(
+                  update::buildUpdate, update.isFull() ? workers.scanner() : workers.encoder());
+    }
   }
 }

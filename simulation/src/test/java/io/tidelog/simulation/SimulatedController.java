@@ -94,7 +94,7 @@ final class SimulatedController {
     termActive = true;
     lastLeader = new SimulatedLeader(cluster, this, findFreeHostId());
     processes.add(lastLeader);
-    loadSnapshot(lastLeader.log, followerLog.encodeSnapshot());
+    loadSnapshot(lastLeader.log, followerLog.captureSnapshot().encodeSnapshot());
     lastLeader.log.startMonitoring();
     lastLeader.log.startTerm(++term, lastLeader, lastLeader);
   }
@@ -123,7 +123,7 @@ final class SimulatedController {
   }
 
   Disks copyDisks() {
-    return new Disks(followerLog.encodeSnapshot(), lastIndex);
+    return new Disks(followerLog.captureSnapshot().encodeSnapshot(), lastIndex);
   }
 
   /** Like {@link #deposeLeader}, but no leader is elected until {@link #replaceDisks}. */

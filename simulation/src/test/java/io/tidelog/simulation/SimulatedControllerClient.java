@@ -34,8 +34,9 @@ final class SimulatedControllerClient implements SessionClient {
   public <R> CompletableFuture<R> runQuery(Query<R> query) {
     return callLeader(
         leader ->
-            CompletableFuture.completedFuture(
-                SimulatedController.copyValue(query.getResultType(), leader.runQuery(query))));
+            leader
+                .runQuery(query)
+                .thenApply(result -> SimulatedController.copyValue(query.getResultType(), result)));
   }
 
   @Override

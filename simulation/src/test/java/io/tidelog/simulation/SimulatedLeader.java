@@ -7,6 +7,7 @@ import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.controller.CommandAdmission;
 import io.tidelog.controller.ControllerSettings;
 import io.tidelog.controller.Leadership;
+import io.tidelog.controller.Workers;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.BackupWriter;
@@ -128,6 +129,7 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
     leadership =
         new Leadership(
             process,
+            new Workers(process, process),
             SimulatedController.NODE_NAME,
             List.of(),
             state,

@@ -62,6 +62,22 @@ public final class RecordCodec<T> {
     return output.toByteArray();
   }
 
+  /** Writes {@code value} to {@code output}, without holding its encoding in memory. */
+  public void writeValue(T value, OutputStream output) throws IOException {
+    try {
+      writeRoot(value, new Encoder(output, List.of()));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Returns the size of the encoding, which takes as long as encoding {@code value}. */
+  public int computeSizeBytes(T value) {
+    var encoder = new Encoder(OutputStream.nullOutputStream(), List.of());
+    writeRoot(value, encoder);
+    return encoder.getOutput().getTotalBytesWritten();
+  }
+
   /** Appends {@code value} to {@code output}, and its ByteBuf components to {@code attachments}. */
   public void encodeValue(T value, ByteBuf output, List<ByteBuf> attachments) {
     writeRoot(value, new Encoder(new ByteBufOutputStream(output), attachments));

@@ -8,6 +8,8 @@ import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStore.ObjectSummary;
 import io.tidelog.common.Completions;
+import io.tidelog.metadata.state.SnapshotImage;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -66,7 +68,7 @@ public final class BackupStore {
   private final Executor executor;
   private final IntFunction<CompletableFuture<Void>> verifyEndpoint;
 
-  /** {@code executor} runs the compression. */
+  /** {@code executor} encodes and compresses. */
   public BackupStore(ObjectStore store, Executor executor) {
     this(store, executor, _ -> CompletableFuture.completedFuture(null));
   }
@@ -92,7 +94,8 @@ public final class BackupStore {
    * Stores a backup, and then deletes the cluster's earlier backups, but no other key. Fails unless
    * every endpoint has the cluster's marker.
    */
-  CompletableFuture<Void> replaceBackup(String clusterId, long version, Backup backup) {
+  CompletableFuture<Void> replaceBackup(
+      String clusterId, long version, long timeMs, SnapshotImage snapshot) {
 
     var markers = new BucketMarkers(store, clusterId);
     return markers
@@ -107,7 +110,7 @@ public final class BackupStore {
             _ ->
                 Completions.awaitAll(
                     IntStream.range(0, store.getEndpointCount()).mapToObj(verifyEndpoint).toList()))
-        .thenApplyAsync(_ -> compressBackup(backup), executor)
+        .thenApplyAsync(_ -> compressBackup(timeMs, snapshot), executor)
         .thenCompose(content -> replaceIndexedObject(PREFIX + clusterId + "/", version, content));
   }
 
@@ -216,7 +219,11 @@ public final class BackupStore {
               ObjectSummary existing = objectsByNumber.get(number);
               return existing != null
                   ? readBackup(existing)
-                  : CompletableFuture.supplyAsync(() -> compressBackup(backup), executor)
+                  : CompletableFuture.supplyAsync(
+                          () ->
+                              compressBackup(
+                                  backup.timeMs(), output -> output.write(backup.snapshot())),
+                          executor)
                       .thenCompose(
                           content ->
                               store.putObjectIfAbsent(
@@ -263,11 +270,12 @@ public final class BackupStore {
             executor);
   }
 
-  private static byte[] compressBackup(Backup backup) {
+  private static byte[] compressBackup(long timeMs, SnapshotImage snapshot) {
     var content = new ByteArrayOutputStream();
-    try (var output = new DataOutputStream(new GZIPOutputStream(content))) {
-      output.writeLong(backup.timeMs());
-      output.write(backup.snapshot());
+    try (var output =
+        new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(content)))) {
+      output.writeLong(timeMs);
+      snapshot.writeSnapshot(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -14,9 +14,10 @@ import io.tidelog.metadata.protocol.HistoryQuery.Indexes;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,39 +106,38 @@ public final class BackupWriter implements AutoCloseable {
 
   /**
    * Answers the query, without the deletion of any object that the latest backup may need, and
-   * without any erasure while backups fail.
+   * without any erasure while backups fail. {@code planner} completes on the scheduler.
    */
-  public FoundJob findJob(FindJob request) {
-    return findJobOfKinds(
-        new FindJob(
-            request.brokerEpoch(),
-            request.timeMs(),
-            request.policy(),
-            request.excludedKeys(),
-            request.kinds().stream()
-                .filter(kind -> failureCount == 0 || kind != JobKey.Kind.ERASURE)
-                .toList()));
+  public CompletableFuture<FoundJob> findJob(
+      FindJob request, Function<FindJob, CompletableFuture<FoundJob>> planner) {
+    return planner
+        .apply(request)
+        .thenCompose(
+            found -> {
+              if (found.job() instanceof MaintenanceJob.Erasure && failureCount > 0) {
+                return findJob(excludeKind(request, JobKey.Kind.ERASURE), planner);
+              }
+              if (!(found.job() instanceof MaintenanceJob.Deletion deletion)) {
+                return CompletableFuture.completedFuture(found);
+              }
+              List<ObjectId> objectIds =
+                  deletion.objectIds().stream().filter(deletableObjectIds::contains).toList();
+              if (!objectIds.isEmpty()) {
+                return CompletableFuture.completedFuture(
+                    new FoundJob(new MaintenanceJob.Deletion(objectIds)));
+              }
+              deletionWithheld = true;
+              return findJob(excludeKind(request, JobKey.Kind.DELETION), planner);
+            });
   }
 
-  private FoundJob findJobOfKinds(FindJob request) {
-    FoundJob found = state.runQuery(request);
-    if (!(found.job() instanceof MaintenanceJob.Deletion deletion)) {
-      return found;
-    }
-    List<ObjectId> objectIds =
-        deletion.objectIds().stream().filter(deletableObjectIds::contains).toList();
-    if (!objectIds.isEmpty()) {
-      return new FoundJob(new MaintenanceJob.Deletion(objectIds));
-    }
-    deletionWithheld = true;
-    return state.runQuery(
-        new FindJob(
-            request.brokerEpoch(),
-            request.timeMs(),
-            request.policy(),
-            Stream.concat(request.excludedKeys().stream(), Stream.of(deletion.inputs().key()))
-                .toList(),
-            request.kinds()));
+  private static FindJob excludeKind(FindJob request, JobKey.Kind excludedKind) {
+    return new FindJob(
+        request.brokerEpoch(),
+        request.timeMs(),
+        request.policy(),
+        request.excludedKeys(),
+        request.kinds().stream().filter(kind -> kind != excludedKind).toList());
   }
 
   @Override
@@ -199,8 +199,7 @@ public final class BackupWriter implements AutoCloseable {
     }
     Set<ObjectId> unlinkedObjectIds = state.getUnlinkedObjectIds();
     scheduler.onCompletion(
-        store.replaceBackup(
-            clusterId, version, new BackupStore.Backup(timeMs, source.encodeBackup())),
+        store.replaceBackup(clusterId, version, timeMs, source.captureBackup()),
         _ -> {
           deletableObjectIds = unlinkedObjectIds;
           deletionWithheld = false;

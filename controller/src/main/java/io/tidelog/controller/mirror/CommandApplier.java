@@ -4,8 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.metadata.state.SnapshotImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +37,7 @@ final class CommandApplier {
   private final ClusterState state = new ClusterState();
   private final Transition transition;
   private final List<AppliedCommand> commandsSinceSnapshot = new ArrayList<>();
-  private byte[] snapshot = state.encodeSnapshot();
+  private SnapshotImage snapshot = state.captureSnapshot();
   private long retainedBytes;
   private long rollbackCount;
 
@@ -84,14 +86,16 @@ final class CommandApplier {
   }
 
   @CanIgnoreReturnValue
-  byte[] takeSnapshot() {
-    replaceSnapshot(state.encodeSnapshot());
+  SnapshotImage takeSnapshot() {
+    snapshot = state.captureSnapshot();
+    commandsSinceSnapshot.clear();
+    retainedBytes = 0;
     return snapshot;
   }
 
-  void loadSnapshot(byte[] newSnapshot) throws IOException {
-    state.loadSnapshot(new ByteArrayInputStream(newSnapshot));
-    replaceSnapshot(newSnapshot);
+  void loadSnapshot(InputStream input) throws IOException {
+    state.loadSnapshot(input);
+    takeSnapshot();
   }
 
   /** Keeps only what is in objects. See {@link ClusterState#loadBackup}. */
@@ -104,16 +108,10 @@ final class CommandApplier {
     takeSnapshot();
   }
 
-  private void replaceSnapshot(byte[] newSnapshot) {
-    snapshot = newSnapshot;
-    commandsSinceSnapshot.clear();
-    retainedBytes = 0;
-  }
-
   private void rollBackState() {
     rollbackCount++;
     try {
-      state.loadSnapshot(new ByteArrayInputStream(snapshot));
+      state.loadSnapshot(new ByteArrayInputStream(snapshot.encodeSnapshot()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -57,7 +57,8 @@ record Generations(TaskScope scope, BackupStore store) {
    */
   CompletableFuture<Boolean> storeGeneration(MirroredState state, CredentialCipher cipher) {
     MirroredState.Generation generation = requireNonNull(state.getGeneration());
-    var backup = new BackupStore.Backup(scope.getWallTimeMs(), state.encodeBackup(cipher));
+    var backup =
+        new BackupStore.Backup(scope.getWallTimeMs(), state.captureBackup(cipher).encodeSnapshot());
     CompletableFuture<Void> verification =
         generation.number() == 0
             ? CompletableFuture.completedFuture(null)

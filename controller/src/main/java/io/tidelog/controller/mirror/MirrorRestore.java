@@ -185,7 +185,7 @@ public final class MirrorRestore {
     MirroredState state = attempt.state();
     long term = (requireNonNull(state.getGeneration()).number() << TERM_BITS_PER_GENERATION) + 1;
     return new RestoredSnapshot(
-        attempt.replay(), term, state.getAppliedIndex(), state.encodeSnapshot());
+        attempt.replay(), term, state.getAppliedIndex(), state.captureSnapshot().encodeSnapshot());
   }
 
   private CompletableFuture<Attempt> inspectNewestSnapshot(MirrorReader.Mode mode) {

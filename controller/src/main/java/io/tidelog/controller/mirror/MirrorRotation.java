@@ -6,6 +6,7 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
 import io.tidelog.controller.backup.BackupSource;
+import io.tidelog.metadata.state.SnapshotImage;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -79,8 +80,8 @@ final class MirrorRotation implements BackupSource {
   }
 
   @Override
-  public byte[] encodeBackup() {
-    return state.encodeBackup(context.cipher());
+  public SnapshotImage captureBackup() {
+    return state.captureBackup(context.cipher());
   }
 
   @Override

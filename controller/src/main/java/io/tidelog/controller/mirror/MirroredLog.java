@@ -2,6 +2,7 @@ package io.tidelog.controller.mirror;
 
 import io.tidelog.common.codec.Version1Migration;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.metadata.state.SnapshotImage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -74,8 +75,8 @@ public final class MirroredLog implements AutoCloseable {
     }
   }
 
-  public byte[] encodeSnapshot() {
-    return state.encodeSnapshot();
+  public SnapshotImage captureSnapshot() {
+    return state.captureSnapshot();
   }
 
   public void loadSnapshot(byte[] snapshot) throws IOException {

@@ -12,12 +12,14 @@ import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
+import io.tidelog.metadata.state.SnapshotImage;
+import java.io.ByteArrayInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -222,8 +224,8 @@ final class MirroredState {
   }
 
   /** Returns the snapshot for Raft, which includes the unconfirmed entries. */
-  byte[] encodeSnapshot() {
-    return encodeState(
+  SnapshotImage captureSnapshot() {
+    return prependHeader(
         unconfirmedEntries.stream()
             .map(entry -> new StoredEntry(entry.frame().index(), entry.frame().entry()))
             .toList(),
@@ -232,18 +234,18 @@ final class MirroredState {
   }
 
   /** Returns the snapshot for the bucket, which has only what has taken effect. */
-  byte[] encodeBackup(CredentialCipher cipher) {
+  SnapshotImage captureBackup(CredentialCipher cipher) {
     ClusterState cluster = getClusterState();
     Map<String, byte[]> credentials = cluster.getCredentialEntries();
     if (credentials.isEmpty()
         || !cipher.hasSecret()
         || cluster.getFeatureLevel() < FeatureLevel.PROTECTED_BACKUPS) {
-      return encodeState(List.of(), null, applier.takeSnapshot());
+      return prependHeader(List.of(), null, applier.takeSnapshot());
     }
-    return encodeState(
+    return prependHeader(
         List.of(),
         cipher.encryptBytes(CREDENTIALS_CODEC.encodeValue(new Credentials(credentials))),
-        cluster.encodeSnapshotWithoutCredentials());
+        cluster.captureSnapshotWithoutCredentials());
   }
 
   /** Adds the credentials of the loaded backup, and returns false if the cipher lacks their key. */
@@ -264,7 +266,7 @@ final class MirroredState {
     byte[] headerBytes = new byte[buffer.position(Integer.BYTES).getInt()];
     buffer.get(headerBytes);
     SnapshotHeader header = HEADER_CODEC.decodeValue(headerBytes);
-    applier.loadSnapshot(Arrays.copyOfRange(snapshot, buffer.position(), snapshot.length));
+    applier.loadSnapshot(new ByteArrayInputStream(snapshot, buffer.position(), buffer.remaining()));
     appliedIndex = Math.max(header.appliedIndex(), getClusterState().getVersion());
     generation = header.generation();
     cursor = header.cursor();
@@ -279,10 +281,10 @@ final class MirroredState {
     }
   }
 
-  private byte[] encodeState(
+  private SnapshotImage prependHeader(
       List<StoredEntry> entries,
       CredentialCipher.@Nullable Ciphertext credentials,
-      byte[] clusterSnapshot) {
+      SnapshotImage clusterSnapshot) {
     byte[] header =
         HEADER_CODEC.encodeValue(
             new SnapshotHeader(
@@ -294,12 +296,13 @@ final class MirroredState {
                 entries,
                 addresses,
                 credentials));
-    return ByteBuffer.allocate(2 * Integer.BYTES + header.length + clusterSnapshot.length)
-        .putInt(SNAPSHOT_MAGIC)
-        .putInt(header.length)
-        .put(header)
-        .put(clusterSnapshot)
-        .array();
+    return stream -> {
+      var output = new DataOutputStream(stream);
+      output.writeInt(SNAPSHOT_MAGIC);
+      output.writeInt(header.length);
+      output.write(header);
+      clusterSnapshot.writeSnapshot(stream);
+    };
   }
 
   private void applyEntry(long index, LogEntry entry, int sizeBytes) {

@@ -42,11 +42,12 @@ public final class RaftDirectory {
             .build()) {
       storage.initialize();
       storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
-      RaftStateMachine.writeSnapshotFile(
-          new File(
-              storage.getStorageDir().getStateMachineDir(),
-              SimpleStateMachineStorage.getSnapshotFileName(term, index)),
-          snapshot);
+      var _ =
+          new SnapshotWriter(dataDirectory, output -> output.write(snapshot))
+              .publishFile(
+                  new File(
+                      storage.getStorageDir().getStateMachineDir(),
+                      SimpleStateMachineStorage.getSnapshotFileName(term, index)));
     }
     StorageSync.syncTree(dataDirectory);
   }

@@ -150,6 +150,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
       RaftServer.Division started = server.getDivision(RaftConfiguration.GROUP_ID);
       verifyLoadedState(started);
       discardOutdatedLog(started.getRaftLog());
+      stateMachine.setLog(started.getRaftLog());
       return started;
     } catch (IOException | RuntimeException e) {
       server.close();

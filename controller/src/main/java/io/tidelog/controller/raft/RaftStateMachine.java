@@ -13,6 +13,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -20,7 +21,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * updater thread applies entries and loads snapshots; other threads read the volatile fields.
  */
 final class RaftStateMachine extends BaseStateMachine {
+  private record PendingSnapshot(TermIndex lastEntry, SnapshotWriter writer) {}
+
   private final ReplicatedState state;
   private final Path dataDirectory;
   private final StorageSync storageSync;
@@ -38,6 +40,11 @@ final class RaftStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
   private volatile @Nullable Throwable logFailure;
+
+  private volatile @Nullable RaftLog raftLog;
+
+  /** The snapshot that is being written. Confined to the updater thread until that has ended. */
+  private volatile @Nullable PendingSnapshot pendingSnapshot;
 
   /** {@code onTermApplied} runs once the first entry of a term has been applied. */
   RaftStateMachine(
@@ -53,21 +60,9 @@ final class RaftStateMachine extends BaseStateMachine {
     this.onTermApplied = onTermApplied;
   }
 
-  /** Durably writes a snapshot file and, before it, the file with its checksum. */
-  static MD5Hash writeSnapshotFile(File file, byte[] snapshot) throws IOException {
-    MD5Hash checksum = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(snapshot));
-    MD5FileUtil.saveMD5File(file, checksum);
-    var output = new AtomicFileOutputStream(file);
-    try {
-      output.write(snapshot);
-    } catch (IOException e) {
-      // Closing would publish the partial file.
-      output.abort();
-      throw e;
-    }
-    output.close();
-    StorageSync.syncTree(file.getParentFile().toPath());
-    return checksum;
+  /** Until this call, applying entries waits for snapshots. */
+  void setLog(RaftLog log) {
+    raftLog = log;
   }
 
   /** Returns the error after which Ratis writes no more entries, such as a full disk. */
@@ -80,6 +75,7 @@ final class RaftStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     snapshots.init(storage);
+    SnapshotWriter.deleteTemporaryFile(dataDirectory);
     StorageSync.syncTree(dataDirectory);
     reinitialize();
   }
@@ -97,6 +93,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
+    cancelSnapshot();
     lifeCycleState = LifeCycle.State.RUNNING;
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot == null) {
@@ -148,14 +145,47 @@ final class RaftStateMachine extends BaseStateMachine {
     }
   }
 
+  /**
+   * Ratis applies no entry during this call, so it returns without a snapshot as soon as one is
+   * committed. Ratis then repeats the call after each batch of entries.
+   */
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex last = getLastAppliedTermIndex();
+    PendingSnapshot pending = pendingSnapshot;
+    if (pending == null) {
+      pending =
+          new PendingSnapshot(
+              getLastAppliedTermIndex(),
+              new SnapshotWriter(dataDirectory, state.captureSnapshot()));
+      pendingSnapshot = pending;
+    }
+    long appliedIndex = getLastAppliedTermIndex().getIndex();
+    RaftLog log = raftLog;
+    if (!pending
+        .writer()
+        .awaitEnd(() -> log == null || log.getLastCommittedIndex() <= appliedIndex)) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    pendingSnapshot = null;
+    TermIndex last = pending.lastEntry();
     File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-    MD5Hash checksum = writeSnapshotFile(file, state.encodeSnapshot());
+    MD5Hash checksum = pending.writer().publishFile(file);
     snapshots.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last));
     return last.getIndex();
+  }
+
+  @Override
+  public void close() throws IOException {
+    cancelSnapshot();
+  }
+
+  private void cancelSnapshot() throws IOException {
+    PendingSnapshot pending = pendingSnapshot;
+    pendingSnapshot = null;
+    if (pending != null) {
+      pending.writer().cancelWrite();
+    }
   }
 
   @Override

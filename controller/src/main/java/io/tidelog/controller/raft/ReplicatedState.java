@@ -1,6 +1,7 @@
 package io.tidelog.controller.raft;
 
 import io.tidelog.controller.mirror.MirrorStatus;
+import io.tidelog.metadata.state.SnapshotImage;
 import java.io.IOException;
 
 /** The state that the Raft log builds. Called on Ratis's threads, one call at a time. */
@@ -8,7 +9,7 @@ public interface ReplicatedState {
   void addCommittedEntry(long term, long index, byte[] entry);
 
   /** Returns the state after the last added entry. */
-  byte[] encodeSnapshot();
+  SnapshotImage captureSnapshot();
 
   /** Replaces the state. */
   void loadSnapshot(byte[] snapshot) throws IOException;

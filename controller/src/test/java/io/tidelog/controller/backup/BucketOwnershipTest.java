@@ -15,6 +15,7 @@ import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectStoreException.Kind;
 import io.tidelog.cloud.object.VerifiedObjectStore;
 import io.tidelog.common.ManualScheduler;
+import io.tidelog.metadata.state.SnapshotImage;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,6 +33,7 @@ final class BucketOwnershipTest {
   private static final String CLUSTER_ENDPOINTS = "012";
   private static final BackupStore.Backup BACKUP =
       new BackupStore.Backup(0, CLUSTER_ID.getBytes(UTF_8));
+  private static final SnapshotImage SNAPSHOT = output -> output.write(BACKUP.snapshot());
   private static final ByteArrayBody BODY = new ByteArrayBody(new byte[0]);
 
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -50,11 +52,11 @@ final class BucketOwnershipTest {
       strings = {"3", "312", "032", "013", "021", "102", "210", "0", "1", "2", "01", "0123"})
   void neitherAControllerNorABrokerUsesAnotherEndpointList(String endpoints) {
     scheduler.awaitResult(writeMarkers(CLUSTER_ENDPOINTS, CLUSTER_ID));
-    scheduler.awaitResult(openBackups(CLUSTER_ENDPOINTS).replaceBackup(CLUSTER_ID, 1, BACKUP));
+    scheduler.awaitResult(openBackups(CLUSTER_ENDPOINTS).replaceBackup(CLUSTER_ID, 1, 0, SNAPSHOT));
     List<List<String>> expectedKeys = listKeys();
 
     assertMismatch(writeMarkers(endpoints, CLUSTER_ID));
-    assertMismatch(openBackups(endpoints).replaceBackup(CLUSTER_ID, 2, BACKUP));
+    assertMismatch(openBackups(endpoints).replaceBackup(CLUSTER_ID, 2, 0, SNAPSHOT));
     assertFailure(Kind.DENIED, openVerifiedStore(endpoints).listObjects("", null));
     assertEquals(expectedKeys, listKeys());
   }
@@ -65,7 +67,7 @@ final class BucketOwnershipTest {
     BackupStore backups =
         openBackups(CLUSTER_ENDPOINTS).withProbes(_ -> CompletableFuture.completedFuture(true));
 
-    assertFailure(Kind.DENIED, backups.replaceBackup(CLUSTER_ID, 1, BACKUP));
+    assertFailure(Kind.DENIED, backups.replaceBackup(CLUSTER_ID, 1, 0, SNAPSHOT));
     assertEquals(List.of(), scheduler.awaitResult(backups.listBackups()));
   }
 

@@ -12,6 +12,7 @@ import io.tidelog.controller.QuorumFixtures;
 import io.tidelog.controller.mirror.MirrorStatus;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand.UpdateEntries;
+import io.tidelog.metadata.state.SnapshotImage;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.io.IOException;
@@ -78,8 +79,9 @@ final class TestQuorum implements AutoCloseable {
     }
 
     @Override
-    public byte[] encodeSnapshot() {
-      return String.join(",", keys).getBytes(StandardCharsets.UTF_8);
+    public SnapshotImage captureSnapshot() {
+      byte[] snapshot = String.join(",", keys).getBytes(StandardCharsets.UTF_8);
+      return output -> output.write(snapshot);
     }
 
     @Override

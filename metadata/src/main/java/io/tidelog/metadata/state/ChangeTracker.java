@@ -2,11 +2,11 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionKey;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Records what each version changed and which brokers that concerns. It is not part of a snapshot:
@@ -124,9 +124,12 @@ final class ChangeTracker {
 
   /** Ignores the new owners of partitions in which the broker has no role. */
   boolean hasUrgentChangeAfter(int brokerId, long knownVersion) {
+    return broadcastVersion > knownVersion || hasOwnChangeAfter(brokerId, knownVersion);
+  }
+
+  boolean hasOwnChangeAfter(int brokerId, long knownVersion) {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
-    return broadcastVersion > knownVersion
-        || (changes != null && changes.lastVersion > knownVersion);
+    return changes != null && changes.lastVersion > knownVersion;
   }
 
   boolean isCompleteAfter(int brokerId, long knownVersion) {
@@ -156,14 +159,25 @@ final class ChangeTracker {
     return topicNumbers.getKeysAfter(knownVersion);
   }
 
-  List<Long> getPartitionIdsAfter(int brokerId, long knownVersion) {
-    Set<PartitionKey> partitionIds =
-        new LinkedHashSet<>(routedPartitionIds.getKeysAfter(knownVersion));
+  /** Returns distinct ids, in ascending order. */
+  long[] getPartitionIdsAfter(int brokerId, long knownVersion) {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
-    if (changes != null) {
-      partitionIds.addAll(changes.partitionIds.getKeysAfter(knownVersion));
+    long[] partitionIds =
+        Stream.concat(
+                routedPartitionIds.getKeysAfter(knownVersion).stream(),
+                changes == null
+                    ? Stream.empty()
+                    : changes.partitionIds.getKeysAfter(knownVersion).stream())
+            .mapToLong(PartitionKey::partitionId)
+            .toArray();
+    Arrays.sort(partitionIds);
+    int distinctCount = 0;
+    for (long partitionId : partitionIds) {
+      if (distinctCount == 0 || partitionIds[distinctCount - 1] != partitionId) {
+        partitionIds[distinctCount++] = partitionId;
+      }
     }
-    return partitionIds.stream().map(PartitionKey::partitionId).toList();
+    return Arrays.copyOf(partitionIds, distinctCount);
   }
 
   private BrokerChanges getBrokerChanges(int brokerId) {

@@ -30,7 +30,7 @@ final class ClusterQueries {
                   .map(tables.partitions::getPartition)
                   .toList());
       case ClusterQuery.GetUpdate(long knownVersion, boolean omitsAcls) ->
-          new UpdateBuilder(tables, Broker.NO_BROKER, knownVersion).buildUpdate(omitsAcls);
+          new PreparedUpdate(tables, Broker.NO_BROKER, knownVersion, omitsAcls).buildUpdate();
     };
   }
 

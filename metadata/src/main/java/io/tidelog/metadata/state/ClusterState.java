@@ -4,7 +4,9 @@ import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Homes;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +171,24 @@ public final class ClusterState {
     };
   }
 
+  /**
+   * Returns a computation of the query's result at the current version that any thread may run, or
+   * null if {@link #runQuery} only copies references to what it returns.
+   */
+  public <R> @Nullable Supplier<R> prepareScan(Query<R> query) {
+    if (query instanceof ClusterQuery.GetUpdate(long knownVersion, boolean omitsAcls)) {
+      var update = new PreparedUpdate(tables, Broker.NO_BROKER, knownVersion, omitsAcls);
+      return update.isFull() ? () -> query.getResultType().cast(update.buildUpdate()) : null;
+    }
+    if (query instanceof HistoryQuery.FindJob
+        || query instanceof HistoryQuery.DescribeSizes
+        || query instanceof HistoryQuery.DescribeHistory) {
+      HistoryState history = tables.createHistoryImage();
+      return () -> history.answerQuery((HistoryQuery<R>) query);
+    }
+    return null;
+  }
+
   /** Returns, in O(1), whether a change after {@code knownVersion} concerns the broker. */
   public boolean hasUpdate(int brokerId, long knownVersion) {
     return tables.changes.hasRouteChangeAfter(knownVersion)
@@ -179,17 +200,31 @@ public final class ClusterState {
     return tables.changes.hasUrgentChangeAfter(brokerId, knownVersion);
   }
 
+  /** Like {@link #hasUpdate}, but only for the WALs and partitions in which it has a role. */
+  public boolean hasOwnUpdate(int brokerId, long knownVersion) {
+    return tables.changes.hasOwnChangeAfter(brokerId, knownVersion);
+  }
+
   /**
    * Returns the changes after {@code knownVersion} that concern the broker, in O(their number). The
    * update is full if {@code knownVersion} is 0 or too old, and may be empty.
    */
   public ClusterUpdate getUpdate(int brokerId, long knownVersion) {
-    return new UpdateBuilder(tables, brokerId, knownVersion).buildUpdate(/* omitsAcls= */ false);
+    return prepareUpdate(brokerId, knownVersion).buildUpdate();
+  }
+
+  /** Like {@link #getUpdate}, but leaves the work that grows with the partitions to any thread. */
+  public PreparedUpdate prepareUpdate(int brokerId, long knownVersion) {
+    return new PreparedUpdate(tables, brokerId, knownVersion, /* omitsAcls= */ false);
   }
 
   /** Returns all state. */
   public byte[] encodeSnapshot() {
-    return Snapshots.encodeTables(tables, tables.topics.getEntries());
+    return captureSnapshot().encodeSnapshot();
+  }
+
+  public SnapshotImage captureSnapshot() {
+    return Snapshots.captureTables(tables, tables.topics.getEntries());
   }
 
   /** Returns the entries that a backup encrypts: the SCRAM credentials. */
@@ -197,8 +232,8 @@ public final class ClusterState {
     return tables.topics.selectEntries(ClusterState::isCredentialKey);
   }
 
-  public byte[] encodeSnapshotWithoutCredentials() {
-    return Snapshots.encodeTables(
+  public SnapshotImage captureSnapshotWithoutCredentials() {
+    return Snapshots.captureTables(
         tables, tables.topics.selectEntries(key -> !isCredentialKey(key)));
   }
 

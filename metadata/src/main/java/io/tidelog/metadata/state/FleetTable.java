@@ -362,7 +362,7 @@ public final class FleetTable {
         lastEpoch,
         nextProducerId,
         List.copyOf(brokers.values()),
-        registrationIds,
+        new TreeMap<>(registrationIds),
         List.copyOf(wals.values()),
         List.copyOf(volumes.values()));
   }

@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.collections.SortedLongMap;
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.CoordinatorState;
@@ -16,10 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +40,8 @@ public final class PartitionTable {
 
   private final ChangeTracker changes;
   private final FleetTable fleet;
-  private final Long2ObjectHashMap<Row> rows = new Long2ObjectHashMap<>();
-  private final Map<IndexKey, Set<Long>> index = new HashMap<>();
+  private final SortedLongMap<Row> rows = new SortedLongMap<>();
+  private final Map<IndexKey, SortedLongMap<Boolean>> index = new HashMap<>();
   private final Map<Long, Integer> pinnedBrokerIds = new TreeMap<>();
 
   private CoordinatorState coordinatorState = CoordinatorState.EMPTY;
@@ -53,11 +52,11 @@ public final class PartitionTable {
   }
 
   public int getPartitionCount() {
-    return rows.size();
+    return rows.getSize();
   }
 
   public @Nullable Partition findPartition(long partitionId) {
-    Row row = rows.get(partitionId);
+    Row row = rows.findValue(partitionId);
     return row == null ? null : row.partition();
   }
 
@@ -94,7 +93,23 @@ public final class PartitionTable {
   }
 
   Row getRow(long partitionId) {
-    return requireNonNull(rows.get(partitionId));
+    return requireNonNull(rows.findValue(partitionId));
+  }
+
+  /** Omits the partitions that no longer exist. */
+  List<Row> listRows(long[] partitionIds) {
+    List<Row> found = new ArrayList<>(partitionIds.length);
+    for (long partitionId : partitionIds) {
+      Row row = rows.findValue(partitionId);
+      if (row != null) {
+        found.add(row);
+      }
+    }
+    return found;
+  }
+
+  SortedLongMap<Row> getRowSnapshot() {
+    return rows.getSnapshot();
   }
 
   void pinPartition(long partitionId, int brokerId) {
@@ -111,19 +126,19 @@ public final class PartitionTable {
 
   /** Adds a row from a snapshot. */
   void loadRow(Row row) {
-    rows.put(row.partition().partitionId(), row);
+    rows.putValue(row.partition().partitionId(), row);
     updateIndex(row.partition().partitionId(), List.of(), getIndexKeys(row.partition()));
   }
 
   void putPartition(Partition partition) {
     long partitionId = partition.partitionId();
-    Row previous = rows.get(partitionId);
+    Row previous = rows.findValue(partitionId);
     Attempt attempt = partition.attempt();
     int lastLeaderEpoch =
         attempt != null
             ? attempt.leaderEpoch()
             : previous == null ? partition.leaderEpoch() : previous.lastLeaderEpoch();
-    rows.put(partitionId, new Row(partition, lastLeaderEpoch));
+    rows.putValue(partitionId, new Row(partition, lastLeaderEpoch));
     List<IndexKey> oldKeys = previous == null ? List.of() : getIndexKeys(previous.partition());
     List<IndexKey> newKeys = getIndexKeys(partition);
     if (!oldKeys.equals(newKeys)) {
@@ -139,11 +154,17 @@ public final class PartitionTable {
   }
 
   void skipLeaderEpochs(int count) {
-    rows.replaceAll((_, row) -> new Row(row.partition(), row.lastLeaderEpoch() + count));
+    for (Row row : rows.getValues()) {
+      rows.putValue(
+          row.partition().partitionId(), new Row(row.partition(), row.lastLeaderEpoch() + count));
+    }
   }
 
   void removePartition(long partitionId) {
-    updateIndex(partitionId, getIndexKeys(rows.remove(partitionId).partition()), List.of());
+    updateIndex(
+        partitionId,
+        getIndexKeys(requireNonNull(rows.removeKey(partitionId)).partition()),
+        List.of());
     pinnedBrokerIds.remove(partitionId);
   }
 
@@ -198,7 +219,7 @@ public final class PartitionTable {
       LostRange sealedRange = LostRange.of(tails.getLast());
       tails.add(tails.removeLast().withEnd(sealedRange.endOffset(), List.of()));
       tails.add(new Tail(leaderEpoch, walEpoch, sealedRange.endOffset(), Tail.OPEN_END));
-      rows.put(partitionId, new Row(partition, leaderEpoch));
+      rows.putValue(partitionId, new Row(partition, leaderEpoch));
       putPartition(
           new Partition(
               partitionId,
@@ -264,7 +285,8 @@ public final class PartitionTable {
   }
 
   private Set<Long> getIds(long walEpoch, Role role) {
-    return Collections.unmodifiableSet(index.getOrDefault(new IndexKey(walEpoch, role), Set.of()));
+    SortedLongMap<Boolean> ids = index.get(new IndexKey(walEpoch, role));
+    return ids == null ? Set.of() : ids.getKeys();
   }
 
   private void notifyHolders(long partitionId, List<IndexKey> keys) {
@@ -276,15 +298,20 @@ public final class PartitionTable {
     }
   }
 
-  private void updateIndex(Long partitionId, List<IndexKey> oldKeys, List<IndexKey> newKeys) {
+  private void updateIndex(long partitionId, List<IndexKey> oldKeys, List<IndexKey> newKeys) {
     for (IndexKey key : oldKeys) {
-      Set<Long> ids = index.get(key);
-      if (ids != null && !newKeys.contains(key) && ids.remove(partitionId) && ids.isEmpty()) {
+      SortedLongMap<Boolean> ids = index.get(key);
+      if (ids != null
+          && !newKeys.contains(key)
+          && ids.removeKey(partitionId) != null
+          && ids.isEmpty()) {
         index.remove(key);
       }
     }
     for (IndexKey key : newKeys) {
-      index.computeIfAbsent(key, _ -> new TreeSet<>()).add(partitionId);
+      if (!oldKeys.contains(key)) {
+        index.computeIfAbsent(key, _ -> new SortedLongMap<>()).putValue(partitionId, true);
+      }
     }
   }
 

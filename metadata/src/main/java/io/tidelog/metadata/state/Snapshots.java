@@ -3,19 +3,22 @@ package io.tidelog.metadata.state;
 import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
+import io.tidelog.metadata.collections.SortedLongMap;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,26 +49,37 @@ final class Snapshots {
 
   private Snapshots() {}
 
-  static byte[] encodeTables(Tables tables, Map<String, byte[]> entries) {
-    var output = new ByteArrayOutputStream();
-    writeInt(output, FormatVersion.CURRENT);
-    writeRecord(
-        output,
-        HEADER_CODEC.encodeValue(
-            new Header(
-                tables.changes.getVersion(),
-                tables.fleet.createSnapshot(),
-                tables.topics.createSnapshot(entries),
-                tables.partitions.getPinnedBrokerIds(),
-                tables.partitions.getCoordinatorState(),
-                tables.drains.createSnapshot(),
-                tables.acls.getAcls().listAll(),
-                tables.storedTime)));
-    for (Topic topic : tables.topics.getTopics()) {
-      writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(tables.getRows(topic))));
-    }
-    writeRecord(output, HISTORY_CODEC.encodeValue(tables.history.createSnapshot()));
-    return output.toByteArray();
+  /** Takes time in proportion to the brokers and topics, and copies no partition. */
+  static SnapshotImage captureTables(Tables tables, Map<String, byte[]> entries) {
+    var header =
+        new Header(
+            tables.changes.getVersion(),
+            tables.fleet.createSnapshot(),
+            tables.topics.createSnapshot(entries),
+            new TreeMap<>(tables.partitions.getPinnedBrokerIds()),
+            tables.partitions.getCoordinatorState(),
+            tables.drains.createSnapshot(),
+            tables.acls.getAcls().listAll(),
+            tables.storedTime);
+    SortedLongMap<PartitionTable.Row> rows = tables.partitions.getRowSnapshot();
+    HistoryState history = tables.createHistoryImage();
+    return stream -> {
+      var output = new DataOutputStream(stream);
+      output.writeInt(FormatVersion.CURRENT);
+      writeRecord(output, HEADER_CODEC.encodeValue(header));
+      Iterator<PartitionTable.Row> nextRows = rows.getValues().iterator();
+      for (Topic topic : header.topics().topics()) {
+        List<PartitionTable.Row> topicRows = new ArrayList<>(topic.partitionCount());
+        while (topicRows.size() < topic.partitionCount()) {
+          topicRows.add(nextRows.next());
+        }
+        writeRecord(output, ROWS_CODEC.encodeValue(new TopicRows(topicRows)));
+      }
+      // This record is most of a snapshot, so it is encoded twice instead of being buffered.
+      HistorySnapshot historySnapshot = history.createSnapshot();
+      output.writeInt(HISTORY_CODEC.computeSizeBytes(historySnapshot));
+      HISTORY_CODEC.writeValue(historySnapshot, output);
+    };
   }
 
   static Tables readTables(InputStream stream) throws IOException {
@@ -96,13 +110,9 @@ final class Snapshots {
     return tables;
   }
 
-  private static void writeRecord(ByteArrayOutputStream output, byte[] bytes) {
-    writeInt(output, bytes.length);
-    output.writeBytes(bytes);
-  }
-
-  private static void writeInt(ByteArrayOutputStream output, int value) {
-    output.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
+  private static void writeRecord(DataOutputStream output, byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
   }
 
   private static byte[] readRecord(DataInputStream input) throws IOException {

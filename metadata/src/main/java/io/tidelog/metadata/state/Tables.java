@@ -33,6 +33,11 @@ final class Tables implements HistoryHost {
   @Nullable StoredTime storedTime;
   HistoryState history = new HistoryState(this, HistorySnapshot.EMPTY);
 
+  /** Returns an immutable copy of the history, which any thread may query. */
+  HistoryState createHistoryImage() {
+    return history.createImage(new TablesImage(this));
+  }
+
   CommandResult createResult(long value) {
     return new CommandResult(CommandResult.Status.OK, "", changes.getVersion(), value, List.of());
   }

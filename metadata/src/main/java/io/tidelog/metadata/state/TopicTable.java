@@ -1,6 +1,7 @@
 package io.tidelog.metadata.state;
 
 import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.collections.SortedLongMap;
 import io.tidelog.metadata.model.AclEntries;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.PartitionIds;
@@ -34,7 +35,7 @@ final class TopicTable {
 
   private final ChangeTracker changes;
   private final AclTable acls;
-  private final Map<Integer, Topic> topicsByNumber = new TreeMap<>();
+  private final SortedLongMap<Topic> topicsByNumber = new SortedLongMap<>();
   private final Map<UUID, Topic> topicsById = new HashMap<>();
   private final Map<String, Topic> topicsByName = new HashMap<>();
   private Map<String, byte[]> entries = Map.of();
@@ -52,11 +53,15 @@ final class TopicTable {
   }
 
   Collection<Topic> getTopics() {
-    return Collections.unmodifiableCollection(topicsByNumber.values());
+    return topicsByNumber.getValues();
+  }
+
+  SortedLongMap<Topic> getTopicSnapshot() {
+    return topicsByNumber.getSnapshot();
   }
 
   @Nullable Topic findTopic(int topicNumber) {
-    return topicsByNumber.get(topicNumber);
+    return topicsByNumber.findValue(topicNumber);
   }
 
   @Nullable Topic findTopicById(UUID topicId) {
@@ -111,7 +116,7 @@ final class TopicTable {
   }
 
   void putTopic(Topic topic) {
-    Topic previous = topicsByNumber.put(topic.topicNumber(), topic);
+    Topic previous = topicsByNumber.putValue(topic.topicNumber(), topic);
     totalSizeBytes +=
         TopicSizes.computeSizeBytes(topic)
             - (previous == null ? 0 : TopicSizes.computeSizeBytes(previous));
@@ -121,7 +126,7 @@ final class TopicTable {
   }
 
   void removeTopic(Topic topic) {
-    topicsByNumber.remove(topic.topicNumber());
+    topicsByNumber.removeKey(topic.topicNumber());
     totalSizeBytes -= TopicSizes.computeSizeBytes(topic);
     topicsById.remove(topic.topicId());
     topicsByName.remove(topic.name());

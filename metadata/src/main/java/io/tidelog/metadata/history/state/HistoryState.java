@@ -2,6 +2,7 @@ package io.tidelog.metadata.history.state;
 
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
+import io.tidelog.metadata.history.JobRecord;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
@@ -10,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,17 +31,37 @@ public final class HistoryState {
 
   public HistoryState(HistoryHost host, HistorySnapshot snapshot) {
 
-    indexes = new IndexTable(host, snapshot);
-    objects = new ObjectRegistry(snapshot.objects(), indexes.getShardCount());
-    jobs = new JobTable(host, indexes, objects, snapshot.jobs());
+    this(
+        host,
+        new IndexTable(host, snapshot),
+        new ObjectRegistry(snapshot.objects(), snapshot.shards().size()),
+        snapshot.jobs());
+  }
+
+  private HistoryState(
+      HistoryHost host, IndexTable indexes, ObjectRegistry objects, List<JobRecord> jobRecords) {
+    this.indexes = indexes;
+    this.objects = objects;
+    jobs = new JobTable(host, indexes, objects, jobRecords);
     transitions = new HistoryTransitions(host, indexes, objects, jobs);
     planner = new JobPlanner(host, indexes, objects, jobs);
   }
 
+  /**
+   * Returns a copy that any thread may query, without copying a partition's history. {@code
+   * imageHost} must be an immutable copy of the host.
+   */
+  public HistoryState createImage(HistoryHost imageHost) {
+    return new HistoryState(
+        imageHost,
+        new IndexTable(imageHost, indexes),
+        new ObjectRegistry(objects),
+        jobs.createSnapshot());
+  }
+
+  /** Returns an immutable set. */
   public Set<ObjectId> getUnlinkedObjectIds() {
-    return objects.getUnlinkedObjects().stream()
-        .map(HistorySnapshot.UnlinkedObject::objectId)
-        .collect(Collectors.toSet());
+    return objects.getUnlinkedObjectIds();
   }
 
   /** Returns the expiry time of the latest index update or orphan scan, or 0. */

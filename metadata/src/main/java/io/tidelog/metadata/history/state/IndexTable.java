@@ -1,5 +1,6 @@
 package io.tidelog.metadata.history.state;
 
+import io.tidelog.metadata.collections.SortedLongMap;
 import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.JobRecord;
@@ -11,26 +12,31 @@ import io.tidelog.metadata.model.Partition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** The shard headers and the history of each partition that has data in objects. */
 final class IndexTable {
   private final HistoryHost host;
   private final List<ShardHeader> headers;
-  private final List<TreeMap<Long, PartitionHistory>> partitionsByShard = new ArrayList<>();
+  private final List<SortedLongMap<PartitionHistory>> partitionsByShard = new ArrayList<>();
 
   IndexTable(HistoryHost host, HistorySnapshot snapshot) {
     this.host = host;
     headers = new ArrayList<>(snapshot.shards());
-    headers.forEach(_ -> partitionsByShard.add(new TreeMap<>()));
+    headers.forEach(_ -> partitionsByShard.add(new SortedLongMap<>()));
     snapshot.partitions().forEach(this::putHistory);
+  }
+
+  /** Creates an immutable copy of {@code source}. */
+  IndexTable(HistoryHost host, IndexTable source) {
+    this.host = host;
+    headers = List.copyOf(source.headers);
+    source.partitionsByShard.forEach(partitions -> partitionsByShard.add(partitions.getSnapshot()));
   }
 
   HistorySnapshot createSnapshot(HistorySnapshot.ObjectTable objects, List<JobRecord> jobs) {
     return new HistorySnapshot(
         List.copyOf(headers),
-        partitionsByShard.stream().flatMap(partitions -> partitions.values().stream()).toList(),
+        partitionsByShard.stream().flatMap(partitions -> partitions.getValues().stream()).toList(),
         objects,
         jobs);
   }
@@ -45,7 +51,7 @@ final class IndexTable {
 
   /** Returns whether no extent has ever been committed. */
   boolean isUnused() {
-    return partitionsByShard.stream().allMatch(Map::isEmpty)
+    return partitionsByShard.stream().allMatch(SortedLongMap::isEmpty)
         && headers.stream().allMatch(header -> header.generation() == 0);
   }
 
@@ -53,7 +59,7 @@ final class IndexTable {
   void addShards(int shardCount) {
     while (headers.size() < shardCount) {
       headers.add(ShardHeader.EMPTY);
-      partitionsByShard.add(new TreeMap<>());
+      partitionsByShard.add(new SortedLongMap<>());
     }
   }
 
@@ -66,20 +72,21 @@ final class IndexTable {
   }
 
   Collection<PartitionHistory> getHistories(int shard) {
-    return partitionsByShard.get(shard).values();
+    return partitionsByShard.get(shard).getValues();
   }
 
   PartitionHistory getHistory(long partitionId) {
-    PartitionHistory history = partitionsByShard.get(getShard(partitionId)).get(partitionId);
+    PartitionHistory history = partitionsByShard.get(getShard(partitionId)).findValue(partitionId);
     return history == null ? new PartitionHistory(partitionId, null, new byte[0], 0) : history;
   }
 
   void putHistory(PartitionHistory history) {
-    Map<Long, PartitionHistory> partitions = partitionsByShard.get(getShard(history.partitionId()));
+    SortedLongMap<PartitionHistory> partitions =
+        partitionsByShard.get(getShard(history.partitionId()));
     if (history.root() == null && history.recentExtents().length == 0) {
-      partitions.remove(history.partitionId());
+      partitions.removeKey(history.partitionId());
     } else {
-      partitions.put(history.partitionId(), history);
+      partitions.putValue(history.partitionId(), history);
     }
   }
 
