@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,8 @@ final class HandoffSender {
   private static final long WRITABLE_TIMEOUT_MS = 1_000;
   private static final long UNWRITABLE_TIMEOUT_MS = 3_000;
 
+  private static final long MAX_UNWRITABLE_TIMEOUT_MS = 24_000;
+
   /** Extends the timeout of a transfer, or a large state could never move. */
   private static final long MIN_TRANSFER_BYTES_PER_MS = 16 << 10;
 
@@ -71,6 +74,9 @@ final class HandoffSender {
   private final HandoffCommitter committer;
   private final LinkedHashMap<Long, ArrayDeque<Move>> movesByTargetWalEpoch = new LinkedHashMap<>();
   private int transferCount;
+
+  /** Twice the duration of the last call, so that transfers that are merely slow complete. */
+  private long unwritableTimeoutMs = UNWRITABLE_TIMEOUT_MS;
 
   HandoffSender(LogContext context, Wal wal, Source source) {
     this.context = context;
@@ -170,20 +176,32 @@ final class HandoffSender {
     }
     var request =
         new PeerRequest.TransferStates(targetWalEpoch, context.getView().version(), states);
+    long baseTimeoutMs = source.isWritable() ? WRITABLE_TIMEOUT_MS : unwritableTimeoutMs;
+    long startTimeNs = context.scheduler.getTimeNs();
     long timeoutMs =
-        (source.isWritable() ? WRITABLE_TIMEOUT_MS : UNWRITABLE_TIMEOUT_MS)
+        baseTimeoutMs
             + states.stream().mapToLong(state -> state.state().length).sum()
                 / MIN_TRANSFER_BYTES_PER_MS;
     context.scheduler.onCompletion(
         context.callHolder(request, timeoutMs),
         response -> {
           if (response instanceof PeerResponse.StatesStored) {
+            adaptTimeout(startTimeNs);
             submitCommit(getFrozenMoves(moves));
           } else {
             abandonMoves(targetWalEpoch, moves, response);
           }
         },
-        error -> abandonMoves(targetWalEpoch, moves, error));
+        error -> {
+          adaptTimeout(startTimeNs);
+          abandonMoves(targetWalEpoch, moves, error);
+        });
+  }
+
+  private void adaptTimeout(long callStartTimeNs) {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(context.scheduler.getTimeNs() - callStartTimeNs);
+    unwritableTimeoutMs =
+        Math.clamp(2 * elapsedMs, UNWRITABLE_TIMEOUT_MS, MAX_UNWRITABLE_TIMEOUT_MS);
   }
 
   private void submitCommit(List<Move> moves) {

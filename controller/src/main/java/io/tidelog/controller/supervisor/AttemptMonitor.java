@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,8 @@ final class AttemptMonitor {
 
   /** How long a batch may go without a commit. A live source abandons an attempt sooner. */
   private static final long TIMEOUT_MS = 4_000;
+
+  private static final long MAX_TAKEOVER_TIMEOUT_MS = 32_000;
 
   /** How long after its first attempt, or its last commit, a takeover may delay planned moves. */
   private static final long TAKEOVER_PRIORITY_MS = 3_000;
@@ -41,10 +44,14 @@ final class AttemptMonitor {
   /** The attempts from one WAL, until it has none. */
   private static final class Batch {
     final List<PendingAttempt> attempts = new ArrayList<>();
+    final ProgressTimer timer;
     long holderEpoch;
     long startTimeMs;
-    long progressTimeMs;
     int committedCount;
+
+    Batch(ProgressTimer timer) {
+      this.timer = timer;
+    }
   }
 
   /** All attempts from one WAL that is not writable. It outlives their batches and recoverers. */
@@ -55,6 +62,9 @@ final class AttemptMonitor {
     /** Whether an attempt has been aborted since the last commit. */
     boolean failing;
 
+    /** The time from the last commit to the last abort after it, or 0. */
+    long stalledMs;
+
     Takeover(long startTimeMs) {
       this.startTimeMs = startTimeMs;
       progressTimeMs = startTimeMs;
@@ -63,6 +73,7 @@ final class AttemptMonitor {
 
   private final LeaderContext context;
   private final EventLog events;
+  private final ProgressTimer.Clock clock;
   private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
   private final Map<Long, Takeover> takeoversByWalEpoch = new HashMap<>();
   private final TargetFailures takeoverTargetFailures = new TargetFailures();
@@ -72,7 +83,8 @@ final class AttemptMonitor {
 
   private final Map<Long, Long> backoffEndMsBySource = new HashMap<>();
 
-  AttemptMonitor(LeaderContext context, EventLog events) {
+  AttemptMonitor(LeaderContext context, EventLog events, ProgressTimer.Clock clock) {
+    this.clock = clock;
     this.context = context;
     this.events = events;
   }
@@ -183,10 +195,12 @@ final class AttemptMonitor {
   private void trackAttempt(long partitionId) {
     Partition partition = context.getPartitions().findPartition(partitionId);
     if (partition != null && partition.attempt() != null) {
-      Batch batch = batchesBySourceWalEpoch.computeIfAbsent(partition.walEpoch(), _ -> new Batch());
+      Batch batch =
+          batchesBySourceWalEpoch.computeIfAbsent(
+              partition.walEpoch(), _ -> new Batch(new ProgressTimer(clock)));
       if (batch.attempts.isEmpty()) {
         batch.startTimeMs = context.getTimeMs();
-        batch.progressTimeMs = batch.startTimeMs;
+        batch.timer.restartTimer();
       }
       Wal source = requireNonNull(context.getFleet().findWal(partition.walEpoch()));
       if (!source.isWritable()) {
@@ -216,7 +230,6 @@ final class AttemptMonitor {
         batch.committedCount++;
         takeoverTargetFailures.recordSuccess(pending.attempt().targetWalEpoch());
         moveTargetFailures.recordSuccess(pending.attempt().targetWalEpoch());
-        batch.progressTimeMs = nowMs;
         context.metrics.committedHandoffs.inc();
       } else {
         abortedCount++;
@@ -228,11 +241,16 @@ final class AttemptMonitor {
         }
       }
     }
+    if (batch.committedCount > previousCommittedCount) {
+      batch.timer.restartTimer();
+    }
     if (takeover != null && batch.committedCount > previousCommittedCount) {
       takeover.progressTimeMs = nowMs;
       takeover.failing = false;
+      takeover.stalledMs = 0;
     } else if (takeover != null && abortedCount > 0) {
       takeover.failing = true;
+      takeover.stalledMs = nowMs - takeover.progressTimeMs;
     }
     batch.attempts.clear();
     batch.attempts.addAll(remaining);
@@ -254,8 +272,8 @@ final class AttemptMonitor {
         delayNextBatch(sourceWalEpoch, batch, nowMs);
       }
     } else if (source.awaitsRecovery()) {
-      batch.progressTimeMs = nowMs; // RecoveryManager has the timeout for a recovery.
-    } else if (nowMs - batch.progressTimeMs > TIMEOUT_MS) {
+      batch.timer.restartTimer(); // RecoveryManager has the timeout for a recovery.
+    } else if (batch.timer.measureElapsedMs(source.holderBrokerId()) > computeTimeoutMs(takeover)) {
       context.submitCommand(
           new AbortKey(sourceWalEpoch),
           new BrokerCommand.AbortHandoffs(
@@ -265,6 +283,16 @@ final class AttemptMonitor {
                           new Handoff(pending.partitionId(), pending.attempt().leaderEpoch(), 0))
                   .toList()));
     }
+  }
+
+  /**
+   * A takeover's timeout grows with the time since its last commit, as that of the source's
+   * transfers does. Transfers that are merely slow therefore complete.
+   */
+  private static long computeTimeoutMs(@Nullable Takeover takeover) {
+    return takeover == null
+        ? TIMEOUT_MS
+        : Math.min(TIMEOUT_MS + takeover.stalledMs, MAX_TAKEOVER_TIMEOUT_MS);
   }
 
   /** Gives the source half a batch's duration to answer the requests that have been waiting. */

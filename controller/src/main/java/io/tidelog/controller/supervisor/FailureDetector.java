@@ -25,6 +25,15 @@ import org.slf4j.LoggerFactory;
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long PROBE_INTERVAL_MS = 400;
+
+  /**
+   * A probe that fails within this time was refused, since a standby waits 300 ms for an answer.
+   */
+  private static final long MAX_REFUSAL_MS = 250;
+
+  /** A live broker contacts a new leader within this time, and then needs no probe. */
+  private static final long FIRST_CONTACT_MS = 50;
+
   private static final int PROBER_COUNT = 2;
   private static final long MAX_RECONCILIATION_GAP_MS = 500;
 
@@ -165,7 +174,7 @@ final class FailureDetector {
   private boolean needsProbe(Session session) {
     return isSuspected(session)
         || (session.contactCount == 0
-            && context.getTimeMs() - session.lastContactMs > suspicionTimeoutMs / 2);
+            && context.getTimeMs() - session.lastContactMs >= FIRST_CONTACT_MS);
   }
 
   private boolean isSuspected(Session session) {
@@ -191,7 +200,11 @@ final class FailureDetector {
     if (candidates.isEmpty()) {
       return;
     }
-    session.nextProbeMs = context.getTimeMs() + PROBE_INTERVAL_MS;
+    long probeTimeMs = context.getTimeMs();
+    // Until half of the suspicion timeout, only a refused connection shows that a broker has ended.
+    long timeoutProbeMs = session.lastContactMs + suspicionTimeoutMs / 2;
+    boolean needsRefusal = !session.disconnected && probeTimeMs < timeoutProbeMs;
+    session.nextProbeMs = needsRefusal ? timeoutProbeMs : probeTimeMs + PROBE_INTERVAL_MS;
     long contactCount = session.contactCount;
     for (int index = 0; index < Math.min(PROBER_COUNT, candidates.size()); index++) {
       Broker standby = candidates.get(session.probeCount++ % candidates.size());
@@ -204,13 +217,18 @@ final class FailureDetector {
               .probeBroker(standby, suspect)
               .thenCompose(reached -> reached ? completedFuture(false) : pathCheck),
           failed -> {
-            if (failed && session.contactCount == contactCount) {
+            if (failed
+                && session.contactCount == contactCount
+                && (!needsRefusal || context.getTimeMs() - probeTimeMs < MAX_REFUSAL_MS)) {
               fenceBroker(suspect, "brokerId=" + standby.brokerId() + " cannot reach it either");
             }
           },
-          error ->
-              LOG.debug(
-                  "brokerId={} did not answer a probe: {}", standby.brokerId(), error.toString()));
+          error -> {
+            LOG.debug(
+                "brokerId={} did not answer a probe: {}", standby.brokerId(), error.toString());
+            // The standby may have ended together with the suspect.
+            session.nextProbeMs = Math.min(session.nextProbeMs, probeTimeMs + FIRST_CONTACT_MS);
+          });
     }
   }
 

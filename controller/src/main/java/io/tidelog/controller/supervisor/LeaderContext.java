@@ -68,6 +68,10 @@ final class LeaderContext {
     return state.getPartitions();
   }
 
+  long getVersion() {
+    return state.getVersion();
+  }
+
   int getFeatureLevel() {
     return state.getFeatureLevel();
   }

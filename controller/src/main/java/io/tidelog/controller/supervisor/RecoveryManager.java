@@ -44,9 +44,13 @@ final class RecoveryManager {
   private static final class Recovery {
     final Map<Integer, Integer> assignmentCountByBrokerId = new HashMap<>();
     @Nullable Progress progress;
-    long progressTimeMs;
+    final ProgressTimer timer;
     int recovererId = Broker.NO_BROKER;
     long timeoutMs = INITIAL_TIMEOUT_MS;
+
+    Recovery(ProgressTimer timer) {
+      this.timer = timer;
+    }
   }
 
   private final LeaderContext context;
@@ -54,6 +58,7 @@ final class RecoveryManager {
   private final LoadTracker loads;
   private final TakeoverPlanner takeovers;
   private final SlowVolumeServices services;
+  private final ProgressTimer.Clock clock;
   private final Map<Long, Recovery> recoveriesByWalEpoch = new HashMap<>();
 
   RecoveryManager(
@@ -61,7 +66,9 @@ final class RecoveryManager {
       FailureDetector detector,
       LoadTracker loads,
       TakeoverPlanner takeovers,
-      SlowVolumeServices services) {
+      SlowVolumeServices services,
+      ProgressTimer.Clock clock) {
+    this.clock = clock;
     this.services = services;
     this.takeovers = takeovers;
     this.context = context;
@@ -84,7 +91,8 @@ final class RecoveryManager {
           && !context.getPartitions().getTailIds(wal.walEpoch()).isEmpty()
           && !context.isPending(new RecovererKey(wal.walEpoch()))) {
         Recovery recovery =
-            recoveriesByWalEpoch.computeIfAbsent(wal.walEpoch(), _ -> new Recovery());
+            recoveriesByWalEpoch.computeIfAbsent(
+                wal.walEpoch(), _ -> new Recovery(new ProgressTimer(clock)));
         if (wal.holderBrokerId() != Broker.NO_BROKER) {
           // The fence may have promoted the follower.
           recovery.assignmentCountByBrokerId.putIfAbsent(wal.holderBrokerId(), 1);
@@ -108,7 +116,7 @@ final class RecoveryManager {
         !wal.awaitsRecovery() && takeovers.hasUnplacedPartitions(wal.walEpoch());
     if (waitsForTarget || !progress.equals(recovery.progress)) {
       recovery.progress = progress;
-      recovery.progressTimeMs = context.getTimeMs();
+      recovery.timer.restartTimer();
     }
     boolean delaysDrain =
         context.getFleet().isHolderInPhase(wal, Broker.Phase.DRAINING)
@@ -125,7 +133,7 @@ final class RecoveryManager {
             : progress.ownedCount() > 0
                 ? Math.max(HANDOFF_TIMEOUT_MS, recovery.timeoutMs)
                 : MAX_TIMEOUT_MS;
-    return context.getTimeMs() - recovery.progressTimeMs > timeoutMs;
+    return recovery.timer.measureElapsedMs(wal.holderBrokerId()) > timeoutMs;
   }
 
   private void assignRecoverer(Wal wal, Recovery recovery) {

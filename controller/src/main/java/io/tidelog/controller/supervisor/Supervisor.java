@@ -87,14 +87,17 @@ public final class Supervisor implements AutoCloseable {
     coordinatorStates = new CoordinatorStateRecorder(context);
     stateRings = new StateRingCapacity(context, loads);
     events = new EventLog(context);
-    attempts = new AttemptMonitor(context, events);
+    deletions = new TopicDeletionMonitor(context);
+    var progressClock = new ProgressTimer.Clock(context, deletions::getAppliedVersion);
+    attempts = new AttemptMonitor(context, events, progressClock);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
     homes = new HomePlanner(context, loads);
     takeovers =
         new TakeoverPlanner(context, detector, symptoms, loads, attempts, capacities, homes);
     slowServices = new SlowVolumeServices(context, volumeManager);
-    recoveries = new RecoveryManager(context, detector, loads, takeovers, slowServices);
+    recoveries =
+        new RecoveryManager(context, detector, loads, takeovers, slowServices, progressClock);
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
@@ -117,7 +120,6 @@ public final class Supervisor implements AutoCloseable {
         new VolumePlanner(
             context, detector, volumeDriver, zones, slowServices, replicas, spares, replacer);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes);
-    deletions = new TopicDeletionMonitor(context);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);

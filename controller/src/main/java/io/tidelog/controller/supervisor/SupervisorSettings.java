@@ -28,7 +28,14 @@ public final class SupervisorSettings {
           2,
           1,
           8,
-          "The number of other brokers to which each volume is attached in advance.");
+          "The number of other brokers to which each volume is attached at once.");
+  public static final Setting<Integer> MAX_STANDBY_COUNT =
+      Setting.ofInt(
+          "volume.standby.max.count",
+          8,
+          1,
+          12,
+          "A WAL gradually gets further standbys until they are a third of the brokers, or this many.");
   public static final Setting<Integer> SPARE_COUNT =
       Setting.ofInt(
           "volume.spare.count",
@@ -139,6 +146,7 @@ public final class SupervisorSettings {
             WAL_CAPACITY_BYTES,
             WAL_REPLICAS,
             STANDBY_COUNT,
+            MAX_STANDBY_COUNT,
             SPARE_COUNT,
             ATTACH_TIMEOUT_MS,
             SUSPICION_TIMEOUT_MS,

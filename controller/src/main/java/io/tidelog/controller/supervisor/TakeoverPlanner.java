@@ -27,8 +27,10 @@ final class TakeoverPlanner {
   /** Of one command. A WAL has fewer than twice as many in progress. */
   private static final int MAX_ATTEMPT_COUNT = 10_000;
 
-  /** How often a WAL begins attempts while its earlier ones keep being aborted. */
-  private static final long RETRY_INTERVAL_MS = 100;
+  /** The interval between a WAL's plans. It doubles while they only repeat failed attempts. */
+  private static final long MIN_PLAN_INTERVAL_MS = 100;
+
+  private static final long MAX_PLAN_INTERVAL_MS = 3_200;
 
   /**
    * While most ACTIVE brokers are not targets after a restart of the fleet, a target takes at most
@@ -40,6 +42,10 @@ final class TakeoverPlanner {
   private static final long STARTUP_TIMEOUT_MS = 60_000;
 
   private record SourceKey(long walEpoch) {}
+
+  /** A WAL's last plan, and the state in which it was made. */
+  private record Plan(
+      long timeMs, long intervalMs, long holderEpoch, int ownedCount, long maxTargetWalEpoch) {}
 
   private record Candidate(long partitionId, Load load) {}
 
@@ -55,7 +61,7 @@ final class TakeoverPlanner {
   /** Since when each WAL has had partitions for which its plans found no target. */
   private final Map<Long, Long> unplacedTimeMsByWalEpoch = new HashMap<>();
 
-  private final Map<Long, Long> lastPlanTimeMsByHolderEpoch = new HashMap<>();
+  private final Map<Long, Plan> lastPlansByWalEpoch = new HashMap<>();
 
   /** The moves of each source's pending command, which the state may not show yet. */
   private final Map<SourceKey, List<Move>> pendingMovesBySource = new LinkedHashMap<>();
@@ -96,7 +102,7 @@ final class TakeoverPlanner {
 
   void reconcileTakeovers() {
     long nowMs = context.getTimeMs();
-    lastPlanTimeMsByHolderEpoch.values().removeIf(timeMs -> nowMs - timeMs >= RETRY_INTERVAL_MS);
+    lastPlansByWalEpoch.keySet().removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     unplacedTimeMsByWalEpoch
         .keySet()
         .removeIf(walEpoch -> context.getPartitions().getOwnedIds(walEpoch).isEmpty());
@@ -126,7 +132,7 @@ final class TakeoverPlanner {
     for (Wal source : sources) {
       List<Move> moves = planMoves(source, targets, unit);
       if (!targets.isEmpty()) {
-        lastPlanTimeMsByHolderEpoch.put(source.holderEpoch(), nowMs);
+        recordPlan(source, moves);
       }
       if (!moves.isEmpty()) {
         var key = new SourceKey(source.walEpoch());
@@ -152,7 +158,42 @@ final class TakeoverPlanner {
             < Math.min(
                 MAX_ATTEMPT_COUNT, context.getPartitions().getOwnedIds(wal.walEpoch()).size())
         && !context.isPending(new SourceKey(wal.walEpoch()))
-        && !lastPlanTimeMsByHolderEpoch.containsKey(wal.holderEpoch());
+        && isPlanDue(wal);
+  }
+
+  /** A new target ends the backoff. */
+  private boolean isPlanDue(Wal wal) {
+    Plan plan = lastPlansByWalEpoch.get(wal.walEpoch());
+    return plan == null
+        || plan.holderEpoch() != wal.holderEpoch()
+        || context.getTimeMs() - plan.timeMs() >= plan.intervalMs()
+        || plan.maxTargetWalEpoch() < findMaxTargetWalEpoch();
+  }
+
+  private void recordPlan(Wal source, List<Move> moves) {
+    Plan previous = lastPlansByWalEpoch.get(source.walEpoch());
+    int ownedCount = context.getOwnedCount(source);
+    TargetFailures failures = attempts.getTakeoverTargetFailures();
+    long intervalMs =
+        previous != null
+                && previous.ownedCount() == ownedCount
+                && !moves.isEmpty()
+                && moves.stream()
+                    .allMatch(move -> failures.hasFailedRecently(move.targetWalEpoch()))
+            ? Math.min(MAX_PLAN_INTERVAL_MS, 2 * previous.intervalMs())
+            : MIN_PLAN_INTERVAL_MS;
+    lastPlansByWalEpoch.put(
+        source.walEpoch(),
+        new Plan(
+            context.getTimeMs(),
+            intervalMs,
+            source.holderEpoch(),
+            ownedCount,
+            findMaxTargetWalEpoch()));
+  }
+
+  private long findMaxTargetWalEpoch() {
+    return context.getFleet().getTargetWals().stream().mapToLong(Wal::walEpoch).max().orElse(0);
   }
 
   private long computeStartupLimit(List<Wal> targetWals, long nowMs) {

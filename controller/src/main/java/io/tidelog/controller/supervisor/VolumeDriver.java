@@ -95,6 +95,7 @@ final class VolumeDriver {
   private int callsPerTick = MAX_CALLS_PER_TICK;
   private int remainingCallCount = MAX_CALLS_PER_TICK;
   private long optionalAttachTimeMs = Long.MIN_VALUE;
+  private long throttleTimeMs = Long.MIN_VALUE;
 
   VolumeDriver(
       LeaderContext context,
@@ -159,6 +160,12 @@ final class VolumeDriver {
 
   private boolean isOverdue(Operation operation) {
     return operation.callCount > 0 && context.getTimeMs() - operation.startTimeMs > attachTimeoutMs;
+  }
+
+  /** Returns whether the rate limit has delayed a call recently, or may be needed for joins. */
+  boolean isRateLimitNeeded() {
+    long nowMs = context.getTimeMs();
+    return throttleTimeMs > nowMs - OPTIONAL_ATTACH_DELAY_MS || nowMs < optionalAttachTimeMs;
   }
 
   boolean hasRejectedAttachment(String hostId) {
@@ -308,6 +315,7 @@ final class VolumeDriver {
   private void handleFailure(Call call, Operation operation, Throwable error) {
     long nowMs = context.getTimeMs();
     if (VolumeException.hasKind(error, Kind.THROTTLED)) {
+      throttleTimeMs = nowMs;
       callsPerTick = 0;
       remainingCallCount = 0;
       operation.callCount--;

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -49,6 +50,14 @@ final class VolumePlanner {
 
   private static final int MIN_LONG_LIVED_COUNT = 4;
 
+  /** The lowest limit, for the standbys beyond volume.standby.count. */
+  private static final int MAX_EXTRA_ATTACHMENT_COUNT = 12;
+
+  /** Below the cloud's rate of 5 attachments a second, so that its burst remains for joins. */
+  private static final long EXTRA_STANDBY_INTERVAL_MS = 250;
+
+  private static final long EXTRA_STANDBY_SCAN_INTERVAL_MS = 1_000;
+
   private record AttachmentKey(long volumeNumber) {}
 
   private final LeaderContext context;
@@ -61,7 +70,9 @@ final class VolumePlanner {
   private final WalReplacer replacer;
   private final long capacityBytes;
   private final int standbyCount;
+  private final int maxStandbyCount;
   private final int spareCount;
+  private long nextExtraStandbyTimeMs = Long.MIN_VALUE;
 
   /** The host of the last submitted attachment of each volume, which the state may not show yet. */
   private final Map<Long, String> addedHostIdByVolumeNumber = new HashMap<>();
@@ -85,6 +96,7 @@ final class VolumePlanner {
     this.driver = driver;
     capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
     standbyCount = context.settings.getValue(SupervisorSettings.STANDBY_COUNT);
+    maxStandbyCount = context.settings.getValue(SupervisorSettings.MAX_STANDBY_COUNT);
     spareCount = context.settings.getValue(SupervisorSettings.SPARE_COUNT);
   }
 
@@ -93,6 +105,78 @@ final class VolumePlanner {
     zones.countZones();
     detachBacklogStandbys();
     reconcileStandbys();
+    long nowMs = context.getTimeMs();
+    if (nowMs >= nextExtraStandbyTimeMs && !driver.isRateLimitNeeded()) {
+      nextExtraStandbyTimeMs =
+          tryAddExtraStandby()
+              ? Math.max(nowMs - EXTRA_STANDBY_INTERVAL_MS / 2, nextExtraStandbyTimeMs)
+                  + EXTRA_STANDBY_INTERVAL_MS
+              : nowMs + EXTRA_STANDBY_SCAN_INTERVAL_MS;
+    }
+  }
+
+  /**
+   * With this many standbys, one outlives the failure of any third of the brokers that includes the
+   * writer.
+   */
+  private int computeTargetStandbyCount() {
+    int brokerCount = context.getFleet().getActiveBrokers().size();
+    return Math.max(standbyCount, Math.min(maxStandbyCount, Math.ceilDiv(brokerCount, 3)));
+  }
+
+  /** Adds a standby to the OPEN WAL that has the fewest, on the least used host. */
+  private boolean tryAddExtraStandby() {
+    int targetCount = computeTargetStandbyCount();
+    List<Volume> volumes =
+        context.getFleet().getTargetWals().stream()
+            .map(this::selectReferenceVolume)
+            .filter(volume -> volume.attachments().size() > standbyCount)
+            .filter(volume -> volume.attachments().size() <= targetCount)
+            .filter(volume -> !context.isPending(new AttachmentKey(volume.volumeNumber())))
+            .sorted(Comparator.comparingInt(volume -> volume.attachments().size()))
+            .toList();
+    if (volumes.isEmpty()) {
+      return false;
+    }
+    Map<String, Integer> counts = countAttachments((_, _) -> true);
+    for (Volume volume : volumes) {
+      Optional<String> hostId =
+          zones.listCandidates(volume).stream()
+              .filter(broker -> !broker.isEvacuated())
+              .filter(broker -> canAttach(broker, volume, counts, MAX_EXTRA_ATTACHMENT_COUNT))
+              .map(Broker::hostId)
+              .min(Comparator.comparingInt(id -> counts.getOrDefault(id, 0)));
+      if (hostId.isPresent()) {
+        addStandby(volume, hostId.orElseThrow());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addStandby(Volume volume, String hostId) {
+    addedHostIdByVolumeNumber.put(volume.volumeNumber(), hostId);
+    context.submitCommand(
+        new AttachmentKey(volume.volumeNumber()),
+        new UpdateAttachment(volume.volumeNumber(), hostId, null, Attachment.ATTACHING));
+  }
+
+  private boolean canAttach(
+      Broker broker, Volume volume, Map<String, Integer> attachmentCounts, int maxAttachmentCount) {
+    return detector.isResponsive(broker)
+        && !volume.attachments().containsKey(broker.hostId())
+        && !driver.hasRejectedAttachment(broker.hostId())
+        && attachmentCounts.getOrDefault(broker.hostId(), 0) < maxAttachmentCount;
+  }
+
+  /** A draining broker that still holds a WAL will run for a while, and can recover another. */
+  private boolean isHoldingWal(String hostId) {
+    FleetTable fleet = context.getFleet();
+    return fleet.getHostBrokers(hostId).stream()
+        .anyMatch(
+            broker ->
+                broker.phase() == Broker.Phase.DRAINING
+                    && !fleet.getHeldWals(broker.brokerId()).isEmpty());
   }
 
   /** A FENCED broker keeps its spare, so that a cluster that restarts needs no cloud call. */
@@ -365,18 +449,20 @@ final class VolumePlanner {
       String hostId =
           chooseStandbyHost(volume, needsRecoverer ? MAX_RECOVERY_ATTACHMENT_COUNT : standbyLimit);
       if (hostId != null) {
-        addedHostIdByVolumeNumber.put(volume.volumeNumber(), hostId);
-        context.submitCommand(
-            key, new UpdateAttachment(volume.volumeNumber(), hostId, null, Attachment.ATTACHING));
+        addStandby(volume, hostId);
         return;
       }
     }
     long attachedCount = activeStandbyHostIds.stream().filter(volume::isAttached).count();
     for (String hostId : standbyHostIds) {
-      boolean surplus = attachedCount >= standbyCount && driver.isAttachmentOverdue(volume, hostId);
+      boolean surplus =
+          attachedCount >= standbyCount
+              && driver.isAttachmentOverdue(volume, hostId)
+              && standbyHostIds.size() > computeTargetStandbyCount();
       // In a small fleet a failed host stays attached: after a restart it may be the only standby.
       if (surplus
           || (!activeHostIds.contains(hostId)
+              && (standbyHostIds.size() > maxStandbyCount || !isHoldingWal(hostId))
               && attachedCount
                   >= (isHostFenced(hostId)
                       ? standbyCount
@@ -423,13 +509,7 @@ final class VolumePlanner {
         Math.max(longLivedCount, hasLongLivedStandby ? hostIds.indexOf(volume.writerHostId()) : 0);
     return IntStream.range(0, brokers.size())
         .boxed()
-        .filter(
-            rank ->
-                detector.isResponsive(brokers.get(rank))
-                    && !volume.attachments().containsKey(brokers.get(rank).hostId())
-                    && !driver.hasRejectedAttachment(brokers.get(rank).hostId())
-                    && attachmentCounts.getOrDefault(brokers.get(rank).hostId(), 0)
-                        < maxAttachmentCount)
+        .filter(rank -> canAttach(brokers.get(rank), volume, attachmentCounts, maxAttachmentCount))
         .min(
             Comparator.<Integer, Boolean>comparing(rank -> brokers.get(rank).isEvacuated())
                 .thenComparing(rank -> coveredZones.contains(brokers.get(rank).zone()))

@@ -54,7 +54,7 @@ class BalancerTest {
 
   @Test
   void separatesHotPartitionsThatTogetherExceedTheMean() {
-    var fleet = new SimulatedFleet(1, 8, Map.of());
+    var fleet = new SimulatedFleet(1, 8, Map.of("volume.standby.max.count", "2"));
     List<Long> hotIds = fleet.createTopic(2, 0);
     List<Long> warmIds = fleet.createTopic(700, 1, 2, 3, 4, 5, 6, 7);
     fleet.createTopic(98, 0);

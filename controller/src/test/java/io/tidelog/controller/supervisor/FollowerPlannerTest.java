@@ -27,6 +27,9 @@ class FollowerPlannerTest {
     assertFalse(walCounts.containsKey(Wal.NO_FOLLOWER));
     assertTrue(
         walCounts.size() >= 30 && Collections.max(walCounts.values()) <= 2, walCounts::toString);
+    fleet.runUntil(
+        () -> IntStream.range(0, 40).allMatch(id -> fleet.getStandbyIds(id).size() == 8));
+    fleet.scheduler.runFor(1_000);
     long version = fleet.state.getVersion();
     fleet.scheduler.runFor(5_000);
     assertEquals(version, fleet.state.getVersion());

@@ -42,6 +42,9 @@ final class SimulatedBroker {
   /** Whether it never completes a recovery or a handoff, although it sends heartbeats. */
   boolean stuck;
 
+  /** Whether the controller's updates do not reach it, although its heartbeats are answered. */
+  boolean updatesDelayed;
+
   /** Whether its volume is too slow for it to be the target of a handoff. */
   boolean storesNoState;
 
@@ -91,6 +94,7 @@ final class SimulatedBroker {
   private boolean registering;
   private boolean running = true;
   private long stepCount;
+  private long appliedVersion;
 
   SimulatedBroker(SimulatedFleet fleet, int brokerId) {
     this.fleet = fleet;
@@ -127,12 +131,16 @@ final class SimulatedBroker {
     } else if (broker.phase() == Broker.Phase.DRAINED) {
       killProcess();
     } else {
+      if (!updatesDelayed) {
+        appliedVersion = fleet.state.getVersion();
+      }
       List<Wal> wals = fleet.state.getFleet().getHeldWals(brokerId);
       boolean newSecond = stepCount % STEPS_PER_SECOND == 0;
       if (stepCount++ % STEPS_PER_HEARTBEAT == 0) {
         fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, newSecond ? getLoad(wals) : null);
       }
-      if (!stuck) {
+      fleet.getSupervisor().onUpdatePoll(brokerId, appliedVersion);
+      if (!stuck && !updatesDelayed) {
         wals.forEach(wal -> advanceWal(wal, newSecond));
       }
     }

@@ -68,6 +68,7 @@ final class SimulatedFleet {
   LongToDoubleFunction bytesPerSecondByPartitionId = _ -> 0;
   LongFunction<PartitionLoad> loadSampler = this::sampleLoad;
   long committedMoveCount;
+  long attemptCount;
   int fencedCount;
 
   private Settings settings;
@@ -309,6 +310,8 @@ final class SimulatedFleet {
   CommandResult applyCommand(Command command) {
     CommandResult result = state.applyCommand(state.getVersion() + 1, command);
     committedMoveCount += command instanceof BrokerCommand.CommitHandoffs ? result.value() : 0;
+    attemptCount +=
+        command instanceof SupervisorCommand.BeginHandoffs begin ? begin.moves().size() : 0;
     fencedCount += command instanceof SupervisorCommand.FenceBroker ? 1 : 0;
     supervisor.onCommandApplied(command, result);
     return result;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.List;
@@ -85,7 +86,7 @@ class TakeoverSchedulingTest {
     long walEpoch = fleet.getWal(3).walEpoch();
     fleet.getBroker(3).stuck = true;
     fleet.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
-    abortAttemptsPeriodically(fleet, walEpoch);
+    abortAttemptsPeriodically(fleet, walEpoch, 500);
 
     assertDrainCompletes(fleet);
   }
@@ -103,6 +104,97 @@ class TakeoverSchedulingTest {
     fleet.drainBrokers(List.of(recovererId));
 
     assertTrue(fleet.runUntil(() -> !fleet.getBroker(recovererId).isRunning()) <= 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARecovererAndItsAttemptsWhileItsUpdatesAreDelayed(boolean endCommitted) {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(40);
+    long walEpoch = fleet.getWal(3).walEpoch();
+    fleet.getRunningBrokers().forEach(broker -> broker.updatesDelayed = true);
+    fleet.getBroker(3).killProcess();
+    fleet.scheduler.runFor(200);
+    long holderEpoch = fleet.state.getFleet().findWal(walEpoch).holderEpoch();
+    if (endCommitted) {
+      fleet.applyCommand(new BrokerCommand.CommitWalEnd(walEpoch, holderEpoch, 4096));
+    }
+
+    fleet.scheduler.runFor(25_000);
+
+    assertEquals(holderEpoch, fleet.state.getFleet().findWal(walEpoch).holderEpoch());
+    assertEquals(10, fleet.attemptCount);
+    fleet.getRunningBrokers().forEach(broker -> broker.updatesDelayed = false);
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 100);
+  }
+
+  @Test
+  void backsOffWhileEveryTargetRefusesAndUsesANewOneAtOnce() {
+    var fleet = new SimulatedFleet(1, 2, Map.of());
+    fleet.createTopic(200);
+    long walEpoch = fleet.getWal(1).walEpoch();
+    fleet.getBroker(0).storesNoState = true;
+    fleet.getBroker(1).killProcess();
+    abortAttemptsPeriodically(fleet, walEpoch, 30);
+
+    fleet.scheduler.runFor(21_000);
+
+    assertTrue(fleet.attemptCount <= 15 * 100, "attemptCount=" + fleet.attemptCount);
+    fleet.getBroker(0).storesNoState = false;
+    fleet.startBroker(2);
+    fleet.runUntil(() -> fleet.state.getFleet().findOpenWal(2) != null);
+    assertTrue(fleet.runUntil(fleet::isAvailable) <= 200);
+  }
+
+  @Test
+  void fencesABrokerThatEndedWithThePreviousLeaderWithoutATimeout() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(40);
+    // The cloud's listing then shows the attachments to the new leader.
+    fleet.scheduler.runFor(10_000);
+    fleet.getBroker(3).killProcess();
+    fleet.replaceLeader();
+
+    long durationMs = fleet.runUntil(fleet::isAvailable);
+
+    assertTrue(durationMs <= 300, "durationMs=" + durationMs);
+  }
+
+  @Test
+  void keepsABrokerThatIsBrieflyPausedDuringAnElection() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.getBroker(3).paused = true;
+    fleet.replaceLeader();
+    fleet.scheduler.runFor(600);
+    fleet.getBroker(3).paused = false;
+    fleet.scheduler.runFor(2_000);
+
+    assertEquals(0, fleet.fencedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1", "24, 1", "12, 3"})
+  void takesOverAThirdOfTheFleetWithoutACloudCall(int brokerCount, int replicaCount) {
+    var fleet =
+        new SimulatedFleet(
+            1,
+            brokerCount,
+            replicaCount == 1 ? Map.of() : Map.of(FakeVolumeService.NODE_COUNT_KEY, "3"));
+    if (replicaCount > 1) {
+      WalRedundancyTest.finishUpgrade(fleet);
+    }
+    fleet.createTopic(10 * brokerCount);
+    fleet.scheduler.runFor(60_000);
+    assertEquals(replicaCount, fleet.getWal(0).getVolumeIds().size());
+    int writerId = brokerCount - 1;
+
+    fleet.getStandbyIds(writerId).stream()
+        .limit(brokerCount / 3 - 1)
+        .forEach(brokerId -> fleet.getBroker(brokerId).killProcess());
+    fleet.getBroker(writerId).killProcess();
+
+    long durationMs = fleet.runUntil(fleet::isAvailable);
+    assertTrue(durationMs <= 300, "durationMs=" + durationMs);
   }
 
   private static void assertRestartKeepsLimit(SimulatedFleet fleet) {
@@ -136,7 +228,8 @@ class TakeoverSchedulingTest {
     assertFalse(fleet.isAvailable());
   }
 
-  private static void abortAttemptsPeriodically(SimulatedFleet fleet, long walEpoch) {
+  private static void abortAttemptsPeriodically(
+      SimulatedFleet fleet, long walEpoch, long intervalMs) {
     fleet.submitCommand(
         new BrokerCommand.AbortHandoffs(
             fleet.getAttemptedPartitions(walEpoch).stream()
@@ -145,6 +238,7 @@ class TakeoverSchedulingTest {
                         new BrokerCommand.Handoff(
                             partition.partitionId(), partition.attempt().leaderEpoch(), 0))
                 .toList()));
-    fleet.scheduler.scheduleMs(500, () -> abortAttemptsPeriodically(fleet, walEpoch));
+    fleet.scheduler.scheduleMs(
+        intervalMs, () -> abortAttemptsPeriodically(fleet, walEpoch, intervalMs));
   }
 }

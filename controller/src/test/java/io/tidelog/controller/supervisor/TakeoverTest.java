@@ -128,7 +128,9 @@ class TakeoverTest {
 
     assertTrue(standbyIds.contains(killVictimAndGetRecovererId()));
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 100);
-    fleet.runUntil(() -> fleet.getRunningBrokers().size() == 5 && fleet.isSettled());
+    fleet.runUntil(
+        () ->
+            fleet.getRunningBrokers().size() == VICTIM_ID - standbyIds.size() && fleet.isSettled());
   }
 
   @Test

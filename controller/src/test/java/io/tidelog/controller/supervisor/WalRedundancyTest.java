@@ -194,7 +194,7 @@ class WalRedundancyTest {
     return listWals(fleet).stream().map(Wal::walEpoch).toList();
   }
 
-  private static void finishUpgrade(SimulatedFleet fleet) {
+  static void finishUpgrade(SimulatedFleet fleet) {
     fleet.applyCommand(
         new TopicCommand.UpdateEntries(
             ActiveFeatureLevel.createEntry(FeatureLevel.REPLICATED_WAL), List.of()));

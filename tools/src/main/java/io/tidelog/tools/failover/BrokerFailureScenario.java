@@ -10,6 +10,7 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
@@ -112,6 +113,9 @@ final class BrokerFailureScenario implements Scenario {
       harness.getCluster().startCluster();
     }
     harness.waitUntilSettled(brokerCount);
+    if (!options.furtherVictimIds.isEmpty()) {
+      waitForStandbys(harness, brokerCount);
+    }
     new IdlePartitions(options).restoreOwners(harness);
     List<Long> victimPartitionIds = assignPartitions(harness, brokerCount);
     if (options.backlogMb > 0) {
@@ -186,6 +190,23 @@ final class BrokerFailureScenario implements Scenario {
     if (!drainingIds.isEmpty()) {
       harness.getCluster().drainBrokers(drainingIds);
     }
+  }
+
+  /** The brokers that a run starts get their further standbys at four attachments a second. */
+  private static void waitForStandbys(ClusterHarness harness, int brokerCount) {
+    int standbyCount =
+        Math.min(
+            brokerCount / 3,
+            harness
+                .getCluster()
+                .getClientSettings()
+                .getValue(SupervisorSettings.MAX_STANDBY_COUNT));
+    Polling.waitUntil(
+        "each WAL has " + standbyCount + " standbys",
+        ClusterHarness.TIMEOUT,
+        () ->
+            harness.getAdmin().describeCluster().wals().stream()
+                .allMatch(wal -> wal.standbyBrokerIds().size() >= standbyCount));
   }
 
   private List<LocalNode> listFurtherVictims(ClusterHarness harness) {
