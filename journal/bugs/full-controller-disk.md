@@ -8,6 +8,10 @@
 the directory and passes the recovery gate like any restart, so no new state of Raft is possible. If closing takes 30 s, or the start fails on a writable
 disk, the process exits with 1. The fault test no longer restarts the controller, and reports a restart that no full disk preceded.
 
+**A second cause.** About one run in 30 of the test with three controllers ended with that exit. If Ratis cannot start a segment, it closes
+its log. Closing the server then waited for the thread that applies entries to reach the commit index, and that thread threw on the closed log and
+spun forever. A thread dump showed it. `RatisInternals.stopApplyingEntries` now ends the thread first; `RatisInternalsTest` reproduces the order.
+
 **Cost.** A controller whose disk refuses writes stays up and not ready, without its own metrics, instead of exiting.
 
 **What remains.** A new process that cannot start on a full disk still exits.

@@ -381,6 +381,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   public void close() {
     monitor.close();
     peers.client().close();
+    RatisInternals.stopApplyingEntries(division);
     try {
       server.close();
     } catch (IOException e) {

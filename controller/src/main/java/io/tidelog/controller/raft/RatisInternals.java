@@ -53,12 +53,26 @@ final class RatisInternals {
    */
   static boolean isLoadingSnapshot(RaftServer.Division division) {
     try {
-      Object updater = callGetter(callGetter(division, "getState"), "getStateMachineUpdater");
+      Object updater = getUpdater(division);
       Field state = updater.getClass().getDeclaredField("state");
       Field reloading = state.getType().getDeclaredField("RELOAD");
       state.setAccessible(true);
       reloading.setAccessible(true);
       return state.get(updater).equals(reloading.get(null));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's StateMachineUpdater has changed", e);
+    }
+  }
+
+  /**
+   * Ends the thread that applies entries after its current one. Closing would otherwise wait until
+   * it has applied all committed entries, which it never does once a failed write has closed the
+   * log.
+   */
+  @SuppressWarnings("unchecked") // The type of StateMachineUpdater.stopIndex.
+  static void stopApplyingEntries(RaftServer.Division division) {
+    try {
+      ((AtomicReference<Long>) readField(getUpdater(division), "stopIndex")).set(Long.MIN_VALUE);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis's StateMachineUpdater has changed", e);
     }
@@ -181,6 +195,11 @@ final class RatisInternals {
       }
     }
     return lastTerm.get();
+  }
+
+  private static Object getUpdater(RaftServer.Division division)
+      throws ReflectiveOperationException {
+    return callGetter(callGetter(division, "getState"), "getStateMachineUpdater");
   }
 
   private static Object readField(Object target, String name) throws ReflectiveOperationException {

@@ -5,16 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.tidelog.controller.QuorumFixtures;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +69,38 @@ class RatisInternalsTest {
               Thread.getAllStackTraces().keySet().stream()
                   .noneMatch(thread -> thread.getName().startsWith("JvmPauseMonitor")));
     }
+  }
+
+  /** Ratis closes its log by itself if it cannot start a segment, as on a full disk. */
+  @Test
+  void closesAMemberWhoseLogWasClosedWithUnappliedEntries(@TempDir Path directory)
+      throws Exception {
+    var quorum = new TestQuorum(directory, 1);
+    quorum.startMembers(0);
+    quorum.commitKey("first", 1);
+    TestQuorum.Member member = quorum.getMember(0);
+    Field divisionField = RaftMember.class.getDeclaredField("division");
+    divisionField.setAccessible(true);
+    RaftLog log = ((RaftServer.Division) divisionField.get(member.raft)).getRaftLog();
+    long appliedIndex = log.getLastCommittedIndex();
+    member.applyPermit.acquire();
+    var _ = member.raft.appendEntry(TestQuorum.createEntry("second", 1));
+    var _ = member.raft.appendEntry(TestQuorum.createEntry("third", 1));
+    QuorumFixtures.waitUntil(() -> log.getLastCommittedIndex() == appliedIndex + 2);
+    log.close();
+
+    var closing = CompletableFuture.runAsync(quorum::close);
+    QuorumFixtures.waitUntil(RatisInternalsTest::isJoiningUpdater);
+    member.applyPermit.release();
+
+    QuorumFixtures.awaitResult(closing);
+  }
+
+  private static boolean isJoiningUpdater() {
+    return Thread.getAllStackTraces().values().stream()
+        .filter(frames -> Stream.of(frames).anyMatch(frame -> frame.getMethodName().equals("join")))
+        .flatMap(Stream::of)
+        .anyMatch(frame -> frame.getMethodName().equals("stopAndJoin"));
   }
 
   @Test

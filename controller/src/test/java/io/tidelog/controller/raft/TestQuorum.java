@@ -43,6 +43,9 @@ final class TestQuorum implements AutoCloseable {
     /** A test takes the permit to delay the loading of a snapshot. */
     final Semaphore loadPermit = new Semaphore(1);
 
+    /** A test takes the permit to delay the application of an entry. */
+    final Semaphore applyPermit = new Semaphore(1);
+
     final RaftMember raft;
     private final CompletableFuture<RaftMember> started = new CompletableFuture<>();
 
@@ -62,6 +65,8 @@ final class TestQuorum implements AutoCloseable {
 
     @Override
     public void addCommittedEntry(long term, long index, byte[] entry) {
+      applyPermit.acquireUninterruptibly();
+      applyPermit.release();
       Command command =
           RecordCodec.of(Command.class).decodeValue(Arrays.copyOfRange(entry, 1, entry.length));
       keys.addAll(((UpdateEntries) command).updates().keySet());
@@ -159,7 +164,7 @@ final class TestQuorum implements AutoCloseable {
   }
 
   /** Has the layout of the stored fixtures' entries: a version byte and a command. */
-  private static byte[] createEntry(String key, int sizeBytes) {
+  static byte[] createEntry(String key, int sizeBytes) {
     byte[] command =
         RecordCodec.of(Command.class)
             .encodeValue(new UpdateEntries(Map.of(key, new byte[sizeBytes]), List.of()));
