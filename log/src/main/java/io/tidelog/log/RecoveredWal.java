@@ -275,7 +275,8 @@ final class RecoveredWal extends HeldWal {
 
   private void commitEnd(WalRecovery.Result recovered) {
     context.submitUntilDecided(
-        new BrokerCommand.CommitWalEnd(wal.walEpoch(), wal.holderEpoch(), recovered.endPosition()),
+        new BrokerCommand.CommitWalEnd(
+            wal.walEpoch(), wal.holderEpoch(), recovered.endPosition(), store.isEndUnverified()),
         () -> !isClosed(),
         result -> {
           if (result.status() == CommandResult.Status.OK) {

@@ -24,7 +24,8 @@ class MirrorReplicationTest {
     PAUSED,
     KILLED,
     EMPTY_DISK,
-    OLD_DISK
+    OLD_DISK,
+    UNREADABLE_DISK
   }
 
   private final SimulatedCluster cluster = startCluster("a,b,c");
@@ -63,6 +64,7 @@ class MirrorReplicationTest {
       assertTrue(getLog().getStatus().redundancyProblem().contains("spans 2 of 3"));
       getNode(0).restartProcess();
     }
+    getNode(0).failReadsFrom(Long.MAX_VALUE);
 
     cluster
         .getScheduler()
@@ -120,7 +122,7 @@ class MirrorReplicationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"EMPTY_DISK", "OLD_DISK"})
+  @EnumSource(names = {"EMPTY_DISK", "OLD_DISK", "UNREADABLE_DISK"})
   void controllersServeWithoutAnOperatorAfterAPowerLoss(Fault fault) {
     assertDecision(100);
     controller.deposeLeader(0);
@@ -219,6 +221,7 @@ class MirrorReplicationTest {
       case KILLED -> getNode(0).killProcess();
       case EMPTY_DISK -> getNode(0).restartProcess(DiskImage.EMPTY);
       case OLD_DISK -> getNode(0).restartProcess(oldDisk);
+      case UNREADABLE_DISK -> getNode(0).failReadsFrom(0);
     }
   }
 

@@ -1,14 +1,20 @@
 package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
+import io.tidelog.emulator.volume.model.VolumeStorage;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,7 +26,9 @@ class ReplicaRecoveryTest {
     KILLED,
     EMPTY,
     OLD,
-    DAMAGED
+    DAMAGED,
+    UNREADABLE,
+    UNREADABLE_FRAMES
   }
 
   private Scenario scenario;
@@ -74,6 +82,48 @@ class ReplicaRecoveryTest {
     checkClusterAfterUpload();
   }
 
+  @Test
+  void keepsTheWalOfflineIfOneReplicaIsOldAndAnotherEmpty() {
+    startLoad(true, true);
+    cluster.getTrace().tolerateCorruption();
+
+    loseLastFramesOfTwoReplicas(() -> oldDisk);
+
+    assertEquals(
+        Wal.UNKNOWN_END, cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
+  }
+
+  @Test
+  void reportsAnOldDiskThatNoMarkerContradicts() {
+    startLoad(true, true);
+    assertEquals(List.of(), listNotices());
+
+    Throwable loss =
+        assertThrows(Throwable.class, () -> loseLastFramesOfTwoReplicas(faultyNode::captureDisk));
+
+    assertTrue(loss.getMessage().contains("no lost write"), loss.getMessage());
+    assertTrue(listNotices().getFirst().contains("were recovered from restarted volume services"));
+  }
+
+  /** {@code oldDiskSource} is called once the third replica receives no more frames. */
+  private void loseLastFramesOfTwoReplicas(Supplier<DiskImage> oldDiskSource) {
+    FakeVolumeNode laggingNode = cluster.getVolumes().getNode(wal.getVolumeIds().getLast());
+    laggingNode.setPaused(true);
+    cluster.getScheduler().runFor(50);
+    DiskImage image = oldDiskSource.get();
+    cluster.getScheduler().runFor(200);
+    workload.stopLoad();
+    cluster.getBroker(0).killProcess(true);
+    laggingNode.restartProcess();
+    faultyNode.restartProcess(image);
+    cluster.getVolumes().destroyVolume(wal.getVolumeIds().get(1));
+    cluster.getScheduler().runFor(20_000);
+  }
+
+  private List<String> listNotices() {
+    return cluster.getState().runQuery(new ClusterQuery.DescribeCluster()).notices();
+  }
+
   private void startLoad(boolean hasStreams, boolean followed) {
     Map<String, String> settings = new HashMap<>(ClusterConfiguration.REPLICATED_WAL_SETTINGS);
     settings.put("volume.commit.streams", Boolean.toString(hasStreams));
@@ -96,6 +146,8 @@ class ReplicaRecoveryTest {
       case KILLED -> faultyNode.killProcess();
       case EMPTY -> faultyNode.restartProcess(DiskImage.EMPTY);
       case OLD -> faultyNode.restartProcess(oldDisk);
+      case UNREADABLE -> faultyNode.failReadsFrom(0);
+      case UNREADABLE_FRAMES -> faultyNode.failReadsFrom(VolumeStorage.PREALLOCATED_BYTES);
       case DAMAGED ->
           cluster.getVolumes().getStorage().getBlocks(wal.volumeId()).values().stream()
               .filter(_ -> cluster.getRandom().nextInt(4) == 0)
@@ -109,6 +161,7 @@ class ReplicaRecoveryTest {
     cluster.getObjects().setUnavailable(false);
     cluster.runUntil(
         "the WAL is uploaded", () -> cluster.getState().getFleet().findWal(wal.walEpoch()) == null);
+    faultyNode.failReadsFrom(Long.MAX_VALUE);
     faultyNode.restartProcess();
     restartBrokers();
     FinalChecks.checkCluster(cluster, workload);

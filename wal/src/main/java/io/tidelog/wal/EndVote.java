@@ -3,6 +3,7 @@ package io.tidelog.wal;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.VolumeException;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 ///     otherwise                                                     corruption
 ///
 /// A confirmed frame was on a write quorum, so the fourth row misses it only if all of those
-/// replicas have lost it. A replica that missed the opening has confirmed nothing, so it counts as
+/// replicas have lost it, and no marker shows that. Such an end is *unverified*, which the
+/// controllers store and report. A replica that missed the opening has confirmed nothing, so it counts as
 /// ABSENT even without a marker, or if it is lost.
 final class EndVote {
   private enum Choice {
@@ -30,12 +32,14 @@ final class EndVote {
     ABSENT,
     /** It seems so, but the replica may have an old disk, or may have lost its newest marker. */
     UNTRUSTED_ABSENT,
+    /** Another replica's marker shows that it has lost writes. */
+    REVERTED,
     /** Its marker covers the frame. */
     DAMAGED,
     NO_MARKER
   }
 
-  private record Ballot(Choice choice, ByteBuf frame) {}
+  private record Ballot(Choice choice, ByteBuf frame, WalMarkers markers) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(EndVote.class);
 
@@ -63,7 +67,7 @@ final class EndVote {
         .thenApply(
             ballots -> {
               if (!isDecided(ballots.values())) {
-                countUntrustedBallots(ballots);
+                countUntrustedBallots(detectRevertedReplicas(ballots));
               }
               return new FrameCopies(
                   ring, position, ballots.values().stream().map(Ballot::frame).toList());
@@ -73,6 +77,22 @@ final class EndVote {
   private boolean isDecided(Collection<Ballot> ballots) {
     return countBallots(ballots, Choice.HAS_FRAME) > 0
         || countBallots(ballots, Choice.ABSENT) >= store.getReadQuorum();
+  }
+
+  private static Map<WalReplica, Ballot> detectRevertedReplicas(Map<WalReplica, Ballot> ballots) {
+    WalMarkers latest =
+        ballots.values().stream()
+            .map(Ballot::markers)
+            .reduce(WalMarkers.INITIAL, WalMarkers::mergeMarkers);
+    Map<WalReplica, Ballot> result = new LinkedHashMap<>(ballots);
+    result.replaceAll(
+        (replica, ballot) ->
+            ballot.choice() == Choice.UNTRUSTED_ABSENT
+                    && ballot.markers().getProgress()
+                        < latest.getReplicaProgress(replica.getIndex())
+                ? new Ballot(Choice.REVERTED, ballot.frame(), ballot.markers())
+                : ballot);
+    return result;
   }
 
   private void countUntrustedBallots(Map<WalReplica, Ballot> ballotsByReplica) {
@@ -98,6 +118,10 @@ final class EndVote {
               + " that exist answer %s",
           position, store.getReplicaCount(), answers);
     }
+    if (countBallots(ballots, Choice.ABSENT) + missingUnopenedCount >= store.getReadQuorum()) {
+      return;
+    }
+    store.markEndUnverified();
     LOG.warn(
         "A ring of walEpoch={} ends at position={}, provided that at most one replica has lost"
             + " writes: {}",
@@ -120,7 +144,7 @@ final class EndVote {
                     .thenComposeAsync(
                         frame ->
                             selectChoice(replica, markers, frame)
-                                .thenApply(choice -> new Ballot(choice, frame)),
+                                .thenApply(choice -> new Ballot(choice, frame, markers.highest())),
                         executor));
   }
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one operation on the replicas of a WAL until their answers suffice. Its result is
- * insufficient only if every replica has answered or does not exist. It fails if the answers do not
- * suffice, no operation is in flight, and one has failed or no replica exists.
+ * insufficient only if every replica has answered, is unreadable or does not exist. It fails if the
+ * answers do not suffice, no operation is in flight, and one has failed or no replica exists.
  *
  * <p>Timers decide only which replicas are asked and awaited, so no guarantee depends on them. A
  * replica that is left behind becomes <em>overdue</em>, and later polls ask it only if they need
@@ -71,7 +71,7 @@ final class ReplicaPoll<T> {
   private final SequencedMap<WalReplica, Throwable> errors = new LinkedHashMap<>();
 
   @GuardedBy("this")
-  private Throwable notFoundError = new VolumeException(Kind.NOT_FOUND, "Every replica is lost");
+  private Throwable permanentError = new VolumeException(Kind.NOT_FOUND, "Every replica is lost");
 
   @GuardedBy("this")
   private boolean sufficient;
@@ -97,7 +97,7 @@ final class ReplicaPoll<T> {
     List<WalReplica> selected = new ArrayList<>();
     synchronized (this) {
       if (unaskedReplicas.isEmpty()) {
-        return CompletableFuture.failedFuture(notFoundError);
+        return CompletableFuture.failedFuture(permanentError);
       }
       if (unaskedReplicas.size() > 1) {
         scheduleTask(policy.hedgeDelayMs(), this::hedgeRequest);
@@ -159,8 +159,9 @@ final class ReplicaPoll<T> {
     Throwable error = failure == null ? null : Completions.unwrapFailure(failure);
     if (error == null) {
       answers.put(replica, answer);
-    } else if (VolumeException.hasKind(error, Kind.NOT_FOUND)) {
-      notFoundError = error;
+    } else if (VolumeException.hasKind(error, Kind.NOT_FOUND)
+        || VolumeException.hasKind(error, Kind.UNREADABLE)) {
+      permanentError = error;
     } else {
       errors.put(replica, error);
     }
@@ -183,7 +184,7 @@ final class ReplicaPoll<T> {
     } else if (exhausted) {
       finished = true;
       answers.clear();
-      Throwable error = errors.isEmpty() ? notFoundError : errors.firstEntry().getValue();
+      Throwable error = errors.isEmpty() ? permanentError : errors.firstEntry().getValue();
       return () -> result.completeExceptionally(error);
     } else if (!expectsAnswer && !unaskedReplicas.isEmpty()) {
       WalReplica next = selectNextReplica();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One volume of a WAL, as one process uses it. Thread-safe. */
 final class WalReplica {
+  private final int index;
   private final String volumeId;
   private final BlockVolume volume;
   private final WalLayout layout;
@@ -34,11 +35,17 @@ final class WalReplica {
   @GuardedBy("this")
   private @Nullable CompletableFuture<ReplicaWriter> writer;
 
-  WalReplica(String volumeId, BlockVolume volume, WalLayout layout, boolean hasPeers) {
+  WalReplica(int index, String volumeId, BlockVolume volume, WalLayout layout, boolean hasPeers) {
+    this.index = index;
     this.volumeId = volumeId;
     this.volume = volume;
     this.layout = layout;
     this.hasPeers = hasPeers;
+  }
+
+  /** Returns the index of its volume in the WAL's list. */
+  int getIndex() {
+    return index;
   }
 
   String getVolumeId() {

@@ -27,6 +27,7 @@ public final class WalStore implements AutoCloseable {
   private final Scheduler scheduler;
   private final List<WalReplica> replicas;
   private volatile Wal wal;
+  private volatile boolean endUnverified;
 
   /** Opens each volume at its first use. */
   public WalStore(Wal wal, VolumeHost host, Scheduler scheduler) {
@@ -41,7 +42,14 @@ public final class WalStore implements AutoCloseable {
     boolean hasPeers = wal.getVolumeIds().size() > 1;
     replicas =
         wal.getVolumeIds().stream()
-            .map(id -> new WalReplica(id, createVolume.apply(id), layout, hasPeers))
+            .map(
+                id ->
+                    new WalReplica(
+                        wal.getVolumeIds().indexOf(id),
+                        id,
+                        createVolume.apply(id),
+                        layout,
+                        hasPeers))
             .toList();
   }
 
@@ -56,6 +64,11 @@ public final class WalStore implements AutoCloseable {
   /** Returns whether the writer stores markers before any frame, as that of 0.3.0 did not. */
   public boolean hasInitialMarkers() {
     return wal.replicas() != null;
+  }
+
+  /** Returns whether an {@link EndVote} has needed a replica that may have an old disk. */
+  public boolean isEndUnverified() {
+    return endUnverified;
   }
 
   /** Adopts the dropped and lost replicas of a later version of the same WAL. */
@@ -79,7 +92,8 @@ public final class WalStore implements AutoCloseable {
                     WalOpenException.Reason.UNWRITABLE,
                     "Fewer than writeQuorum=" + getWriteQuorum() + " replicas exist");
               }
-              return new WalWriter(layout, writers, getWriteQuorum(), scheduler, listener);
+              return new WalWriter(
+                  layout, writers, replicas.size(), getWriteQuorum(), scheduler, listener);
             });
   }
 
@@ -116,6 +130,10 @@ public final class WalStore implements AutoCloseable {
   @Override
   public void close() {
     replicas.forEach(WalReplica::close);
+  }
+
+  void markEndUnverified() {
+    endUnverified = true;
   }
 
   int getWriteQuorum() {

@@ -32,6 +32,7 @@ public final class WalWriter {
   private static final long MAX_LAG_BYTES = 128 << 20;
 
   private final WalLayout layout;
+  private final int replicaCount;
   private final int writeQuorum;
   private final Scheduler scheduler;
   private final Listener listener;
@@ -46,18 +47,20 @@ public final class WalWriter {
   WalWriter(
       WalLayout layout,
       Map<WalReplica, ReplicaWriter> writersByReplica,
+      int replicaCount,
       int writeQuorum,
       Scheduler scheduler,
       Listener listener) {
     this.layout = layout;
+    this.replicaCount = replicaCount;
     this.writeQuorum = writeQuorum;
     this.scheduler = scheduler;
     this.listener = listener;
     writersByReplica.forEach(
         (replica, writer) ->
-            replicas.add(new Replica(replicas.size(), replica.getVolumeId(), writer)));
-    dataProgress = new RingProgress(replicas.size(), writeQuorum);
-    stateProgress = new RingProgress(replicas.size(), writeQuorum);
+            replicas.add(new Replica(replica.getIndex(), replica.getVolumeId(), writer)));
+    dataProgress = new RingProgress(replicaCount, writeQuorum);
+    stateProgress = new RingProgress(replicaCount, writeQuorum);
   }
 
   public WalLayout getLayout() {
@@ -125,8 +128,8 @@ public final class WalWriter {
     // A single replica saves the state ring's markers, which serve only the vote on its end.
     WalMarkers markers =
         ring.equals(layout.dataRing())
-            ? new WalMarkers(0, nextPosition, 0)
-            : new WalMarkers(0, 0, writeQuorum > 1 ? nextPosition : 0);
+            ? new WalMarkers(0, nextPosition, 0, listReplicaProgress())
+            : new WalMarkers(0, 0, writeQuorum > 1 ? nextPosition : 0, listReplicaProgress());
     submitWrite(
         new RingWrite(ring, RingWrite.splitFrame(ring, position, frame), markers),
         nextPosition,
@@ -159,6 +162,16 @@ public final class WalWriter {
               () -> confirmWrite(replica, progress, submission),
               error -> handleFailure(replica, error));
     }
+  }
+
+  /** See {@link WalMarkers#replicaProgress}. */
+  private List<Long> listReplicaProgress() {
+    var progress = new Long[writeQuorum > 1 ? replicaCount : 0];
+    for (int index = 0; index < progress.length; index++) {
+      progress[index] =
+          dataProgress.getConfirmedPosition(index) + stateProgress.getConfirmedPosition(index);
+    }
+    return List.of(progress);
   }
 
   private RingProgress getProgress(Ring ring) {

@@ -4,10 +4,10 @@ import static io.tidelog.cloud.volume.BlockVolume.BLOCK_SIZE_BYTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +38,8 @@ class EndVoteTest {
   private final Ring stateRing = fixture.layout.stateRing();
   private final List<Byte> firstPayloadBytes = new ArrayList<>();
   private final byte[] oldContent;
+  private final byte[] initialContent = fixture.contents.get(0).clone();
+  private WalStore lastStore;
   private Wal wal = fixture.wal;
 
   EndVoteTest() {
@@ -55,6 +57,7 @@ class EndVoteTest {
     fixture.runReplicas(firstIndex, secondIndex);
 
     ends.forEach(end -> assertEquals(END_POSITION, end.resultNow()));
+    assertFalse(lastStore.isEndUnverified());
   }
 
   @ParameterizedTest
@@ -87,15 +90,30 @@ class EndVoteTest {
     ends.forEach(end -> assertInstanceOf(CorruptWalException.class, end.exceptionNow()));
   }
 
-  @Test
-  @ExpectedFailure(bug = "redundancy-4")
-  void reportsTheLossOfAnOldAndAnEmptyCopy() {
+  /** The marker of replica 2 shows that the first state frame was confirmed. */
+  @ParameterizedTest
+  @EnumSource(names = {"MISSING", "ZEROED", "OLD_DISK"})
+  void reportsTheLossOfAnOldAndAnotherCopy(Fault secondFault) {
+    System.arraycopy(initialContent, 0, oldContent, 0, oldContent.length);
     injectFault(0, Fault.OLD_DISK);
-    injectFault(1, Fault.MISSING);
+    injectFault(1, secondFault);
+    List<CompletableFuture<Long>> ends = List.of(recoverRing(dataRing), recoverRing(stateRing));
+    fixture.runReplicas(0, 1, 2);
+
+    ends.forEach(end -> assertInstanceOf(CorruptWalException.class, end.exceptionNow()));
+  }
+
+  /** These disks equal those of a writer that failed before the second frames. */
+  @ParameterizedTest
+  @EnumSource(names = {"MISSING", "ZEROED", "OLD_DISK"})
+  void reportsAnUnverifiedEndIfTheOldCopyIsAsRecentAsTheThird(Fault secondFault) {
+    injectFault(0, Fault.OLD_DISK);
+    injectFault(1, secondFault);
     CompletableFuture<Long> end = recoverRing(dataRing);
     fixture.runReplicas(0, 1, 2);
 
-    assertEquals(CompletableFuture.State.FAILED, end.state());
+    assertEquals(BLOCK_SIZE_BYTES, end.resultNow());
+    assertTrue(lastStore.isEndUnverified());
   }
 
   @ParameterizedTest
@@ -162,6 +180,7 @@ class EndVoteTest {
 
   private CompletableFuture<Long> recoverRing(Ring ring) {
     WalStore store = fixture.createReaderStore();
+    lastStore = store;
     var replicator = new FrameReplicator(store, Runnable::run);
     RingReader.FrameVisitor visitor =
         (position, buffer, index, sizeBytes) -> {

@@ -19,7 +19,9 @@ public final class VolumeException extends RuntimeException {
     /** An attachment limit was reached, or an argument is invalid. */
     REJECTED,
     /** The outcome is unknown: a write may still complete. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** The storage's disk has failed several attempts to read these blocks. */
+    UNREADABLE
   }
 
   private final Kind kind;

@@ -37,6 +37,7 @@ final class MirrorVolume implements AutoCloseable {
   private static final class PendingOperation {
     int elapsedIntervalCount;
     String lastError = "no response";
+    boolean unreadable;
   }
 
   static final long FIRST_FRAME_POSITION = 3L * BlockVolume.BLOCK_SIZE_BYTES;
@@ -122,9 +123,9 @@ final class MirrorVolume implements AutoCloseable {
         .orElse(scope.getLastFailure());
   }
 
-  /** Returns whether the cloud keeps reporting that the volume does not exist. */
+  /** Returns whether the cloud keeps reporting that the volume does not exist or is unreadable. */
   boolean isMissing() {
-    return missing;
+    return missing || findStalledOperation().filter(operation -> operation.unreadable).isPresent();
   }
 
   /** Returns whether another process of this host had the volume open at the last attempt. */
@@ -349,6 +350,8 @@ final class MirrorVolume implements AutoCloseable {
                   _ -> recordSuccess(),
                   error -> {
                     pending.lastError = String.valueOf(error.getMessage());
+                    pending.unreadable =
+                        VolumeException.hasKind(error, VolumeException.Kind.UNREADABLE);
                     recordFailure(usedHandle, error);
                   });
               return attempt;

@@ -323,7 +323,7 @@ public final class Supervisor implements AutoCloseable {
                 status.warnings())
             .flatMap(List::stream)
             .toList(),
-        autoscaler.listNotices());
+        Stream.concat(status.notices().stream(), autoscaler.listNotices().stream()).toList());
   }
 
   private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {

@@ -29,6 +29,7 @@ public final class FakeVolumeNode {
   private final MemoryVolumeStorage storage;
   private final BiFunction<VolumeStorage, List<VolumeState>, VolumeService> serviceFactory;
   private ServiceProcess process;
+  private long firstUnreadablePosition = Long.MAX_VALUE;
 
   FakeVolumeNode(
       int nodeIndex,
@@ -71,6 +72,11 @@ public final class FakeVolumeNode {
         .blocksByVolumeId()
         .forEach((volumeId, blocks) -> storage.getBlocks(volumeId).putAll(blocks));
     restartProcess();
+  }
+
+  /** Makes the disk fail every read of any volume that reaches {@code position}. */
+  public void failReadsFrom(long position) {
+    firstUnreadablePosition = position;
   }
 
   public DiskImage captureDisk() {
@@ -171,7 +177,9 @@ public final class FakeVolumeNode {
 
     @Override
     public CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes) {
-      return storage.readBlocks(volumeId, position, sizeBytes);
+      return position + sizeBytes > firstUnreadablePosition
+          ? CompletableFuture.failedFuture(new IOException("Input/output error"))
+          : storage.readBlocks(volumeId, position, sizeBytes);
     }
   }
 }

@@ -89,9 +89,18 @@ public sealed interface BrokerCommand extends Command {
   @Since(FeatureLevel.REPLICATED_WAL)
   record DropWalReplicas(long walEpoch, Set<String> volumeIds) implements BrokerCommand {}
 
-  /** Records the end of a REVOKED WAL, unless it has one. */
+  /**
+   * Records the end of a REVOKED WAL, unless it has one.
+   *
+   * @param unverified whether the vote on that end needed a replica that may have an old disk
+   */
   @Tag(105)
-  record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) implements BrokerCommand {}
+  record CommitWalEnd(long walEpoch, long holderEpoch, long endPosition, boolean unverified)
+      implements BrokerCommand {
+    public CommitWalEnd(long walEpoch, long holderEpoch, long endPosition) {
+      this(walEpoch, holderEpoch, endPosition, false);
+    }
+  }
 
   /**
    * Commits each handoff whose attempt is current and ignores the others. Revoking a WAL, or

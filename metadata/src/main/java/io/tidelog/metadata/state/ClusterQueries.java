@@ -82,7 +82,7 @@ final class ClusterQueries {
                 tables.staticDefaults.listWarnings().stream(),
                 TopicSizes.listWarnings(tables.topics).stream())
             .toList(),
-        List.of());
+        tables.unverifiedEnds.listNotices(tables.getExpiryTimeMs()));
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {

@@ -36,7 +36,8 @@ final class Snapshots {
       CoordinatorState coordinatorState,
       Map<Integer, Long> drainVersionsByBrokerId,
       List<Acl> acls,
-      @Nullable StoredTime storedTime) {}
+      @Nullable StoredTime storedTime,
+      UnverifiedEnds unverifiedEnds) {}
 
   @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
@@ -60,7 +61,8 @@ final class Snapshots {
             tables.partitions.getCoordinatorState(),
             tables.drains.createSnapshot(),
             tables.acls.getAcls().listAll(),
-            tables.storedTime);
+            tables.storedTime,
+            tables.unverifiedEnds);
     SortedLongMap<PartitionTable.Row> rows = tables.partitions.getRowSnapshot();
     HistoryState history = tables.createHistoryImage();
     return stream -> {
@@ -101,6 +103,7 @@ final class Snapshots {
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
     tables.partitions.setCoordinatorState(header.coordinatorState());
     tables.storedTime = header.storedTime();
+    tables.unverifiedEnds = header.unverifiedEnds();
     tables.drains.loadSnapshot(header.drainVersionsByBrokerId());
     for (int index = 0; index < header.topics().topics().size(); index++) {
       ROWS_CODEC.decodeValue(readRecord(input)).rows().forEach(tables.partitions::loadRow);

@@ -31,11 +31,16 @@ final class Tables implements HistoryHost {
   final PartitionTable partitions = new PartitionTable(changes, fleet);
   final StaticTopicDefaults staticDefaults = new StaticTopicDefaults(changes, fleet, topics);
   @Nullable StoredTime storedTime;
+  UnverifiedEnds unverifiedEnds = UnverifiedEnds.NONE;
   HistoryState history = new HistoryState(this, HistorySnapshot.EMPTY);
 
   /** Returns an immutable copy of the history, which any thread may query. */
   HistoryState createHistoryImage() {
     return history.createImage(new TablesImage(this));
+  }
+
+  long getExpiryTimeMs() {
+    return storedTime == null ? 0 : storedTime.expiryTimeMs();
   }
 
   CommandResult createResult(long value) {

@@ -26,11 +26,13 @@ final class WalTransitions {
    */
   private static final int MIN_REPLACEMENT_LIMIT = 3;
 
+  private final Tables tables;
   private final FleetTable fleet;
   private final PartitionTable partitions;
   private final HandoffTransitions handoffs;
 
   WalTransitions(Tables tables) {
+    this.tables = tables;
     fleet = tables.fleet;
     partitions = tables.partitions;
     handoffs = new HandoffTransitions(tables);
@@ -275,6 +277,10 @@ final class WalTransitions {
         Status.INVALID,
         "endPosition=%d is negative",
         command.endPosition());
+    if (command.unverified()) {
+      tables.unverifiedEnds =
+          tables.unverifiedEnds.addWal(wal.walEpoch(), tables.getExpiryTimeMs());
+    }
     if (wal.endPosition() != Wal.UNKNOWN_END) {
       return wal.endPosition();
     }

@@ -8,6 +8,7 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import io.tidelog.emulator.volume.model.FaultInjector.Target;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,8 @@ import java.util.random.RandomGenerator;
 /** Executes admitted reads and writes with their latency and faults. Confined to the scheduler. */
 final class IoExecutor {
   private static final long MAX_REORDERING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int READ_ATTEMPT_COUNT = 3;
+  private static final long READ_RETRY_DELAY_MS = 100;
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -86,13 +89,30 @@ final class IoExecutor {
           if (faults.drawFault(VolumeFault.READ_ERROR, target)) {
             reply.accept(VolumeService.createFaultResponse(VolumeFault.READ_ERROR));
           } else {
-            replyOnCompletion(
-                storage
-                    .readBlocks(target.volumeId(), read.position(), read.sizeBytes())
-                    .thenApply(VolumeResponse.DataRead::new),
-                reply);
+            readStorage(target, read, 1, reply);
           }
         });
+  }
+
+  private void readStorage(
+      Target target, DeviceCommand.Read read, int attemptNumber, Consumer<VolumeResponse> reply) {
+    scheduler.onCompletion(
+        storage.readBlocks(target.volumeId(), read.position(), read.sizeBytes()),
+        data -> reply.accept(new VolumeResponse.DataRead(data)),
+        error -> {
+          if (!(error instanceof IOException)) {
+            reply.accept(createIoFailure(VolumeException.Kind.UNAVAILABLE, error));
+          } else if (attemptNumber == READ_ATTEMPT_COUNT) {
+            reply.accept(createIoFailure(VolumeException.Kind.UNREADABLE, error));
+          } else {
+            scheduler.scheduleMs(
+                READ_RETRY_DELAY_MS, () -> readStorage(target, read, attemptNumber + 1, reply));
+          }
+        });
+  }
+
+  private static VolumeResponse createIoFailure(VolumeException.Kind kind, Throwable error) {
+    return new VolumeResponse.Failed(kind, "I/O failed: " + error);
   }
 
   private CompletableFuture<VolumeResponse> storeData(Target target, DeviceCommand.Write write) {
@@ -126,9 +146,6 @@ final class IoExecutor {
     scheduler.onCompletion(
         result,
         reply,
-        error ->
-            reply.accept(
-                new VolumeResponse.Failed(
-                    VolumeException.Kind.UNAVAILABLE, "I/O failed: " + error)));
+        error -> reply.accept(createIoFailure(VolumeException.Kind.UNAVAILABLE, error)));
   }
 }
