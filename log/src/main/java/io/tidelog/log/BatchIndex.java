@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.log.state.TailRow;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,32 +20,15 @@ import java.util.Arrays;
 /// The log's thread adds entries and overwrites the oldest. Any thread may read an entry whose id
 /// was published to it, and must then call [#isIntact] before it trusts the values.
 final class BatchIndex {
-  /** The newest entries of one tail. Confined to the log's thread. */
-  static final class Chain {
-    private long lastEntryId = NO_ENTRY;
-    private long endPosition;
-    private int entryCount;
+  // A tail's chain in its row. Entry ids are stored plus one, so that a new row has NO_ENTRY.
+  private static final int CHAIN_END_POSITION = TailRow.CHAIN;
+  private static final int CHAIN_ENTRY_COUNT = TailRow.CHAIN + 1;
+  private static final int CHAIN_LAST_ENTRY = TailRow.CHAIN + 2;
 
-    // The newest entries whose number in the chain is a multiple of 16, 256 and 4,096.
-    private long level1EntryId = NO_ENTRY;
-    private long level2EntryId = NO_ENTRY;
-    private long level3EntryId = NO_ENTRY;
+  /** The newest entries whose number in the chain is a multiple of 16, 256 and 4,096. */
+  private static final int CHAIN_SKIP_ENTRIES = TailRow.CHAIN + 3;
 
-    long getLastEntryId() {
-      return lastEntryId;
-    }
-
-    /** Makes {@code entryId} the last entry, and returns its skip entry. */
-    private long linkEntry(long entryId) {
-      int level = Integer.numberOfTrailingZeros(entryCount++) / 4;
-      long skipEntryId = level == 0 ? level1EntryId : level == 1 ? level2EntryId : level3EntryId;
-      level1EntryId = level >= 1 ? entryId : level1EntryId;
-      level2EntryId = level >= 2 ? entryId : level2EntryId;
-      level3EntryId = level >= 3 ? entryId : level3EntryId;
-      lastEntryId = entryId;
-      return skipEntryId;
-    }
-  }
+  private static final int SKIP_LEVEL_COUNT = 3;
 
   static final long NO_ENTRY = -1;
 
@@ -85,25 +69,41 @@ final class BatchIndex {
     return segmentId << BUFFER_INDEX_BITS | bufferIndex;
   }
 
-  void addEntry(Chain chain, long baseOffset, int offsetCount, long location, int sizeBytes) {
+  static long getLastEntryId(TailRow row) {
+    return row.getField(CHAIN_LAST_ENTRY) - 1;
+  }
+
+  void addEntry(TailRow row, long baseOffset, int offsetCount, long location, int sizeBytes) {
     long entryId = nextEntryId++;
     if (entryId - firstIntactEntryId == capacity) {
       firstIntactEntryId = entryId - capacity + capacity / OVERWRITE_STEP_COUNT;
       VarHandle.storeStoreFence();
     }
-    long previousDistance = getDistance(entryId, chain.lastEntryId);
-    long skipDistance = getDistance(entryId, chain.linkEntry(entryId));
+    long previousDistance = getDistance(entryId, getLastEntryId(row));
+    long skipDistance = getDistance(entryId, linkEntry(row, entryId));
     if (entryId % PAGE_ENTRY_COUNT == 0 && entryId > 0 && entryId < capacity) {
       pages[getSlot(entryId) / PAGE_ENTRY_COUNT] = allocatePage();
     }
     LongBuffer fields = pages[getSlot(entryId) / PAGE_ENTRY_COUNT];
     int start = getSlot(entryId) % PAGE_ENTRY_COUNT * FIELD_COUNT;
     fields.put(start + BASE_OFFSET, baseOffset);
-    fields.put(start + START_POSITION, chain.endPosition);
+    fields.put(start + START_POSITION, row.getField(CHAIN_END_POSITION));
     fields.put(start + LOCATION, location);
     fields.put(start + SIZES, (long) sizeBytes << Integer.SIZE | offsetCount);
     fields.put(start + LINKS, previousDistance << Integer.SIZE | skipDistance);
-    chain.endPosition += sizeBytes;
+    row.addToField(CHAIN_END_POSITION, sizeBytes);
+  }
+
+  /** Makes {@code entryId} the chain's last entry, and returns its skip entry. */
+  private static long linkEntry(TailRow row, long entryId) {
+    int level = Integer.numberOfTrailingZeros((int) row.getField(CHAIN_ENTRY_COUNT)) / 4;
+    row.addToField(CHAIN_ENTRY_COUNT, 1);
+    long skipEntryId = row.getField(CHAIN_SKIP_ENTRIES + Math.min(level, SKIP_LEVEL_COUNT - 1)) - 1;
+    for (int index = 0; index < Math.min(level, SKIP_LEVEL_COUNT); index++) {
+      row.setField(CHAIN_SKIP_ENTRIES + index, entryId + 1);
+    }
+    row.setField(CHAIN_LAST_ENTRY, entryId + 1);
+    return skipEntryId;
   }
 
   /** Makes {@link #getPublishedEntryCount} include all entries so far. */

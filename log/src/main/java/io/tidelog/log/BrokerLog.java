@@ -1,6 +1,8 @@
 package io.tidelog.log;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
@@ -274,6 +276,20 @@ public final class BrokerLog implements Log {
   }
 
   @Override
+  public void prefetchPartitions(AppendCommands commands, int endIndex) {
+    context.rows.prefetchRows(commands, endIndex);
+  }
+
+  @Override
+  public int appendBatches(
+      AppendCommands commands, int startIndex, int endIndex, ByteBuf source, int requestIndex) {
+    WalAppender appender = findAppender();
+    return appender == null
+        ? startIndex
+        : appender.appendBatches(commands, startIndex, endIndex, source, requestIndex);
+  }
+
+  @Override
   public long requestCommit() {
     WalAppender appender = findAppender();
     if (appender == null) {
@@ -457,8 +473,7 @@ public final class BrokerLog implements Log {
       listeners.forEach(Listener::onFenced);
     }
     if (effects.takeEffect(LogEffects.Kind.COMMITS_RESOLVED)) {
-      listeners.forEach(listener -> listener.onCommitsResolved(effects.advancedPartitions));
-      effects.advancedPartitions.clear();
+      listeners.forEach(Listener::onCommitsResolved);
       commitTracker.notifyWaiters();
     }
     if (effects.takeEffect(LogEffects.Kind.CAPACITY_AVAILABLE)) {

@@ -87,10 +87,23 @@ final class Checkpointer {
   void describeBatch(WalTail tail, ByteBuf segment, int batchIndex, long digest, boolean mayPack) {
     descriptors.addDescriptor(
         segment, batchIndex, digest, tail.state.needsRecords(segment, batchIndex), mayPack);
-    if (descriptors.getUnpackedSizeBytes()
-        >= Math.min(MAX_DESCRIPTOR_RECORD_BYTES, ringSizeBytes / 32)) {
+    if (descriptors.getUnpackedSizeBytes() >= getMaxRecordBytes()) {
       queueDescriptors(null, this::startRotationIfDue);
     }
+  }
+
+  /** Returns the next record, which may get {@link #countFreeDescriptors} regular batches. */
+  Descriptors getDescriptors() {
+    return descriptors;
+  }
+
+  int countFreeDescriptors() {
+    return (getMaxRecordBytes() - descriptors.getUnpackedSizeBytes())
+        / Descriptors.UNPACKED_SIZE_BYTES;
+  }
+
+  private int getMaxRecordBytes() {
+    return (int) Math.min(MAX_DESCRIPTOR_RECORD_BYTES, ringSizeBytes / 32);
   }
 
   /** Ends the previous segment's descriptors, so that recovery scans about one segment. */

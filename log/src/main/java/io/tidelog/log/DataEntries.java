@@ -1,8 +1,10 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.common.NativeMemory;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.BatchDigests;
+import io.tidelog.log.state.TailRow;
 import io.tidelog.wal.CorruptWalException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -47,6 +49,15 @@ final class DataEntries {
         .setLong(batchIndex - HEADER_SIZE_BYTES, partitionId)
         .setBytes(batchIndex, source, sourceIndex, batchSizeBytes);
     return batchIndex;
+  }
+
+  /** Writes the entry of a batch at the row's end offset. The caller has checked both ranges. */
+  static void writeRegularEntry(long batchAddress, TailRow row, long sourceAddress, int sizeBytes) {
+    NativeMemory.putLong(batchAddress - HEADER_SIZE_BYTES, row.getField(TailRow.PARTITION_ID));
+    NativeMemory.copyBytes(sourceAddress, batchAddress, sizeBytes);
+    NativeMemory.putLong(batchAddress, row.getField(TailRow.END_OFFSET));
+    NativeMemory.putInt(
+        batchAddress + RecordBatches.LEADER_EPOCH_OFFSET, (int) row.getField(TailRow.LEADER_EPOCH));
   }
 
   static TailKey getKey(ByteBuf buffer, int batchIndex) {

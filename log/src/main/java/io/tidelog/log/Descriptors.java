@@ -1,5 +1,7 @@
 package io.tidelog.log;
 
+import static io.tidelog.log.api.AppendCommands.joinInts;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
@@ -27,6 +29,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 ///        6  producerEpoch  baseSequence
 ///        7  attributes     leaderEpoch
 final class Descriptors {
+
   /** The size of an unpacked descriptor that has no digest and no records. */
   static final int UNPACKED_SIZE_BYTES =
       Integer.BYTES + DataEntries.HEADER_SIZE_BYTES + RecordBatches.HEADER_SIZE_BYTES;
@@ -49,11 +52,25 @@ final class Descriptors {
             + (needsRecords
                 ? RecordBatches.getSizeBytes(segment, batchIndex)
                 : RecordBatches.HEADER_SIZE_BYTES);
-    unpackedSizeBytes += Integer.BYTES + entryBytes;
     if (mayPack && !needsRecords && RecordBatches.getBaseSequence(segment, batchIndex) != 0) {
-      addPackedDescriptor(segment, batchIndex, digest);
+      addPackedDescriptor(
+          segment.getLong(batchIndex - DataEntries.HEADER_SIZE_BYTES),
+          digest,
+          RecordBatches.getBaseOffset(segment, batchIndex),
+          joinInts(
+              RecordBatches.getOffsetCount(segment, batchIndex),
+              RecordBatches.getSizeBytes(segment, batchIndex)),
+          RecordBatches.getMaxTimestamp(segment, batchIndex),
+          RecordBatches.getProducerId(segment, batchIndex),
+          joinInts(
+              RecordBatches.getProducerEpoch(segment, batchIndex),
+              RecordBatches.getBaseSequence(segment, batchIndex)),
+          joinInts(
+              segment.getShort(batchIndex + RecordBatches.ATTRIBUTES_OFFSET),
+              RecordBatches.getLeaderEpoch(segment, batchIndex)));
       return;
     }
+    unpackedSizeBytes += Integer.BYTES + entryBytes;
     ensureCapacity(Integer.BYTES + entryBytes);
     ByteBuffer.wrap(bytes).putInt(sizeBytes, entryBytes);
     segment.getBytes(batchIndex - headerBytes, bytes, sizeBytes + Integer.BYTES, entryBytes);
@@ -115,24 +132,26 @@ final class Descriptors {
     }
   }
 
-  private void addPackedDescriptor(ByteBuf segment, int index, long digest) {
-    words[0] = segment.getLong(index - DataEntries.HEADER_SIZE_BYTES);
+  /** Takes the words of the table above, for a batch that may be packed. */
+  void addPackedDescriptor(
+      long partitionId,
+      long digest,
+      long baseOffset,
+      long sizes,
+      long maxTimestamp,
+      long producerId,
+      long epochAndSequence,
+      long attributesAndLeaderEpoch) {
+    unpackedSizeBytes +=
+        Integer.BYTES + DataEntries.getHeaderSizeBytes(digest) + RecordBatches.HEADER_SIZE_BYTES;
+    words[0] = partitionId;
     words[1] = digest & Long.MAX_VALUE;
-    words[2] = RecordBatches.getBaseOffset(segment, index);
-    words[3] =
-        joinInts(
-            RecordBatches.getOffsetCount(segment, index),
-            RecordBatches.getSizeBytes(segment, index));
-    words[4] = RecordBatches.getMaxTimestamp(segment, index);
-    words[5] = RecordBatches.getProducerId(segment, index);
-    words[6] =
-        joinInts(
-            RecordBatches.getProducerEpoch(segment, index),
-            RecordBatches.getBaseSequence(segment, index));
-    words[7] =
-        joinInts(
-            segment.getShort(index + RecordBatches.ATTRIBUTES_OFFSET),
-            RecordBatches.getLeaderEpoch(segment, index));
+    words[2] = baseOffset;
+    words[3] = sizes;
+    words[4] = maxTimestamp;
+    words[5] = producerId;
+    words[6] = epochAndSequence;
+    words[7] = attributesAndLeaderEpoch;
     ensureCapacity(PackedEntries.MAX_ACCESSED_BYTES);
     int startIndex = sizeBytes;
     sizeBytes = PackedEntries.packEntry(words, previousWords, bytes, startIndex);
@@ -152,10 +171,6 @@ final class Descriptors {
         .setShort(RecordBatches.PRODUCER_EPOCH_OFFSET, (int) (words[6] >>> Integer.SIZE))
         .setInt(RecordBatches.BASE_SEQUENCE_OFFSET, (int) words[6])
         .setInt(RecordBatches.RECORD_COUNT_OFFSET, offsetCount);
-  }
-
-  private static long joinInts(int high, int low) {
-    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
   }
 
   private void ensureCapacity(int additionalBytes) {

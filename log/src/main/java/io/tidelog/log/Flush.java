@@ -23,7 +23,7 @@ final class Flush {
   private final List<CompletableFuture<SegmentBatches>> segments;
   private final long pinnedBytes;
 
-  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  @SuppressWarnings("UnusedVariable") // See Log.prefetchPartitions.
   private int prefetchResult;
 
   /**

@@ -98,14 +98,14 @@ final class HotCache {
     return pinnedBytes > maxPinnedBytes;
   }
 
-  /** Returns an offset below which {@link HotCacheReader} finds no batch of {@code chain}. */
-  long getFirstCachedOffset(BatchIndex.Chain chain) {
+  /** Returns an offset below which {@link HotCacheReader} finds no batch of a tail. */
+  long getFirstCachedOffset(long lastEntryId) {
     BatchIndex index = context.batchIndex;
-    if (!index.isIntact(chain.getLastEntryId())) {
+    if (!index.isIntact(lastEntryId)) {
       return Long.MAX_VALUE;
     }
     long firstLocation = BatchIndex.toLocation(nextSegmentId - segmentsByNumber.size(), 0);
-    long entryId = index.findEntry(chain.getLastEntryId(), BatchIndex.LOCATION, firstLocation);
+    long entryId = index.findEntry(lastEntryId, BatchIndex.LOCATION, firstLocation);
     return index.getField(entryId, BatchIndex.LOCATION) < firstLocation
         ? index.getEndOffset(entryId)
         : index.getField(entryId, BatchIndex.BASE_OFFSET);

@@ -35,6 +35,7 @@ final class LogContext {
   final long hotCacheBytes;
   final BatchIndex batchIndex;
   final PublishedOffsets publishedOffsets;
+  final TailRows rows;
   final LogEffects effects;
   final ReaderSegmentCache readerSegments;
 
@@ -77,6 +78,7 @@ final class LogContext {
     hotCacheBytes = dependencies.settings().getValue(LogSettings.HOT_CACHE_BYTES);
     batchIndex = new BatchIndex(hotCacheBytes);
     publishedOffsets = new PublishedOffsets();
+    rows = new TailRows();
     effects = new LogEffects();
     readerSegments = new ReaderSegmentCache(new LoadBudget(getColdBytes() / 2, scheduler));
     uploadBudget = new LoadBudget(getColdBytes(), scheduler);
@@ -105,6 +107,7 @@ final class LogContext {
     hotCacheBytes = parent.hotCacheBytes;
     batchIndex = parent.batchIndex;
     publishedOffsets = parent.publishedOffsets;
+    rows = parent.rows;
     effects = parent.effects;
     readerSegments = parent.readerSegments;
     uploadBudget = parent.uploadBudget;

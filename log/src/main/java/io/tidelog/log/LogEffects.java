@@ -1,10 +1,8 @@
 package io.tidelog.log;
 
 import io.tidelog.metadata.model.PartitionKey;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 
 /**
@@ -26,9 +24,6 @@ final class LogEffects {
 
   /** The partitions of which a tail was added, removed, frozen or resumed, or lost its writer. */
   final SequencedSet<PartitionKey> changedPartitionIds = new LinkedHashSet<>();
-
-  /** The partitions that have a new high watermark. */
-  final List<OwnedPartition> advancedPartitions = new ArrayList<>();
 
   private final EnumSet<Kind> kinds = EnumSet.noneOf(Kind.class);
 

@@ -11,6 +11,7 @@ import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.log.state.PartitionState;
+import io.tidelog.log.state.TailRow;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
@@ -58,13 +59,6 @@ final class OwnedPartition implements LeaderPartition {
   private long finalHighWatermark;
   private long finalStableOffset;
 
-  /** The commit of the last append. */
-  private long lastCommitSequence;
-
-  // The traffic since takeLoad.
-  private long appendedBytes;
-  private long appendedBatchCount;
-
   OwnedPartition(LogContext context, WalAppender appender, WalTail tail) {
     this.context = context;
     this.appender = appender;
@@ -78,6 +72,7 @@ final class OwnedPartition implements LeaderPartition {
     slot = published.allocateSlot(hotCache);
     publishOffsets();
     version = published.advanceVersion(slot);
+    context.rows.addPartition(this);
   }
 
   WalTail getTail() {
@@ -98,27 +93,15 @@ final class OwnedPartition implements LeaderPartition {
     return status == Status.CLOSED ? finalEntryId : entryId;
   }
 
-  /** Loads the first, a middle and the last field in the object's layout. */
-  long prefetchFields() {
-    return partitionId + version + lostRanges.size();
-  }
-
-  long getEndOffset() {
-    return state.getEndOffset();
-  }
-
-  /** Counts an append, and returns whether it is the first with {@code commitSequence}. */
-  boolean recordAppend(int sizeBytes, long commitSequence) {
-    appendedBytes += sizeBytes;
-    appendedBatchCount++;
-    boolean first = lastCommitSequence != commitSequence;
-    lastCommitSequence = commitSequence;
-    return first;
-  }
-
-  /** Loads what {@link #confirmOffsets} needs. */
-  long prefetchOffsets() {
-    return getHighWatermark() + state.getLastStableOffset() + tail.hotBatches.getLastEntryId();
+  /** Follows an append. Lets regular batches bypass these objects, until one of them changes. */
+  void tryEnableRow(long appenderId) {
+    if (state.prepareRow()) {
+      TailRow row = tail.row;
+      row.setField(TailRow.PARTITION_ID, partitionId);
+      row.setField(TailRow.LEADER_EPOCH, leaderEpoch);
+      row.setField(TailRow.LOG_START_OFFSET, logStartOffset);
+      row.setField(TailRow.ENABLED_APPENDER_ID, appenderId);
+    }
   }
 
   void confirmOffsets(long confirmedOffset) {
@@ -128,6 +111,8 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Returns the rates since the previous call, or null if there was no traffic. */
   @Nullable PartitionLoad takeLoad(long elapsedMs) {
+    long appendedBytes = tail.row.getField(TailRow.APPENDED_BYTES);
+    long appendedBatchCount = tail.row.getField(TailRow.APPENDED_BATCH_COUNT);
     long fetchedBytes = published.takeFetchedBytes(slot);
     if (appendedBatchCount == 0 && fetchedBytes == 0) {
       return null;
@@ -138,13 +123,14 @@ final class OwnedPartition implements LeaderPartition {
             appendedBytes * 1000 / elapsedMs,
             fetchedBytes * 1000 / elapsedMs,
             Math.ceilDiv(appendedBatchCount * 1000, elapsedMs));
-    appendedBytes = 0;
-    appendedBatchCount = 0;
+    tail.row.setField(TailRow.APPENDED_BYTES, 0);
+    tail.row.setField(TailRow.APPENDED_BATCH_COUNT, 0);
     return load;
   }
 
   /** Follows the view, and returns whether the status or logStartOffset changed. */
   boolean updateStatus(Status newStatus, @Nullable Partition partition) {
+    tail.row.disableRow();
     long newLogStartOffset = partition == null ? 0 : partition.logStartOffset();
     boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
     List<LostRange> previousLostRanges = lostRanges;
@@ -178,7 +164,7 @@ final class OwnedPartition implements LeaderPartition {
       state.removeAbortedTransactions(
           Math.min(
               uploadedOffset,
-              Math.max(minHotOffset, hotCache.getFirstCachedOffset(tail.hotBatches))));
+              Math.max(minHotOffset, hotCache.getFirstCachedOffset(tail.getLastEntryId()))));
     }
   }
 
@@ -190,10 +176,7 @@ final class OwnedPartition implements LeaderPartition {
   private void publishOffsets() {
     if (status != Status.CLOSED) {
       published.publishOffsets(
-          slot,
-          tail.hotBatches.getLastEntryId(),
-          state.getHighWatermark(),
-          state.getLastStableOffset());
+          slot, tail.getLastEntryId(), state.getHighWatermark(), state.getLastStableOffset());
     }
   }
 
@@ -202,6 +185,10 @@ final class OwnedPartition implements LeaderPartition {
     finalHighWatermark = getHighWatermark();
     finalStableOffset = getLastStableOffset();
     status = Status.CLOSED;
+    if (state.getHighWatermark() < state.getEndOffset()) {
+      appender.forgetSlot(slot);
+    }
+    context.rows.removePartition(this);
     published.releaseSlot(slot);
   }
 
@@ -255,16 +242,6 @@ final class OwnedPartition implements LeaderPartition {
   @Override
   public long getPauseStartNs() {
     return pauseStartNs;
-  }
-
-  @Override
-  public long prefetchState(int step, long producerId) {
-    return switch (step) {
-      case 0 -> prefetchFields() + tail.getUploadedOffset() + state.getEndOffset();
-      case 1 ->
-          tail.hotBatches.getLastEntryId() + tail.prefetchRuns() + state.getProducerSizeBytes();
-      default -> state.prefetchProducer(producerId);
-    };
   }
 
   @Override

@@ -76,7 +76,7 @@ final class SegmentSlice implements TailSlice {
   private final LongArrayList maxTimestamps;
   private final boolean hasTransactions;
 
-  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
+  @SuppressWarnings("UnusedVariable") // See Log.prefetchPartitions.
   private int prefetchResult;
 
   private SegmentSlice(Builder builder) {

@@ -92,7 +92,7 @@ final class TailReader {
     HotCache cache = hotCache;
     if (cache != null
         && reader.locateInChain(
-            cache, tail.hotBatches.getLastEntryId(), offset, endOffset, maxBytes, true, range)) {
+            cache, tail.getLastEntryId(), offset, endOffset, maxBytes, true, range)) {
       return CompletableFuture.supplyAsync(
           () -> copyHotBatches(reader, cache, range), selectCopyWorker(range.getSizeBytes()));
     }

@@ -1,19 +1,24 @@
 package io.tidelog.log;
 
+import static io.tidelog.log.api.AppendCommands.joinInts;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.common.NativeMemory;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.ProducerBudget;
+import io.tidelog.log.state.RegularProducers;
+import io.tidelog.log.state.TailRow;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.WalWriter;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +26,19 @@ import org.jspecify.annotations.Nullable;
  * The write side of a broker's own WAL: appends, their confirmation, checkpoints and trimming.
  * Confined to the log's thread.
  */
-final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitContents> {
-  /** The partitions that a commit extends, and their end offsets. */
-  record CommitContents(OwnedPartition[] partitions, long[] endOffsets) {}
+final class WalAppender implements GroupCommitter.Listener<CommitContents> {
 
   /** One in this many segments is for coordinators, so that groups can consume a full WAL. */
   private static final int RESERVE_DIVISOR = 16;
 
+  private static final int IRREGULAR_ATTRIBUTES =
+      RecordBatches.TRANSACTIONAL_FLAG
+          | RecordBatches.CONTROL_FLAG
+          | RecordBatches.LOG_APPEND_TIME_FLAG;
+
   private final LogContext context;
+  private final TailRows rows;
+  private final long appenderId;
   private final WalWriter writer;
   private final Ring ring;
   private final CommitTracker.WalCommits walCommits;
@@ -37,16 +47,15 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   private final Checkpointer checkpointer;
   private final HotCache hotCache;
   private final ProducerBudget producerBudget;
-  private final List<OwnedPartition> appendedPartitions = new ArrayList<>();
+  private final ArrayDeque<CommitContents> submittedCommits = new ArrayDeque<>();
+  private final ArrayDeque<CommitContents> reusableCommits = new ArrayDeque<>();
+  private CommitContents openCommit = new CommitContents();
 
   private @Nullable HotSegment segment;
   private long segmentNumber;
   private long firstNeededSegmentNumber;
   private boolean appendRefused;
   private int featureLevel;
-
-  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
-  private long prefetchResult;
 
   /**
    * Whether the tails' run lists have reached their share of the state ring, and so of the heap.
@@ -55,6 +64,8 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
 
   WalAppender(LogContext context, TailTable tails, WalWriter writer, CommitTracker commitTracker) {
     this.context = context;
+    rows = context.rows;
+    appenderId = rows.allocateAppenderId();
     this.writer = writer;
     this.ring = writer.getLayout().dataRing();
     walCommits = commitTracker.new WalCommits();
@@ -80,7 +91,132 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
     return GroupCommitter.getMaxEntrySizeBytes(dataRing) - DataEntries.MAX_HEADER_SIZE_BYTES;
   }
 
-  /** Implements {@link LeaderPartition#appendBatch}. */
+  /** Implements {@link io.tidelog.log.api.Log#appendBatches}. */
+  int appendBatches(
+      AppendCommands commands, int startIndex, int endIndex, ByteBuf source, int requestIndex) {
+    int roomBytes = committer.getOpenSegmentRoomBytes();
+    if (roomBytes == 0 || !source.hasMemoryAddress() || !hasCapacity(1, false)) {
+      return startIndex;
+    }
+    HotSegment target = requireNonNull(segment);
+    int limitIndex = Math.min(endIndex, startIndex + checkpointer.countFreeDescriptors());
+    int firstEntryIndex = committer.getNextEntryIndex();
+    Objects.checkFromIndexSize(firstEntryIndex, roomBytes, target.getBuffer().capacity());
+    int sourceCapacity = source.capacity();
+    long sourceAddress = source.memoryAddress();
+    long segmentAddress = target.getBuffer().memoryAddress();
+    long commitSequence = CommitTracker.FAILED_COMMIT_SEQUENCE;
+    int addedBytes = 0;
+    int index = startIndex;
+    for (; index < limitIndex && commands.isPending(index); index++) {
+      int sizeBytes = commands.getSizeBytes(index);
+      int slot = rows.findSlot(commands, index);
+      if (slot == TailRows.NO_SLOT
+          || sizeBytes < RecordBatches.HEADER_SIZE_BYTES
+          || sizeBytes > roomBytes - addedBytes - DataEntries.HEADER_SIZE_BYTES) {
+        break;
+      }
+      long batchAddress =
+          sourceAddress
+              + Objects.checkFromIndexSize(
+                  requestIndex + commands.getPosition(index), sizeBytes, sourceCapacity);
+      TailRow row = rows.selectRow(slot);
+      if (!tryRecordProducer(commands, index, slot, row, batchAddress)) {
+        break;
+      }
+      if (addedBytes == 0) {
+        commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
+      }
+      commands.markAsAppended(
+          index,
+          row.getField(TailRow.END_OFFSET),
+          row.getField(TailRow.LOG_START_OFFSET),
+          commitSequence);
+      int batchIndex = firstEntryIndex + addedBytes + DataEntries.HEADER_SIZE_BYTES;
+      DataEntries.writeRegularEntry(segmentAddress + batchIndex, row, batchAddress, sizeBytes);
+      applyRegularBatch(commands, index, row, batchAddress, target, batchIndex);
+      openCommit.recordAppend(slot, row, commitSequence, sizeBytes);
+      addedBytes += DataEntries.HEADER_SIZE_BYTES + sizeBytes;
+    }
+    if (addedBytes > 0 && committer.allocateEntry(addedBytes) != firstEntryIndex) {
+      throw new IllegalStateException(
+          "Regular batches of sizeBytes="
+              + addedBytes
+              + " exceed the open segment's roomBytes="
+              + roomBytes);
+    }
+    return index;
+  }
+
+  /** Returns false, and changes no producer, unless the batch can bypass the tail's objects. */
+  private boolean tryRecordProducer(
+      AppendCommands commands, int index, int slot, TailRow row, long batchAddress) {
+    if (row.getField(TailRow.ENABLED_APPENDER_ID) != appenderId
+        || (NativeMemory.getShort(batchAddress + RecordBatches.ATTRIBUTES_OFFSET)
+                & IRREGULAR_ATTRIBUTES)
+            != 0) {
+      return false;
+    }
+    if (row.getField(TailRow.RUN_SEGMENT_NUMBER) != segmentNumber) {
+      rows.getPartition(slot).getTail().startRegularRun(segmentNumber);
+    }
+    long producerId = commands.getProducerId(index);
+    return producerId < 0
+        || RegularProducers.tryRecordBatch(
+            row,
+            producerId,
+            commands.getProducerEpoch(index),
+            commands.getBaseSequence(index),
+            commands.getRecordCount(index));
+  }
+
+  /** Indexes and describes the batch at {@code batchIndex}, and advances the row's end offset. */
+  private void applyRegularBatch(
+      AppendCommands commands,
+      int index,
+      TailRow row,
+      long batchAddress,
+      HotSegment target,
+      int batchIndex) {
+    long baseOffset = row.getField(TailRow.END_OFFSET);
+    int offsetCount = commands.getRecordCount(index);
+    int sizeBytes = commands.getSizeBytes(index);
+    long maxTimestamp = NativeMemory.getLong(batchAddress + RecordBatches.MAX_TIMESTAMP_OFFSET);
+    WalTail.applyRegularBatch(row, offsetCount, maxTimestamp, sizeBytes);
+    indexBatch(row, baseOffset, offsetCount, target, batchIndex, sizeBytes);
+    Descriptors descriptors = checkpointer.getDescriptors();
+    if (featureLevel < FeatureLevel.PACKED_DESCRIPTORS) {
+      descriptors.addDescriptor(target.getBuffer(), batchIndex, BatchDigests.NONE, false, false);
+      return;
+    }
+    descriptors.addPackedDescriptor(
+        commands.getPartitionId(index),
+        BatchDigests.NONE,
+        baseOffset,
+        joinInts(offsetCount, sizeBytes),
+        maxTimestamp,
+        commands.getProducerId(index),
+        joinInts(commands.getProducerEpoch(index), commands.getBaseSequence(index)),
+        joinInts(
+            NativeMemory.getShort(batchAddress + RecordBatches.ATTRIBUTES_OFFSET),
+            (int) row.getField(TailRow.LEADER_EPOCH)));
+  }
+
+  private void indexBatch(
+      TailRow row,
+      long baseOffset,
+      int offsetCount,
+      HotSegment target,
+      int batchIndex,
+      int sizeBytes) {
+    target.addBatch(batchIndex);
+    context.batchIndex.addEntry(
+        row, baseOffset, offsetCount, BatchIndex.toLocation(target.id, batchIndex), sizeBytes);
+  }
+
+  /**
+   * Implements {@link LeaderPartition#appendBatch}, and enables the partition's row if possible.
+   */
   void appendBatch(
       OwnedPartition partition,
       ByteBuf source,
@@ -129,21 +265,28 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
             sourceIndex,
             sizeBytes);
     RecordBatches.assignOffset(buffer, batchIndex, baseOffset, partition.getLeaderEpoch());
-    target.addBatch(batchIndex);
     tail.applyBatch(segmentNumber, buffer, batchIndex, digest);
-    context.batchIndex.addEntry(
-        tail.hotBatches,
+    indexBatch(
+        tail.row,
         baseOffset,
         RecordBatches.getOffsetCount(buffer, batchIndex),
-        BatchIndex.toLocation(target.id, batchIndex),
+        target,
+        batchIndex,
         sizeBytes);
     checkpointer.describeBatch(
         tail, buffer, batchIndex, storedDigest, isLevelActive(FeatureLevel.PACKED_DESCRIPTORS));
     long commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
-    if (partition.recordAppend(sizeBytes, commitSequence)) {
-      appendedPartitions.add(partition);
-    }
+    openCommit.recordAppend(partition.getSlot(), tail.row, commitSequence, sizeBytes);
+    partition.tryEnableRow(appenderId);
     result.setOutcome(AppendResult.Status.APPENDED, baseOffset, commitSequence);
+  }
+
+  /** Keeps the unconfirmed commits from raising the high watermark of a closed partition's slot. */
+  void forgetSlot(int slot) {
+    if (!writer.isStopped()) {
+      openCommit.removeSlot(slot);
+      submittedCommits.forEach(commit -> commit.removeSlot(slot));
+    }
   }
 
   /** Has the open commit submitted, and returns its sequence in the log. */
@@ -227,26 +370,17 @@ final class WalAppender implements GroupCommitter.Listener<WalAppender.CommitCon
   public CommitContents onCommitSubmitted() {
     context.countEvent(LogEvent.GROUP_COMMIT);
     walCommits.recordSubmission(context.scheduler.getTimeNs());
-    OwnedPartition[] partitions = appendedPartitions.toArray(new OwnedPartition[0]);
-    appendedPartitions.clear();
-    var endOffsets = new long[partitions.length];
-    for (int index = 0; index < partitions.length; index++) {
-      endOffsets[index] = partitions[index].getEndOffset();
-    }
-    return new CommitContents(partitions, endOffsets);
+    CommitContents commit = openCommit;
+    commit.recordEndOffsets(rows);
+    submittedCommits.add(commit);
+    openCommit = reusableCommits.isEmpty() ? new CommitContents() : reusableCommits.pop();
+    return commit;
   }
 
   @Override
   public void onCommitConfirmed(CommitContents commit) {
-    long sum = 0;
-    for (OwnedPartition partition : commit.partitions()) {
-      sum += partition.prefetchOffsets();
-    }
-    prefetchResult += sum;
-    for (int index = 0; index < commit.partitions().length; index++) {
-      commit.partitions()[index].confirmOffsets(commit.endOffsets()[index]);
-      context.effects.advancedPartitions.add(commit.partitions()[index]);
-    }
+    commit.confirmOffsets(rows, context.publishedOffsets);
+    reusableCommits.push(submittedCommits.removeFirst());
     context.batchIndex.publishEntries();
     walCommits.confirmCommits(committer.getConfirmedCommitSequence());
     context.effects.addEffect(LogEffects.Kind.COMMITS_RESOLVED);

@@ -5,6 +5,7 @@ import static io.tidelog.common.Invariants.checkState;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.state.PartitionState;
+import io.tidelog.log.state.TailRow;
 import io.tidelog.metadata.model.Tail;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,10 +34,15 @@ final class WalTail {
   /** An estimate for the two runs that a snapshot stores whole: the base and the last one. */
   private static final int UNPACKED_RUNS_BYTES = 32;
 
+  private static final long NO_SEGMENT = -1;
+
   final TailKey key;
   final PartitionState state;
-  final BatchIndex.Chain hotBatches = new BatchIndex.Chain();
-  private final SegmentRunList runs;
+  final TailRow row;
+
+  /** Lacks the regular batches that only the row has. Read it through {@link #getRuns}. */
+  private final SegmentRunList storedRuns;
+
   private Phase phase;
   private Consumer<WalTail> changeListener = _ -> {};
   private boolean changed;
@@ -57,7 +63,8 @@ final class WalTail {
   private WalTail(TailKey key, PartitionState state, SegmentRunList runs, Phase phase) {
     this.key = key;
     this.state = state;
-    this.runs = runs;
+    storedRuns = runs;
+    row = state.getRow();
     this.phase = phase;
   }
 
@@ -126,9 +133,11 @@ final class WalTail {
         key,
         highWatermark);
     markChanged();
+    // A regular batch only continues a list of runs, which may now become empty.
+    row.disableRow();
     uploadedOffset = bounds.startOffset();
     sealedEndOffset = bounds.endOffset();
-    runs.removeRuns(uploadedOffset);
+    getRuns().removeRuns(uploadedOffset);
     if (sealedEndOffset != Tail.OPEN_END) {
       phase = Phase.SEALED;
       state.releaseOwnerState();
@@ -149,7 +158,7 @@ final class WalTail {
 
   StateRecord.TailSnapshot toSnapshot(byte[] encodedState) {
     return new StateRecord.TailSnapshot(
-        key, runs.getUnpackedRuns(), encodedState, runs.getPackedRuns());
+        key, getRuns().getUnpackedRuns(), encodedState, getRuns().getPackedRuns());
   }
 
   /** Returns an estimate of the encoded size of {@link #toSnapshot}. */
@@ -164,17 +173,12 @@ final class WalTail {
     return phase == Phase.SEALED ? getSnapshotSizeBytes() : getRunListSizeBytes();
   }
 
-  /** Loads the first and the last field of the run list. */
-  int prefetchRuns() {
-    return (runs.isEmpty() ? 0 : 1) + runs.getPackedSizeBytes();
-  }
-
   long getPackedRunBytes() {
-    return runs.getPackedSizeBytes();
+    return getRuns().getPackedSizeBytes();
   }
 
   private long getRunListSizeBytes() {
-    return runs.isEmpty() ? 0 : UNPACKED_RUNS_BYTES + runs.getPackedSizeBytes();
+    return getRuns().isEmpty() ? 0 : UNPACKED_RUNS_BYTES + getRuns().getPackedSizeBytes();
   }
 
   /**
@@ -194,25 +198,67 @@ final class WalTail {
   }
 
   void clearChanged() {
+    storeRegularBatches();
+    row.setField(TailRow.RUN_SEGMENT_NUMBER, NO_SEGMENT);
     changed = false;
   }
 
   /** Returns the runs for another thread. */
   SegmentRunList copyRuns() {
-    return runs.copyRuns();
+    return getRuns().copyRuns();
   }
 
   /** Applies the next batch, or its descriptor. */
   void applyBatch(long segmentNumber, ByteBuf buffer, int index, long digest) {
-    markChanged();
+    startRegularRun(segmentNumber);
     long baseOffset = state.getEndOffset();
     state.applyBatch(buffer, index, digest);
-    runs.addBatches(
-        segmentNumber,
-        baseOffset,
-        state.getEndOffset(),
-        RecordBatches.getMaxTimestamp(buffer, index),
-        RecordBatches.getSizeBytes(buffer, index));
+    getRuns()
+        .addBatches(
+            segmentNumber,
+            baseOffset,
+            state.getEndOffset(),
+            RecordBatches.getMaxTimestamp(buffer, index),
+            RecordBatches.getSizeBytes(buffer, index));
+  }
+
+  /** Precedes a regular batch if the row has another segment number. */
+  void startRegularRun(long segmentNumber) {
+    markChanged();
+    storeRegularBatches();
+    row.setField(TailRow.RUN_SEGMENT_NUMBER, segmentNumber);
+    row.setField(TailRow.RUN_MAX_TIMESTAMP, Long.MIN_VALUE);
+  }
+
+  /** Equals {@link #applyBatch} for an enabled row whose producer has recorded the batch. */
+  static void applyRegularBatch(TailRow row, int offsetCount, long maxTimestamp, int sizeBytes) {
+    row.addToField(TailRow.END_OFFSET, offsetCount);
+    row.setField(TailRow.RUN_END_OFFSET, row.getField(TailRow.END_OFFSET));
+    row.setField(
+        TailRow.RUN_MAX_TIMESTAMP, Math.max(row.getField(TailRow.RUN_MAX_TIMESTAMP), maxTimestamp));
+    row.addToField(TailRow.RUN_SIZE_BYTES, sizeBytes);
+  }
+
+  private SegmentRunList getRuns() {
+    storeRegularBatches();
+    return storedRuns;
+  }
+
+  private void storeRegularBatches() {
+    if (row.getField(TailRow.RUN_SIZE_BYTES) > 0) {
+      storedRuns.addBatches(
+          row.getField(TailRow.RUN_SEGMENT_NUMBER),
+          storedRuns.getLastRun().endOffset(),
+          row.getField(TailRow.RUN_END_OFFSET),
+          row.getField(TailRow.RUN_MAX_TIMESTAMP),
+          (int) row.getField(TailRow.RUN_SIZE_BYTES));
+      row.setField(TailRow.RUN_SIZE_BYTES, 0);
+    }
+  }
+
+  /** Returns the tail's newest entry in the {@link BatchIndex}. */
+  long getLastEntryId() {
+    return BatchIndex.getLastEntryId(row);
   }
 
   long getUploadedOffset() {
@@ -226,22 +272,22 @@ final class WalTail {
 
   /** Returns the first offset that this tail can read from its volume. */
   long getFirstOffset() {
-    return runs.isEmpty() ? state.getEndOffset() : runs.getFirstRun().startOffset();
+    return getRuns().isEmpty() ? state.getEndOffset() : getRuns().getFirstRun().startOffset();
   }
 
   /** Returns whether the tail has offsets to upload, now or once they are confirmed. */
   boolean hasUnuploadedBatches() {
-    return !runs.isEmpty() && uploadedOffset < Math.min(sealedEndOffset, state.getEndOffset());
+    return !getRuns().isEmpty() && uploadedOffset < Math.min(sealedEndOffset, state.getEndOffset());
   }
 
   /** Requires {@link #hasUnuploadedBatches}. */
   long getFirstSegmentNumber() {
-    return runs.getFirstRun().segmentNumber();
+    return getRuns().getFirstRun().segmentNumber();
   }
 
   /** Requires {@link #hasUnuploadedBatches}. */
   long getLastSegmentNumber() {
-    return runs.getLastRun().segmentNumber();
+    return getRuns().getLastRun().segmentNumber();
   }
 
   /** Returns the size of the unuploaded offsets, prorated where a run is partly uploaded. */
@@ -249,8 +295,8 @@ final class WalTail {
     if (!hasUnuploadedBatches()) {
       return 0;
     }
-    SegmentRun first = runs.getFirstRun();
-    return runs.getBatchBytes()
+    SegmentRun first = getRuns().getFirstRun();
+    return getRuns().getBatchBytes()
         - first.sizeBytes()
             * Math.max(0, uploadedOffset - first.startOffset())
             / (first.endOffset() - first.startOffset());
@@ -258,6 +304,6 @@ final class WalTail {
 
   /** Returns the runs that overlap [startOffset, endOffset). Consume it before the tail changes. */
   Stream<SegmentRun> streamRuns(long startOffset, long endOffset) {
-    return runs.streamRuns(startOffset, endOffset);
+    return getRuns().streamRuns(startOffset, endOffset);
   }
 }

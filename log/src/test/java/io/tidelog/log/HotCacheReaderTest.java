@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.BatchRange;
+import io.tidelog.log.state.TailRow;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,8 @@ class HotCacheReaderTest {
   private static final int SEGMENT_SIZE_BYTES = 16 << 10;
   private static final int CHAIN_COUNT = 3;
 
-  private final BatchIndex.Chain[] chains =
-      Stream.generate(BatchIndex.Chain::new).limit(CHAIN_COUNT).toArray(BatchIndex.Chain[]::new);
+  private final TailRow[] chains =
+      Stream.generate(TailRow::new).limit(CHAIN_COUNT).toArray(TailRow[]::new);
   private final AtomicLongArray lastEntryIds = new AtomicLongArray(CHAIN_COUNT);
   private final AtomicLongArray batchCounts = new AtomicLongArray(CHAIN_COUNT);
   private LogContext context;
@@ -244,7 +245,7 @@ class HotCacheReaderTest {
     context.batchIndex.addEntry(
         chains[chain], 2 * number, 2, BatchIndex.toLocation(segment.id, writeIndex), sizeBytes);
     writeIndex += sizeBytes;
-    lastEntryIds.set(chain, chains[chain].getLastEntryId());
+    lastEntryIds.set(chain, BatchIndex.getLastEntryId(chains[chain]));
     batchCounts.set(chain, number + 1);
   }
 

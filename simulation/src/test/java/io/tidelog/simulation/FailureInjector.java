@@ -4,7 +4,7 @@ import static io.tidelog.simulation.ClusterConfiguration.drawValue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledDirectByteBuf;
+import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import java.util.random.RandomGenerator;
 
 /**
@@ -56,7 +56,7 @@ final class FailureInjector {
   ByteBuf allocateSegment(int sizeBytes) {
     throwIfArmed(Site.SEGMENT_ALLOCATION);
     allocatedBytes += sizeBytes;
-    return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, sizeBytes, sizeBytes) {
+    return new UnpooledUnsafeDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, sizeBytes, sizeBytes) {
       @Override
       protected void deallocate() {
         allocatedBytes -= sizeBytes;

@@ -5,6 +5,7 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Broker;
@@ -211,7 +212,11 @@ final class SimulatedProducer {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     var result = new AppendResult();
-    partition.appendBatch(batch.bytes, 0, batch.bytes.readableBytes(), result);
+    if (tryAppendRegularBatch(broker, batch.bytes, result)) {
+      cluster.getTrace().countPath("append.regular");
+    } else {
+      partition.appendBatch(batch.bytes, 0, batch.bytes.readableBytes(), result);
+    }
     if (result.getStatus() == AppendResult.Status.WAL_FULL) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -225,6 +230,31 @@ final class SimulatedProducer {
         .getLog()
         .awaitCommit(result.getCommitSequence())
         .thenApply(confirmed -> Optional.of(response).filter(_ -> confirmed));
+  }
+
+  private boolean tryAppendRegularBatch(
+      SimulatedBroker broker, ByteBuf bytes, AppendResult result) {
+    var commands = new AppendCommands();
+    commands.addCommand(reference.getPartitionId(), 0, bytes.readableBytes());
+    commands.setHeader(
+        0,
+        RecordBatches.getProducerId(bytes, 0),
+        RecordBatches.getProducerEpoch(bytes, 0),
+        RecordBatches.getBaseSequence(bytes, 0),
+        RecordBatches.getOffsetCount(bytes, 0));
+    ByteBuf request =
+        Unpooled.directBuffer(bytes.readableBytes()).writeBytes(bytes, 0, bytes.readableBytes());
+    try {
+      broker.getLog().prefetchPartitions(commands, 1);
+      if (broker.getLog().appendBatches(commands, 0, 1, request, 0) == 0) {
+        return false;
+      }
+    } finally {
+      request.release();
+    }
+    result.setOutcome(
+        AppendResult.Status.APPENDED, commands.getBaseOffset(0), commands.getCommitSequence(0));
+    return true;
   }
 
   private void completeBatch(Batch batch, boolean sentAsFirst, Optional<Response> response) {

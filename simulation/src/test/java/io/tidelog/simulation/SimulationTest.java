@@ -19,6 +19,7 @@ class SimulationTest {
           "failure.SEGMENT_ALLOCATION",
           "failure.BATCH_COPY",
           "failure.VOLUME_WRITE",
+          "append.regular",
           "disk.damaged",
           "disk.empty",
           "disk.old",

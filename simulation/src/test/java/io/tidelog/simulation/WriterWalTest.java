@@ -1,5 +1,7 @@
 package io.tidelog.simulation;
 
+import java.util.List;
+import io.tidelog.metadata.protocol.TopicCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -93,6 +95,32 @@ class WriterWalTest {
     assertEquals(0, writer.getLog().getStatistics().heldWalCount());
     assertEquals(LeaderPartition.Status.CLOSED, partition.getStatus());
     assertNull(writer.getLog().findPartition(partitionId));
+  }
+
+  @Test
+  void confirmsNoBatchOfADeletedPartitionForTheNextOneInItsSlot() {
+    var scenario = new Scenario(1, 1);
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedBroker broker = cluster.getBroker(0);
+    ReferenceLog reference = scenario.getReference();
+    LeaderPartition deleted = broker.findActivePartition(reference.getPartitionId());
+    cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
+    scenario.createProducer(100).produceBatch(1_000);
+    scenario.runUntil(() -> deleted.getUnuploadedBytes() > 0);
+    CompletableFuture<Boolean> confirmed = broker.getLog().awaitCommit(broker.getLog().requestCommit());
+
+    cluster.submitCommand(new TopicCommand.DeleteTopics(List.of(reference.getTopic().topicId())));
+    scenario.runUntil(() -> deleted.getStatus() == LeaderPartition.Status.CLOSED);
+    cluster.getScheduler().awaitResult(cluster.createTopic("next", 1, Map.of(), List.of(0)));
+    long partitionId = cluster.getReferences().getLast().getPartitionId();
+    scenario.runUntil(() -> broker.findActivePartition(partitionId) != null);
+    LeaderPartition next = broker.findActivePartition(partitionId);
+    assertEquals(deleted.getSlot(), next.getSlot());
+    assertFalse(confirmed.isDone());
+    cluster.getVolumes().getFaults().clearFaults();
+
+    assertTrue(cluster.getScheduler().awaitResult(confirmed));
+    assertEquals(next.getLogStartOffset(), next.getHighWatermark());
   }
 
   @Test

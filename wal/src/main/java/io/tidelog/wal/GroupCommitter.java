@@ -3,7 +3,9 @@ package io.tidelog.wal;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.Step;
 
 /**
  * Writes the data ring as group commits, several in flight. A commit without data only checks the
@@ -52,7 +54,7 @@ public final class GroupCommitter<T> {
   private final Scheduler scheduler;
   private final long intervalNs;
   private final Listener<T> listener;
-  private final Runnable submitTask = this::submitScheduledCommit;
+  private final Step submitStep;
 
   private ByteBuf segment = Unpooled.EMPTY_BUFFER;
   private long segmentEndPosition;
@@ -79,6 +81,7 @@ public final class GroupCommitter<T> {
     this.scheduler = scheduler;
     this.intervalNs = intervalNs;
     this.listener = listener;
+    submitStep = scheduler.createStep(CycleStage.COMMIT, this::submitScheduledCommit);
     openCommitSequence = firstCommitSequence;
     confirmedCommitSequence = firstCommitSequence - 1;
     nextTokenTimeNs = scheduler.getTimeNs() - BURST_COMMIT_COUNT * intervalNs;
@@ -110,7 +113,7 @@ public final class GroupCommitter<T> {
               Math.max(ring.segmentSizeBytes(), Frames.getFrameSizeBytes(sizeBytes)));
       segmentEndPosition = framePosition + ring.segmentSizeBytes();
     }
-    int index = getFrameIndex() + Frames.HEADER_SIZE_BYTES + payloadSizeBytes;
+    int index = getNextEntryIndex();
     payloadSizeBytes += sizeBytes;
     scheduleCommit();
     return index;
@@ -133,6 +136,18 @@ public final class GroupCommitter<T> {
             : framePosition;
     return position + Frames.HEADER_SIZE_BYTES + sizeBytes <= limitPosition
         && canOpenSegment(ring.getSegmentNumber(position));
+  }
+
+  /** Returns what the open segment can still hold, whether or not {@link #canAllocate} agrees. */
+  public int getOpenSegmentRoomBytes() {
+    return (int)
+        Math.max(
+            0, segmentEndPosition - framePosition - Frames.HEADER_SIZE_BYTES - payloadSizeBytes);
+  }
+
+  /** Returns the index of the next entry, if it fits in the open segment. */
+  public int getNextEntryIndex() {
+    return getFrameIndex() + Frames.HEADER_SIZE_BYTES + payloadSizeBytes;
   }
 
   /** Returns whether the ring has room for a segment, and few enough before it are unconfirmed. */
@@ -201,8 +216,12 @@ public final class GroupCommitter<T> {
       return;
     }
     submitScheduled = true;
-    // A timer runs after the tasks that are queued with it, whose entries join this commit.
-    scheduler.scheduleNs(Math.max(0, nextTokenTimeNs - scheduler.getTimeNs()), submitTask);
+    // The step follows the appends of this round, whose entries join the commit.
+    if (nextTokenTimeNs - scheduler.getTimeNs() <= 0) {
+      submitStep.requestRun();
+    } else {
+      submitStep.requestRunAt(nextTokenTimeNs);
+    }
   }
 
   private void submitScheduledCommit() {

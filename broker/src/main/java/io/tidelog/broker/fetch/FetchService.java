@@ -79,7 +79,7 @@ public final class FetchService implements Log.Listener {
   }
 
   @Override
-  public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
+  public void onCommitsResolved() {
     signalChanges(false);
   }
 

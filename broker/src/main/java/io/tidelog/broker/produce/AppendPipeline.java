@@ -8,12 +8,17 @@ import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.ProduceStage;
 import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.Step;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -24,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class AppendPipeline implements Log.Listener {
   private static final long DEADLINE_CHECK_INTERVAL_MS = 100;
+  private static final long MAX_APPEND_STEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Log log;
   private final Scheduler scheduler;
@@ -31,6 +37,8 @@ final class AppendPipeline implements Log.Listener {
   private final TrafficMetrics metrics;
   private final MemoryBudget memory;
   private final LargeAppendWindow largeAppends;
+  private final Queue<List<ProduceOperation>> submissions = new ConcurrentLinkedQueue<>();
+  private final Step appendStep;
 
   /** The connections that have blocked operations, in the order of their turns. */
   private final ArrayDeque<ProduceProcessor> blockedProcessors = new ArrayDeque<>();
@@ -52,6 +60,7 @@ final class AppendPipeline implements Log.Listener {
     this.memory = memory;
     log = directory.getLog();
     scheduler = log.getScheduler();
+    appendStep = scheduler.createStep(CycleStage.APPEND, this::appendSubmissions);
     largeAppends =
         new LargeAppendWindow(
             sequence -> log.getCommitStatus(sequence) == Log.CommitStatus.PENDING);
@@ -61,11 +70,12 @@ final class AppendPipeline implements Log.Listener {
 
   /** Takes over {@code operations}. Any thread may call this. */
   void submitOperations(List<ProduceOperation> operations) {
-    scheduler.execute(() -> appendOperations(operations));
+    submissions.add(operations);
+    appendStep.requestRun();
   }
 
   @Override
-  public void onCommitsResolved(List<? extends LeaderPartition> advanced) {
+  public void onCommitsResolved() {
     long nowNs = scheduler.getTimeNs();
     while (!confirmingOperations.isEmpty() && !isPending(confirmingOperations.getFirst())) {
       resolveOperation(confirmingOperations.removeFirst(), nowNs);
@@ -86,9 +96,24 @@ final class AppendPipeline implements Log.Listener {
     retryBlockedOperations();
   }
 
-  private void appendOperations(List<ProduceOperation> operations) {
-    long nowNs = scheduler.getTimeNs();
-    appender.prefetchPartitions(operations);
+  /** Network loops could keep the queue from ever being empty, so one run has a time limit. */
+  private void appendSubmissions() {
+    long startNs = scheduler.getTimeNs();
+    for (List<ProduceOperation> operations; (operations = submissions.poll()) != null; ) {
+      long nowNs = scheduler.getTimeNs();
+      appendOperations(operations, nowNs);
+      if (nowNs - startNs >= MAX_APPEND_STEP_NS) {
+        appendStep.requestRun();
+        break;
+      }
+    }
+    finishTask();
+  }
+
+  private void appendOperations(List<ProduceOperation> operations, long nowNs) {
+    for (ProduceOperation operation : operations) {
+      appender.prefetchPartitions(operation);
+    }
     for (ProduceOperation operation : operations) {
       ProduceProcessor processor = operation.getProcessor();
       if (processor.blockedOperations == null) {
@@ -102,7 +127,6 @@ final class AppendPipeline implements Log.Listener {
       operation.detachBytes();
       processor.blockedOperations.add(operation);
     }
-    finishTask();
   }
 
   /** Takes one request from each connection in turn, so that all share the WAL's free space. */
@@ -158,7 +182,7 @@ final class AppendPipeline implements Log.Listener {
       if (!appender.appendRequest(operation, endIndex, nowNs)) {
         return false;
       }
-      if (endIndex == operation.request.entryCount) {
+      if (endIndex == operation.request.commands.getCount()) {
         largeAppends.recordAppend(operation.lastCommitSequence, operation.getChargedBytes());
         return true;
       }
@@ -173,17 +197,16 @@ final class AppendPipeline implements Log.Listener {
     ProduceRequest request = operation.request;
     long commitSequence = ProduceEntry.NO_COMMIT;
     boolean confirmed = true;
-    for (int index = 0; index < request.entryCount; index++) {
-      ProduceEntry entry = request.entries[index];
-      if (entry.commitSequence != commitSequence) {
-        commitSequence = entry.commitSequence;
+    for (int index = 0; index < request.commands.getCount(); index++) {
+      if (request.getCommitSequence(index) != commitSequence) {
+        commitSequence = request.getCommitSequence(index);
         confirmed =
             commitSequence == ProduceEntry.NO_COMMIT
                 || log.getCommitStatus(commitSequence) == Log.CommitStatus.CONFIRMED;
       }
       if (!confirmed) {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
-        entry.setError(Errors.REQUEST_TIMED_OUT);
+        request.getEntry(index).setError(Errors.REQUEST_TIMED_OUT);
       }
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);

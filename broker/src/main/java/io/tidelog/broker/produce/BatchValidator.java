@@ -2,6 +2,7 @@ package io.tidelog.broker.produce;
 
 import static io.tidelog.history.api.RecordBatches.ATTRIBUTES_OFFSET;
 import static io.tidelog.history.api.RecordBatches.HEADER_SIZE_BYTES;
+import static io.tidelog.history.api.RecordBatches.LOG_APPEND_TIME_FLAG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
@@ -34,7 +35,6 @@ import org.xerial.snappy.SnappyError;
  */
 final class BatchValidator {
   private static final int COMPRESSION_MASK = 0x07;
-  private static final int LOG_APPEND_TIME_FLAG = 0x08;
   private static final short FIRST_ZSTD_VERSION = 7;
   private static final int COPY_BUFFER_BYTES = 16 << 10;
 

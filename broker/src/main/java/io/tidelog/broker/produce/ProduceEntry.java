@@ -2,13 +2,15 @@ package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.partition.WireTopic;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.BatchDigests;
+import io.tidelog.metadata.model.PartitionIds;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a Produce request and its outcome. Reused with its {@link ProduceOperation}. */
+/** An irregular batch of a {@link ProduceRequest} and its outcome. Reused with the request. */
 final class ProduceEntry {
 
   static final long NO_COMMIT = Long.MIN_VALUE;
@@ -17,19 +19,11 @@ final class ProduceEntry {
   int partitionIndex;
   long partitionId;
 
-  /** The batch's position from the start of the request. */
-  int batchPosition;
-
-  int batchSizeBytes;
-  int recordCount;
-
   /** Replaces the batch in the request. */
   @Nullable ByteBuf recompressedBatch;
 
   /** The charge to the {@link RecompressionBudget}. */
   int recompressionBytes;
-
-  boolean validated;
 
   /** Whether the batch has been appended or refused. */
   boolean decided;
@@ -76,27 +70,29 @@ final class ProduceEntry {
     this.topic = topic;
   }
 
-  void resetFields(WireTopic topic, int partitionIndex, int batchPosition, int batchSizeBytes) {
+  /** Takes over a command that is pending or appended. */
+  void loadCommand(WireTopic topic, AppendCommands commands, int index) {
     this.topic = topic;
-    this.partitionIndex = partitionIndex;
-    this.batchPosition = batchPosition;
-    this.batchSizeBytes = batchSizeBytes;
-    partitionId = topic.getPartitionId(partitionIndex);
-    validated = false;
-    decided = false;
-    producerId = -1;
+    partitionId = commands.getPartitionId(index);
+    partitionIndex = PartitionIds.getPartitionIndex(partitionId);
+    producerId = commands.getProducerId(index);
+    producerEpoch = commands.getProducerEpoch(index);
+    baseSequence = commands.getBaseSequence(index);
+    decided = commands.isAppended(index);
+    status = decided ? Status.APPENDED : null;
+    commitSequence = decided ? commands.getCommitSequence(index) : NO_COMMIT;
+    baseOffset = decided ? commands.getBaseOffset(index) : -1;
+    logStartOffset = decided ? commands.getLogStartOffset(index) : -1;
+    digest = BatchDigests.NONE;
+    resumed = false;
     leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     oldest = false;
-    status = null;
     duplicateEvidence = DuplicateEvidence.NONE;
     transactional = false;
     verifiedLeaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     error = Errors.NONE;
     rejection = null;
-    commitSequence = NO_COMMIT;
-    baseOffset = -1;
     logAppendTimeMs = -1;
-    logStartOffset = -1;
   }
 
   void setError(Errors error) {

@@ -3,20 +3,27 @@ package io.tidelog.broker.produce;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.LeaderHints;
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The Produce state of one network loop. It sends the requests of each pass over the sockets to the
- * log in one task, and receives those of each confirmation in one task. Confined to the loop,
+ * log as one list, and receives those of each confirmation as one list. Confined to the loop,
  * except where a method says otherwise.
  */
 final class ProduceLoop {
-  private static final int MAX_POOLED_OPERATIONS = 2048;
-  private static final int MAX_POOLED_ENTRIES = 64;
+  /** The pool's limit, in commands. It counts an operation's own fields as 8 of them. */
+  private static final int MAX_POOL_WEIGHT = 1 << 15;
+
+  private static final int OPERATION_WEIGHT = 8;
+  private static final int MAX_POOLED_COMMAND_COUNT = 1024;
 
   /** A longer pass submits in parts, so that the log and the volume work while it reads. */
   private static final int MAX_SUBMISSION_BYTES = 256 << 10;
@@ -29,10 +36,15 @@ final class ProduceLoop {
 
   final Scheduler scheduler;
   final RequestValidator validator;
-  final LeaderHints hints;
+  final ProduceResponseWriter responseWriter;
   private final AppendPipeline pipeline;
   private final MemoryBudget memory;
   private final ArrayDeque<ProduceOperation> operationPool = new ArrayDeque<>();
+  private final Step submitStep;
+  private final Step answerStep;
+  private final Queue<List<ProduceOperation>> results = new ConcurrentLinkedQueue<>();
+  private final List<Connection> answeredConnections = new ArrayList<>();
+  private int poolWeight;
   private List<ProduceOperation> validatedOperations = new ArrayList<>();
   private long validatedBytes;
   private boolean passEndScheduled;
@@ -49,19 +61,27 @@ final class ProduceLoop {
       RequestValidator validator,
       LeaderHints hints) {
     this.memory = memory;
-    this.hints = hints;
+    responseWriter = new ProduceResponseWriter(hints);
+    submitStep = scheduler.createStep(CycleStage.SUBMIT, this::endPass);
+    answerStep = scheduler.createStep(CycleStage.ACKNOWLEDGE, this::answerOperations);
     this.scheduler = scheduler;
     this.pipeline = pipeline;
     this.validator = validator;
   }
 
   ProduceOperation acquireOperation(ProduceProcessor processor) {
-    return operationPool.isEmpty() ? new ProduceOperation(this, processor) : operationPool.pop();
+    if (operationPool.isEmpty()) {
+      return new ProduceOperation(this, processor);
+    }
+    ProduceOperation operation = operationPool.pop();
+    poolWeight -= OPERATION_WEIGHT + operation.request.commands.getCapacity();
+    return operation;
   }
 
   void recycleOperation(ProduceOperation operation) {
-    if (operation.request.entries.length <= MAX_POOLED_ENTRIES
-        && operationPool.size() < MAX_POOLED_OPERATIONS) {
+    int capacity = operation.request.commands.getCapacity();
+    if (capacity <= MAX_POOLED_COMMAND_COUNT && poolWeight < MAX_POOL_WEIGHT) {
+      poolWeight += OPERATION_WEIGHT + capacity;
       operationPool.push(operation);
     }
   }
@@ -107,20 +127,23 @@ final class ProduceLoop {
   void returnOperations() {
     List<ProduceOperation> operations = resolvedOperations;
     resolvedOperations = new ArrayList<>(operations.size());
-    scheduler.execute(() -> answerOperations(operations));
+    results.add(operations);
+    answerStep.requestRun();
   }
 
   private void schedulePassEnd() {
     if (!passEndScheduled) {
       passEndScheduled = true;
-      scheduler.execute(this::endPass);
+      submitStep.requestRun();
     }
   }
 
   private void endPass() {
     passEndScheduled = false;
     decompressionNs = 0;
-    submitValidatedOperations();
+    if (!validatedOperations.isEmpty()) {
+      submitValidatedOperations();
+    }
   }
 
   private void submitValidatedOperations() {
@@ -132,15 +155,17 @@ final class ProduceLoop {
   }
 
   /** Marks all first, so that the responses of one connection leave in one system call. */
-  private static void answerOperations(List<ProduceOperation> operations) {
-    List<Connection> connections = new ArrayList<>(operations.size());
-    for (ProduceOperation operation : operations) {
-      operation.markAsResolved();
-      Connection connection = operation.getProcessor().connection;
-      if (connections.isEmpty() || !connections.getLast().equals(connection)) {
-        connections.add(connection);
+  private void answerOperations() {
+    for (List<ProduceOperation> operations; (operations = results.poll()) != null; ) {
+      for (ProduceOperation operation : operations) {
+        operation.markAsResolved();
+        Connection connection = operation.getProcessor().connection;
+        if (answeredConnections.isEmpty() || !answeredConnections.getLast().equals(connection)) {
+          answeredConnections.add(connection);
+        }
       }
     }
-    connections.forEach(Connection::resumeNow);
+    answeredConnections.forEach(Connection::resumeNow);
+    answeredConnections.clear();
   }
 }

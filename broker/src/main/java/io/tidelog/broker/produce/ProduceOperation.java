@@ -3,7 +3,7 @@ package io.tidelog.broker.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
@@ -32,7 +32,7 @@ final class ProduceOperation implements PendingResponse {
 
   private static final long MIN_TIMEOUT_MS = 1000;
 
-  /** The heap memory of a {@link ProduceEntry} and of its part of the response. */
+  /** About the heap memory of a command, its {@link ProduceEntry} and its part of the response. */
   private static final int ENTRY_SIZE_BYTES = 192;
 
   final ProduceRequest request = new ProduceRequest();
@@ -145,7 +145,10 @@ final class ProduceOperation implements PendingResponse {
   /** Precedes a wait, during which a small request must not retain a large buffer. */
   void detachBytes() {
     if (sizeBytes < buffer.capacity() / 2) {
-      ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer, startIndex, sizeBytes));
+      ByteBuf copy =
+          ByteBufAllocator.DEFAULT
+              .directBuffer(sizeBytes, sizeBytes)
+              .writeBytes(buffer, startIndex, sizeBytes);
       buffer.release();
       buffer = copy;
       startIndex = 0;
@@ -155,11 +158,13 @@ final class ProduceOperation implements PendingResponse {
   void releaseBytes() {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
-    for (int index = 0; index < request.entryCount; index++) {
-      ProduceEntry entry = request.entries[index];
-      entry.recompressedBatch = null;
-      if (entry.recompressionBytes > 0) {
-        processor.service.recompressionMemory.releaseEntry(entry);
+    for (int index = 0; request.hasEntries() && index < request.commands.getCount(); index++) {
+      if (request.commands.isIrregular(index)) {
+        ProduceEntry entry = request.getEntry(index);
+        entry.recompressedBatch = null;
+        if (entry.recompressionBytes > 0) {
+          processor.service.recompressionMemory.releaseEntry(entry);
+        }
       }
     }
   }
@@ -189,7 +194,7 @@ final class ProduceOperation implements PendingResponse {
 
   @Override
   public int getWeight() {
-    return request.entryCount + 4 + sizeBytes / 4096;
+    return request.commands.getCount() + 4 + sizeBytes / 4096;
   }
 
   @Override
@@ -226,7 +231,7 @@ final class ProduceOperation implements PendingResponse {
 
   @Override
   public long getChargedBytes() {
-    return sizeBytes + (long) request.entryCount * ENTRY_SIZE_BYTES;
+    return sizeBytes + (long) request.commands.getCount() * ENTRY_SIZE_BYTES;
   }
 
   private void submitRequest() {

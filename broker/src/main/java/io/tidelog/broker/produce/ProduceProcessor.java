@@ -1,7 +1,6 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
@@ -10,6 +9,7 @@ import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.ReadablePartition;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -93,17 +93,23 @@ final class ProduceProcessor implements RequestProcessor {
 
   /** Precedes the append of a validated request. */
   void recordAttempts(ProduceRequest request) {
-    if (!hasValidatedRequest && request.entryCount > 0 && !request.entries[0].decided) {
+    AppendCommands commands = request.commands;
+    if (!hasValidatedRequest && commands.getCount() > 0 && !request.isDecided(0)) {
       hasValidatedRequest = true;
-      if (request.entries[0].producerId < 0) {
+      if (commands.getProducerId(0) < 0) {
         connection.getClient().markAsNonIdempotentProducer(request.version);
       }
     }
     if (connection.getClient().isRefreshPending()) {
       forceMetadataRefresh(request);
     }
-    for (int index = 0; retries.isCountingAttempts() && index < request.entryCount; index++) {
-      ProduceEntry entry = request.entries[index];
+    for (int index = 0; retries.isCountingAttempts() && index < commands.getCount(); index++) {
+      if (!commands.isIrregular(index)
+          && !retries.isCountingAttempts(
+              commands.getPartitionId(index), commands.getProducerId(index))) {
+        continue;
+      }
+      ProduceEntry entry = request.getEntry(index);
       ReadablePartition partition =
           service.directory.getLog().findReadablePartition(entry.partitionId);
       if (partition != null) {
@@ -114,29 +120,47 @@ final class ProduceProcessor implements RequestProcessor {
   }
 
   void writeResponse(ProduceRequest request, ResponseOutput output) {
-    long sizeBytes = 0;
-    long recordCount = 0;
-    ClientProfile client = request.client;
-    for (int index = 0; index < request.entryCount; index++) {
-      ProduceEntry entry = request.entries[index];
-      retries.completeBatch(entry, client);
-      if (entry.baseOffset >= 0) {
-        entry.topic.getCounters().recordProduce(entry.batchSizeBytes, entry.recordCount);
-        sizeBytes += entry.batchSizeBytes;
-        recordCount += entry.recordCount;
-      } else {
-        service.metrics.recordError(entry.error, entry.topic, principalCounters);
-        // Only a closed connection makes a client that expects no response refresh its metadata.
-        if (request.acks == 0) {
-          connection.closeChannel("a Produce request with acks=0 got " + entry.error);
+    AppendCommands commands = request.commands;
+    long requestBytes = 0;
+    long requestRecordCount = 0;
+    for (int topicIndex = 0, index = 0; topicIndex < request.getTopicCount(); topicIndex++) {
+      long sizeBytes = 0;
+      long recordCount = 0;
+      for (int endIndex = request.getTopicEndIndex(topicIndex); index < endIndex; index++) {
+        if ((commands.isAppended(index) && retries.isEmpty())
+            || completeEntry(request, request.getEntry(index))) {
+          sizeBytes += commands.getSizeBytes(index);
+          recordCount += commands.getRecordCount(index);
         }
       }
+      request.getTopic(topicIndex).getCounters().recordProduce(sizeBytes, recordCount);
+      requestBytes += sizeBytes;
+      requestRecordCount += recordCount;
     }
-    principalCounters.recordProduce(sizeBytes, recordCount);
+    principalCounters.recordProduce(requestBytes, requestRecordCount);
     if (request.acks != 0) {
-      request.writeResponse(
-          output, service.getLoop(connection).hints, connection.getClient().getListenerName());
+      service
+          .getLoop(connection)
+          .responseWriter
+          .writeResponse(
+              request,
+              output.getWriter(request.isFlexible()),
+              connection.getClient().getListenerName());
     }
+  }
+
+  /** Chooses the entry's error, and returns whether its response has an offset. */
+  private boolean completeEntry(ProduceRequest request, ProduceEntry entry) {
+    retries.completeBatch(entry, request.client);
+    if (entry.baseOffset >= 0) {
+      return true;
+    }
+    service.metrics.recordError(entry.error, entry.topic, principalCounters);
+    // Only a closed connection makes a client that expects no response refresh its metadata.
+    if (request.acks == 0) {
+      connection.closeChannel("a Produce request with acks=0 got " + entry.error);
+    }
+    return false;
   }
 
   /** Returns whether the whole request was validated without delaying the loop's other clients. */
@@ -172,13 +196,13 @@ final class ProduceProcessor implements RequestProcessor {
    */
   private void forceMetadataRefresh(ProduceRequest request) {
     if (request.acks != 0
-        && request.entryCount > 0
-        && !request.entries[0].decided
+        && request.commands.getCount() > 0
+        && !request.isDecided(0)
         && (request.version >= ProduceRequest.FIRST_HINT_VERSION
             || (connection.getClient().hasTrait(ClientTrait.RECOVERS_WITHOUT_LEADER_HINT)
-                && request.entries[0].producerId >= 0))
+                && request.commands.getProducerId(0) >= 0))
         && connection.getClient().consumeRefreshRequest()) {
-      request.entries[0].setError(Errors.NOT_LEADER_OR_FOLLOWER);
+      request.getEntry(0).setError(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 }

@@ -15,11 +15,15 @@ public final class RefusedPartitions {
     partitionIds.add(partitionId);
   }
 
+  boolean hasRefusal(long partitionId) {
+    return partitionIds.contains(partitionId);
+  }
+
   /** Returns false if the batch would overtake a refused one. */
   public boolean tryAdmitBatch(long partitionId, int correlationId) {
     if (correlationId == RequestOrigin.RESUMING_CORRELATION_ID) {
       partitionIds.remove(partitionId);
     }
-    return !partitionIds.contains(partitionId);
+    return !hasRefusal(partitionId);
   }
 }

@@ -8,11 +8,12 @@ import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.TransactionVerifier;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends or refuses each batch of a validated request. Confined to the log's thread. */
 final class RequestAppender {
-  /** The state of more partitions would leave the L2 cache before it is used. */
-  private static final int MAX_PREFETCH_COUNT = 512;
 
   private final PartitionDirectory directory;
   private final Log log;
@@ -33,9 +32,6 @@ final class RequestAppender {
   private final Pacer pacer;
   private final Runnable onVerified;
   private final AppendResult result = new AppendResult();
-  private final @Nullable LeaderPartition[] prefetchedPartitions =
-      new LeaderPartition[MAX_PREFETCH_COUNT];
-  private final long[] prefetchedProducerIds = new long[MAX_PREFETCH_COUNT];
   private final List<ProduceEntry> unverifiedEntries = new ArrayList<>();
 
   /** The entries about which each operation has asked its transaction coordinator. */
@@ -45,9 +41,6 @@ final class RequestAppender {
   private int requestCount;
   private int batchCount;
   private long batchBytes;
-
-  @SuppressWarnings("UnusedVariable") // See LeaderPartition.prefetchState.
-  private long prefetchResult;
 
   /** {@code onVerified} runs when a request that waited for its coordinator can continue. */
   RequestAppender(
@@ -64,25 +57,10 @@ final class RequestAppender {
     this.onVerified = onVerified;
   }
 
-  void prefetchPartitions(List<ProduceOperation> operations) {
-    int count = 0;
-    for (ProduceOperation operation : operations) {
-      ProduceRequest request = operation.request;
-      for (int index = 0; index < request.entryCount && count < MAX_PREFETCH_COUNT; index++) {
-        ProduceEntry entry = request.entries[index];
-        prefetchedProducerIds[count] = entry.producerId;
-        prefetchedPartitions[count++] = log.findPartition(entry.partitionId);
-      }
-    }
-    long sum = 0;
-    for (int step = 0; step < LeaderPartition.PREFETCH_STEP_COUNT; step++) {
-      for (int index = 0; index < count; index++) {
-        LeaderPartition partition = prefetchedPartitions[index];
-        sum += partition == null ? 0 : partition.prefetchState(step, prefetchedProducerIds[index]);
-      }
-    }
-    prefetchResult += sum;
-    Arrays.fill(prefetchedPartitions, 0, count, null);
+  void prefetchPartitions(ProduceOperation operation) {
+    AppendCommands commands = operation.request.commands;
+    log.prefetchPartitions(
+        commands, Math.min(commands.getCount(), WireReader.MAX_INLINE_ELEMENT_COUNT));
   }
 
   /**
@@ -99,11 +77,15 @@ final class RequestAppender {
     boolean walFull = false;
     // After a full WAL, a smaller batch must not overtake a larger one of the same partition.
     for (int index = 0; index < endIndex && !walFull; index++) {
-      ProduceEntry entry = request.entries[index];
-      LeaderPartition partition =
-          entry.decided ? null : findWritablePartition(operation, entry, nowNs);
-      walFull = partition != null && !appendEntry(operation, entry, partition);
-      complete &= entry.decided;
+      if (request.commands.isPending(index)) {
+        index = appendRegularBatches(operation, index, endIndex);
+      }
+      if (index < endIndex && !request.isDecided(index)) {
+        ProduceEntry entry = request.getEntry(index);
+        LeaderPartition partition = findWritablePartition(operation, entry, nowNs);
+        walFull = partition != null && !appendEntry(operation, index, entry, partition);
+        complete &= entry.decided;
+      }
     }
     requestCount += batchCount > previousBatchCount ? 1 : 0;
     if (!unverifiedEntries.isEmpty()) {
@@ -116,10 +98,9 @@ final class RequestAppender {
   /** Fails the undecided entries. */
   void expireRequest(ProduceOperation operation) {
     pendingVerifications.remove(operation);
-    for (int index = 0; index < operation.request.entryCount; index++) {
-      ProduceEntry entry = operation.request.entries[index];
-      if (!entry.decided) {
-        entry.setError(Errors.REQUEST_TIMED_OUT);
+    for (int index = 0; index < operation.request.commands.getCount(); index++) {
+      if (!operation.request.isDecided(index)) {
+        operation.request.getEntry(index).setError(Errors.REQUEST_TIMED_OUT);
       }
     }
   }
@@ -132,6 +113,30 @@ final class RequestAppender {
       batchCount = 0;
       batchBytes = 0;
     }
+  }
+
+  /** Returns the index of the first command that the log has not appended. */
+  private int appendRegularBatches(ProduceOperation operation, int startIndex, int endIndex) {
+    RefusedPartitions refused = operation.getProcessor().refusedPartitions;
+    AppendCommands commands = operation.request.commands;
+    int index = startIndex;
+    // A tunnel's batch must not overtake a refused one, so each is checked before its append.
+    while (index < endIndex
+        && (refused == null || !refused.hasRefusal(commands.getPartitionId(index)))) {
+      int limitIndex = refused == null ? endIndex : index + 1;
+      int stopIndex =
+          log.appendBatches(
+              commands, index, limitIndex, operation.getBuffer(), operation.getStartIndex());
+      for (; index < stopIndex; index++) {
+        batchCount++;
+        batchBytes += commands.getSizeBytes(index);
+        operation.lastCommitSequence = commands.getCommitSequence(index);
+      }
+      if (stopIndex < limitIndex) {
+        break;
+      }
+    }
+    return index;
   }
 
   /** Returns null if the entry must wait or has been refused. */
@@ -164,11 +169,14 @@ final class RequestAppender {
 
   /** Returns false if the WAL is full. */
   private boolean appendEntry(
-      ProduceOperation operation, ProduceEntry entry, LeaderPartition partition) {
+      ProduceOperation operation, int index, ProduceEntry entry, LeaderPartition partition) {
+    AppendCommands commands = operation.request.commands;
     ByteBuf recompressed = entry.recompressedBatch;
     ByteBuf buffer = recompressed == null ? operation.getBuffer() : recompressed;
-    int batchIndex = recompressed == null ? operation.getStartIndex() + entry.batchPosition : 0;
-    int sizeBytes = recompressed == null ? entry.batchSizeBytes : recompressed.readableBytes();
+    int batchIndex =
+        recompressed == null ? operation.getStartIndex() + commands.getPosition(index) : 0;
+    int sizeBytes =
+        recompressed == null ? commands.getSizeBytes(index) : recompressed.readableBytes();
     partition.appendBatch(buffer, batchIndex, sizeBytes, entry.oldest, entry.digest, result);
     if (result.getStatus() == AppendResult.Status.WAL_FULL) {
       return false;
@@ -186,7 +194,7 @@ final class RequestAppender {
     }
     if (entry.baseOffset >= 0) {
       batchCount++;
-      batchBytes += entry.batchSizeBytes;
+      batchBytes += commands.getSizeBytes(index);
     }
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.partition.BatchConfig;
+import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.protocol.MalformedRequestException;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendCommands;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.api.Log;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
@@ -58,19 +61,30 @@ final class RequestValidator {
         mode != Mode.ALL
             ? Math.min(INLINE_DECOMPRESSION_BYTES, maxDecompressedBytes)
             : maxDecompressedBytes);
-    for (int index = 0; index < request.entryCount; index++) {
-      ProduceEntry entry = request.entries[index];
-      if (entry.validated) {
-        continue;
+    AppendCommands commands = request.commands;
+    for (int topicIndex = 0; topicIndex < request.getTopicCount(); topicIndex++) {
+      WireTopic topic = request.getTopic(topicIndex);
+      for (int endIndex = request.getTopicEndIndex(topicIndex);
+          request.validatedCount < endIndex;
+          request.validatedCount++) {
+        int index = request.validatedCount;
+        if (request.isDecided(index)) {
+          continue;
+        }
+        Errors error = checkDestination(request, topic, commands.getPartitionId(index));
+        if (error != Errors.NONE) {
+          request.getEntry(index).setError(error);
+        } else if (!validateBatch(
+            request,
+            index,
+            topic.getConfig(),
+            buffer,
+            startIndex + commands.getPosition(index),
+            nowMs,
+            mode)) {
+          return false;
+        }
       }
-      Errors error = checkDestination(request, entry);
-      if (error != Errors.NONE) {
-        entry.setError(error);
-      } else if (!validateEntry(
-          request, entry, buffer, startIndex + entry.batchPosition, nowMs, mode)) {
-        return false;
-      }
-      entry.validated = true;
     }
     return true;
   }
@@ -84,66 +98,77 @@ final class RequestValidator {
     }
   }
 
-  private Errors checkDestination(ProduceRequest request, ProduceEntry entry) {
-
-    if (entry.partitionId < 0) {
-      return entry.topic.getUnknownPartitionError(log.getView(), request.version);
+  private Errors checkDestination(ProduceRequest request, WireTopic topic, long partitionId) {
+    if (partitionId < 0) {
+      return topic.getUnknownPartitionError(log.getView(), request.version);
     }
     if (request.acks < -1 || request.acks > 1) {
       return Errors.INVALID_REQUIRED_ACKS;
     }
-    return entry.topic.isInternal() ? Errors.INVALID_TOPIC_EXCEPTION : Errors.NONE;
+    return topic.isInternal() ? Errors.INVALID_TOPIC_EXCEPTION : Errors.NONE;
   }
 
-  private boolean validateEntry(
+  private boolean validateBatch(
       ProduceRequest request,
-      ProduceEntry entry,
+      int index,
+      BatchConfig config,
       ByteBuf buffer,
       int batchIndex,
       long nowMs,
       Mode mode) {
-    BatchConfig config = entry.topic.getConfig();
-    if ((mode == Mode.UNCOMPRESSED
-            && BatchValidator.isCompressed(buffer, batchIndex, entry.batchSizeBytes))
-        || (mode != Mode.ALL
-            && BatchValidator.needsRecompression(
-                buffer, batchIndex, entry.batchSizeBytes, config))) {
+    int sizeBytes = request.commands.getSizeBytes(index);
+    boolean needsRecompression =
+        BatchValidator.needsRecompression(buffer, batchIndex, sizeBytes, config);
+    if ((mode == Mode.UNCOMPRESSED && BatchValidator.isCompressed(buffer, batchIndex, sizeBytes))
+        || (mode != Mode.ALL && needsRecompression)) {
       return false;
     }
     try {
-      batchValidator.validateBatch(buffer, batchIndex, entry.batchSizeBytes, config);
-      if (request.transactionalId == null && RecordBatches.isTransactional(buffer, batchIndex)) {
+      batchValidator.validateBatch(buffer, batchIndex, sizeBytes, config);
+      boolean transactional = RecordBatches.isTransactional(buffer, batchIndex);
+      if (transactional && request.transactionalId == null) {
         throw new BatchRejectedException(
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
             "A transactional batch needs a transactional id");
       }
-      entry.recordCount = buffer.getInt(batchIndex + RecordBatches.RECORD_COUNT_OFFSET);
-      entry.producerId = RecordBatches.getProducerId(buffer, batchIndex);
-      entry.producerEpoch = RecordBatches.getProducerEpoch(buffer, batchIndex);
-      entry.baseSequence = RecordBatches.getBaseSequence(buffer, batchIndex);
+      request.commands.setHeader(
+          index,
+          RecordBatches.getProducerId(buffer, batchIndex),
+          RecordBatches.getProducerEpoch(buffer, batchIndex),
+          RecordBatches.getBaseSequence(buffer, batchIndex),
+          buffer.getInt(batchIndex + RecordBatches.RECORD_COUNT_OFFSET));
+      boolean hasAppendTime = config.messageTimestampType() == TimestampType.LOG_APPEND_TIME;
+      if (!transactional
+          && !hasAppendTime
+          && !needsRecompression
+          && batchValidator.getDigest() == BatchDigests.NONE) {
+        return true;
+      }
+      ProduceEntry entry = request.getEntry(index);
       entry.digest = batchValidator.getDigest();
-      entry.transactional = RecordBatches.isTransactional(buffer, batchIndex);
-      if (entry.transactional) {
+      entry.transactional = transactional;
+      if (transactional) {
         checkSameProducer(request, entry);
       }
-      if (config.messageTimestampType() == TimestampType.LOG_APPEND_TIME) {
+      if (hasAppendTime) {
         entry.logAppendTimeMs = nowMs;
       }
       // This comes last, because the RetryTracker needs the sequence of a batch that is retried.
-      if (BatchValidator.needsRecompression(buffer, batchIndex, entry.batchSizeBytes, config)) {
+      if (needsRecompression) {
         entry.recompressedBatch =
             batchValidator.recompressBatch(
                 buffer,
                 batchIndex,
-                entry.batchSizeBytes,
+                sizeBytes,
                 config,
-                sizeBytes -> recompressionMemory.chargeEntry(entry, sizeBytes));
+                copyBytes -> recompressionMemory.chargeEntry(entry, copyBytes));
       }
     } catch (BatchRejectedException e) {
-      recompressionMemory.releaseEntry(entry);
       if (mode != Mode.ALL && batchValidator.isDecompressionLimitExceeded()) {
         return false;
       }
+      ProduceEntry entry = request.getEntry(index);
+      recompressionMemory.releaseEntry(entry);
       entry.rejectBatch(e);
       request.hasRecordErrors |= !e.getRecordErrors().isEmpty();
     }

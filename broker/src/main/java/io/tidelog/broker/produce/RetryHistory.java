@@ -31,6 +31,18 @@ final class RetryHistory {
     return rounds.isTracking();
   }
 
+  /** As {@link #isCountingAttempts()}, for one producer's batches. */
+  boolean isCountingAttempts(long partitionId, long producerId) {
+    return rounds.isTracking(partitionId, producerId);
+  }
+
+  /**
+   * If this is true, {@link #completeBatch} has no effect for a regular batch that was appended.
+   */
+  boolean isEmpty() {
+    return !rounds.isTracking() && lastSequencesByRestart.isEmpty();
+  }
+
   /** Sets {@code batch.oldest}. Call it for every batch in the order of arrival. */
   void recordAttempt(ProduceEntry batch) {
     batch.oldest = rounds.recordAttempt(batch);

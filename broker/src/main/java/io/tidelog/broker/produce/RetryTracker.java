@@ -52,6 +52,10 @@ final class RetryTracker {
     return !roundsByKey.isEmpty();
   }
 
+  boolean isTracking(long partitionId, long producerId) {
+    return roundsByKey.containsKey(new Key(partitionId, producerId));
+  }
+
   /** Returns whether the batch is the producer's oldest. */
   boolean recordAttempt(ProduceEntry batch) {
     Rounds rounds = roundsByKey.isEmpty() ? null : roundsByKey.get(createKey(batch));

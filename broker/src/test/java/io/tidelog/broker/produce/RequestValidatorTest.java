@@ -116,13 +116,11 @@ class RequestValidatorTest {
   private static ProduceEntry validateEntry(
       RequestValidator validator, WireTopic topic, MemoryRecords batch) {
     ByteBuf buffer = Unpooled.copiedBuffer(batch.buffer());
-    var entry = new ProduceEntry(topic);
-    entry.resetFields(topic, 0, 0, batch.sizeInBytes());
     var request = new ProduceRequest();
     request.version = ProduceRequest.MAX_VERSION;
-    request.entries[request.entryCount++] = entry;
+    request.addBatch(topic, 0, 0, batch.sizeInBytes());
     validator.validateEntries(request, buffer, 0, RequestValidator.Mode.ALL);
-    return entry;
+    return request.getEntry(0);
   }
 
   private static Log createLog(AtomicInteger limitBytes) {

@@ -1,6 +1,8 @@
 package io.tidelog.broker.transaction;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
+import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.KeyedRecord;
@@ -36,6 +38,17 @@ final class FakeLog implements Log {
 
   @Override
   public Scheduler getScheduler() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void prefetchPartitions(AppendCommands commands, int endIndex) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public int appendBatches(
+      AppendCommands commands, int startIndex, int endIndex, ByteBuf source, int requestIndex) {
     throw new UnsupportedOperationException();
   }
 

@@ -48,6 +48,7 @@ public final class RecordBatches {
   public static final int BASE_SEQUENCE_OFFSET = 53;
   public static final int RECORD_COUNT_OFFSET = 57;
 
+  public static final int LOG_APPEND_TIME_FLAG = 0x08;
   public static final int TRANSACTIONAL_FLAG = 0x10;
   public static final int CONTROL_FLAG = 0x20;
 

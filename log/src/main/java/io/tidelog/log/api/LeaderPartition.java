@@ -7,20 +7,9 @@ import java.util.function.Supplier;
 
 /** The operations of a {@link ReadablePartition} that only the log's thread may call. */
 public interface LeaderPartition extends ReadablePartition {
-  int PREFETCH_STEP_COUNT = 3;
 
   /** Returns the bytes of this leader epoch that are not yet in objects. */
   long getUnuploadedBytes();
-
-  /**
-   * Loads what {@link #appendBatch} needs into the CPU's cache. The cache misses of a short loop of
-   * these calls overlap, whereas those of appends and reads do not. Store the result, so that the
-   * compiler keeps the loads.
-   *
-   * @param step from 0 to PREFETCH_STEP_COUNT - 1. Each step follows the references that the
-   *     previous one loaded, so it needs a loop of its own
-   */
-  long prefetchState(int step, long producerId);
 
   /**
    * Checks the producer's epoch and sequence, assigns offsets and copies one validated batch of

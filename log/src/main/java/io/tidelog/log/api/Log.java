@@ -1,5 +1,6 @@
 package io.tidelog.log.api;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.List;
@@ -30,8 +31,8 @@ public interface Log {
 
   /** Receives events on the log's thread, never from within a call to this interface. */
   interface Listener {
-    /** Commits have resolved. {@code advanced} has new high watermarks; do not keep the list. */
-    default void onCommitsResolved(List<? extends LeaderPartition> advanced) {}
+    /** Commits have resolved, and their high watermarks are published. */
+    default void onCommitsResolved() {}
 
     /** These partitions appeared, or changed their status or their logStartOffset. */
     default void onPartitionsChanged(List<? extends LeaderPartition> partitions) {}
@@ -81,6 +82,22 @@ public interface Log {
 
   /** Returns the partition if its status is ACTIVE or PAUSED. */
   @Nullable LeaderPartition findPartition(long partitionId);
+
+  /**
+   * Loads what the commands below {@code endIndex} need into the CPU's cache, so that their cache
+   * misses overlap. None of them may be appended yet.
+   */
+  void prefetchPartitions(AppendCommands commands, int endIndex);
+
+  /**
+   * Appends the commands from {@code startIndex} while they are regular, continue their producer's
+   * sequence on an ACTIVE partition, and fit. Allocates nothing. Returns the index at which it
+   * stopped; {@link LeaderPartition#appendBatch} decides that batch.
+   *
+   * @param requestIndex the index in {@code source} to which the commands' positions are relative
+   */
+  int appendBatches(
+      AppendCommands commands, int startIndex, int endIndex, ByteBuf source, int requestIndex);
 
   /**
    * Returns a commit that covers every earlier append and whose confirmation proves that each

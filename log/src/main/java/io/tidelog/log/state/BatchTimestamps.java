@@ -9,7 +9,6 @@ import io.tidelog.history.api.RecordBatches;
  * them. Polynomials are bit-reflected: the highest bit is the coefficient of x^0.
  */
 final class BatchTimestamps {
-  private static final int LOG_APPEND_TIME_FLAG = 0x08;
   private static final int CRC32C_POLYNOMIAL = 0x82F6_3B78;
 
   /** Element n is x^(8 * 2^n) modulo the polynomial, which appends 2^n zero bytes. */
@@ -26,7 +25,9 @@ final class BatchTimestamps {
   private BatchTimestamps() {}
 
   static boolean hasLogAppendTime(ByteBuf buffer, int index) {
-    return (buffer.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & LOG_APPEND_TIME_FLAG) != 0;
+    return (buffer.getShort(index + RecordBatches.ATTRIBUTES_OFFSET)
+            & RecordBatches.LOG_APPEND_TIME_FLAG)
+        != 0;
   }
 
   /** Returns the LogAppendTime, or 0 if the batch has none. */

@@ -20,15 +20,18 @@ final class OffHeapBlock implements AutoCloseable {
   static final OffHeapBlock EMPTY = new OffHeapBlock(0);
 
   private final ByteBuffer buffer;
+  private final long address;
   private final Cleaner.Cleanable deallocation;
 
   OffHeapBlock(int sizeBytes) {
     if (sizeBytes == 0) {
       buffer = ByteBuffer.allocateDirect(0);
+      address = 0;
       deallocation = () -> {};
     } else {
       ByteBuf memory = ALLOCATOR.directBuffer(sizeBytes, sizeBytes).setZero(0, sizeBytes);
       buffer = memory.nioBuffer(0, sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+      address = memory.memoryAddress();
       deallocation = CLEANER.register(this, memory::release);
     }
   }
@@ -37,6 +40,10 @@ final class OffHeapBlock implements AutoCloseable {
   static int roundUpSize(int sizeBytes) {
     int stepBytes = Math.max(CACHE_LINE_BYTES, Integer.highestOneBit(sizeBytes) / 4);
     return Math.multiplyExact(Math.ceilDiv(sizeBytes, stepBytes), stepBytes);
+  }
+
+  long getAddress() {
+    return address;
   }
 
   ByteBuffer getBuffer() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a new owner of a partition needs. Live appends and recovery both change it
- * through {@link #applyBatch}. Confined to one thread, except for reading aborted transactions.
+ * through {@link #applyBatch}, and regular appends through its {@link TailRow}. Confined to one
+ * thread, except for reading aborted transactions.
  */
 public final class PartitionState {
   /** The stored and transferred form. */
@@ -53,8 +54,7 @@ public final class PartitionState {
   /** In offset order, and null instead of empty. */
   private @Nullable ArrayDeque<UndoRecord> undoRecords;
 
-  private long endOffset;
-  private long highWatermark;
+  private final TailRow row = new TailRow();
 
   /** The leader epoch of the last batch. */
   private int lastLeaderEpoch;
@@ -66,10 +66,10 @@ public final class PartitionState {
 
   private PartitionState(
       long endOffset, ProducerTable producers, @Nullable KeyedRecords keyedRecords) {
-    this.endOffset = endOffset;
+    row.setField(TailRow.END_OFFSET, endOffset);
     this.producers = producers;
     this.keyedRecords = keyedRecords;
-    highWatermark = endOffset;
+    row.setField(TailRow.HIGH_WATERMARK, endOffset);
   }
 
   /** Creates the state of a new partition. An internal one keeps its keyed records. */
@@ -121,7 +121,7 @@ public final class PartitionState {
   public byte[] encodeState() {
     return CODEC.encodeValue(
         new Snapshot(
-            endOffset,
+            getEndOffset(),
             producers.toSnapshot(),
             transactions == null
                 ? new TransactionIndex.Snapshot(List.of(), List.of())
@@ -161,14 +161,15 @@ public final class PartitionState {
   }
 
   public long getEndOffset() {
-    return endOffset;
+    return row.getField(TailRow.END_OFFSET);
   }
 
   public long getHighWatermark() {
-    return highWatermark;
+    return row.getField(TailRow.HIGH_WATERMARK);
   }
 
   public long getLastStableOffset() {
+    long highWatermark = getHighWatermark();
     return transactions == null ? highWatermark : transactions.getLastStableOffset(highWatermark);
   }
 
@@ -207,9 +208,10 @@ public final class PartitionState {
 
   /** Applies the batch whose base offset is {@link #getEndOffset}. Its leader epoch must be set. */
   public void applyBatch(ByteBuf buffer, int index, long digest) {
-    long baseOffset = endOffset;
+    row.disableRow();
+    long baseOffset = getEndOffset();
     int offsetCount = RecordBatches.getOffsetCount(buffer, index);
-    endOffset += offsetCount;
+    row.addToField(TailRow.END_OFFSET, offsetCount);
     if (RecordBatches.getLeaderEpoch(buffer, index) > lastLeaderEpoch) {
       lastLeaderEpoch = RecordBatches.getLeaderEpoch(buffer, index);
       handoffBatches = handoffBatches.addNewestBatches(producers);
@@ -228,9 +230,9 @@ public final class PartitionState {
       applyMarker(RecordBatches.wrapBatch(buffer, index), baseOffset);
       return;
     }
-    if (baseOffset - highWatermark >= ProducerTable.BATCHES_PER_ENTRY) {
+    if (baseOffset - getHighWatermark() >= ProducerTable.BATCHES_PER_ENTRY) {
       int entry = producers.findEntry(producerId);
-      if (producers.isFullFrom(entry, highWatermark)) {
+      if (producers.isFullFrom(entry, getHighWatermark())) {
         addUndoRecord(new UndoRecord(baseOffset, producerId, producers.copyEntry(entry)));
       }
     }
@@ -258,7 +260,7 @@ public final class PartitionState {
 
   /** Raises the high watermark. */
   public void confirmOffsets(long confirmedOffset) {
-    highWatermark = confirmedOffset;
+    row.setField(TailRow.HIGH_WATERMARK, confirmedOffset);
     if (transactions != null) {
       transactions.confirmOffsets(confirmedOffset);
     }
@@ -275,8 +277,10 @@ public final class PartitionState {
 
   /** Undoes every batch from the high watermark. */
   public void truncateUnconfirmed() {
-    if (endOffset > highWatermark) {
-      endOffset = highWatermark;
+    row.disableRow();
+    long highWatermark = getHighWatermark();
+    if (getEndOffset() > highWatermark) {
+      row.setField(TailRow.END_OFFSET, highWatermark);
       // A marker's epochs would make the next owner ignore its repetition.
       if (undoRecords != null) {
         undoRecords
@@ -325,9 +329,21 @@ public final class PartitionState {
             .toList();
   }
 
-  /** Implements {@link io.tidelog.log.api.LeaderPartition#prefetchState} for the producer. */
-  public long prefetchProducer(long producerId) {
-    return producers.prefetchEntry(producerId);
+  public TailRow getRow() {
+    return row;
+  }
+
+  /**
+   * Follows {@link #applyBatch}. Returns whether regular batches of the same leader epoch, and
+   * their confirmations, change only the row and its producer's entry. Whatever ends that disables
+   * the row.
+   */
+  public boolean prepareRow() {
+    row.setField(TailRow.TIME_SECONDS, producers.getTimeSeconds());
+    return producers.shareTable(row)
+        && keyedRecords == null
+        && undoRecords == null
+        && (transactions == null || !transactions.hasUnstableTransaction());
   }
 
   public short getProducerEpoch(long producerId) {
@@ -376,11 +392,12 @@ public final class PartitionState {
   /** Repeats the seconds that a former owner has counted, up to {@code timeSeconds}. */
   public void replayTime(int timeSeconds) {
     producers.advanceTime(Math.max(0, timeSeconds - producers.getTimeSeconds()));
+    row.setField(TailRow.TIME_SECONDS, producers.getTimeSeconds());
   }
 
   /** Adds to the idle time of every producer. */
   void advanceTime(int elapsedSeconds, int retryWindowSeconds) {
-    producers.advanceTime(elapsedSeconds);
+    replayTime(producers.getTimeSeconds() + elapsedSeconds);
     if (producers.getTimeSeconds() - handoffBatches.timeSeconds() >= retryWindowSeconds) {
       handoffBatches = HandoffBatches.EMPTY;
     }
@@ -479,7 +496,8 @@ public final class PartitionState {
       HandoffBatches.Batch stored =
           handoffBatches.findBatch(producerId, epoch, baseSequence, offsetCount);
       // After more offsets, the producer may be about to reach the same sequence again.
-      if (stored != null && endOffset - stored.baseOffset() < ProducerTable.MAX_SEQUENCE_DISTANCE) {
+      if (stored != null
+          && getEndOffset() - stored.baseOffset() < ProducerTable.MAX_SEQUENCE_DISTANCE) {
         result.setOutcome(Status.DUPLICATE, stored.baseOffset(), 0);
         result.setAppendTimeMs(stored.appendTimeMs());
         // So long after sequence 0, equal records may be a restart, and only the checksum counts.

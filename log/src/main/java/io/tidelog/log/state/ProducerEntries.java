@@ -24,6 +24,8 @@ final class ProducerEntries implements AutoCloseable {
   /** Ids that were not chosen to collide reach this with a probability below 1e-8. */
   private static final int MAX_PROBE_COUNT = 512;
 
+  static final long DEFAULT_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
   private OffHeapBlock block = OffHeapBlock.EMPTY;
   private ByteBuffer buffer = block.getBuffer();
   private int entryCount;
@@ -31,7 +33,10 @@ final class ProducerEntries implements AutoCloseable {
   /** Replaces the table until its first use. */
   private byte @Nullable [] packed;
 
-  private long hashMultiplier = 0x9E37_79B9_7F4A_7C15L;
+  private long hashMultiplier = DEFAULT_MULTIPLIER;
+
+  /** Has the table's address. */
+  private @Nullable TailRow row;
 
   static ProducerEntries decodeEntries(int entryCount, byte[] bytes) {
     PackedEntries.verifyEntries(bytes, entryCount);
@@ -83,14 +88,15 @@ final class ProducerEntries implements AutoCloseable {
     return buffer.getLong(slot) == 0 ? NO_ENTRY : slot;
   }
 
-  /** Loads the slots that {@link #findEntry} probably needs, without a branch on their contents. */
-  long prefetchEntry(long producerId) {
-    if (buffer.capacity() == 0) {
-      return 0;
-    }
-    int slot = getFirstSlot(producerId);
-    return buffer.getLong(slot)
-        + buffer.getLong(Math.min(slot + ENTRY_SIZE_BYTES, buffer.capacity() - ENTRY_SIZE_BYTES));
+  /**
+   * Stores the table's address in {@code target}, until the table moves. Returns whether {@link
+   * RegularProducers} can search it.
+   */
+  boolean shareTable(TailRow target) {
+    row = target;
+    target.setField(TailRow.PRODUCERS_ADDRESS, block.getAddress());
+    target.setField(TailRow.PRODUCER_SLOT_COUNT, buffer.capacity() / ENTRY_SIZE_BYTES);
+    return hashMultiplier == DEFAULT_MULTIPLIER;
   }
 
   /** Adds a zeroed entry for a producer that {@link #findEntry} has not found. */
@@ -142,11 +148,19 @@ final class ProducerEntries implements AutoCloseable {
   /** Removes every entry. */
   @Override
   public void close() {
+    unshareTable();
     block.close();
     block = OffHeapBlock.EMPTY;
     buffer = block.getBuffer();
     packed = null;
     entryCount = 0;
+  }
+
+  private void unshareTable() {
+    if (row != null) {
+      row.disableRow();
+      row.setField(TailRow.PRODUCER_SLOT_COUNT, 0);
+    }
   }
 
   private void unpackEntries(byte[] bytes) {
@@ -170,6 +184,7 @@ final class ProducerEntries implements AutoCloseable {
 
   /** Moves the entries to a table that holds {@code minEntryCount} at a load factor of 3/4. */
   private void rebuildTable(int minEntryCount) {
+    unshareTable();
     var newBlock =
         new OffHeapBlock(
             OffHeapBlock.roundUpSize(Math.ceilDiv(minEntryCount * 4, 3) * ENTRY_SIZE_BYTES));
@@ -195,8 +210,10 @@ final class ProducerEntries implements AutoCloseable {
   }
 
   private int getFirstSlot(long producerId) {
-    int slotCount = buffer.capacity() / ENTRY_SIZE_BYTES;
-    return (int) Math.unsignedMultiplyHigh(producerId * hashMultiplier, slotCount)
-        * ENTRY_SIZE_BYTES;
+    return getFirstSlot(producerId, hashMultiplier, buffer.capacity() / ENTRY_SIZE_BYTES);
+  }
+
+  static int getFirstSlot(long producerId, long multiplier, int slotCount) {
+    return (int) Math.unsignedMultiplyHigh(producerId * multiplier, slotCount) * ENTRY_SIZE_BYTES;
   }
 }

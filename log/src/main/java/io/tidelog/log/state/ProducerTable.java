@@ -50,18 +50,18 @@ final class ProducerTable {
       BatchDetails.@Nullable Snapshot details,
       List<EvictedProducers.Chunk> evicted) {}
 
-  private static final int NEXT_SEQUENCE = 8;
-  private static final int UPDATE_TIME = 12;
+  static final int NEXT_SEQUENCE = 8;
+  static final int UPDATE_TIME = 12;
   private static final int COORDINATOR_EPOCH = 16;
-  private static final int EPOCH = 20;
-  private static final int OFFSET_HIGH_BITS = 22;
-  private static final int BATCHES = 24;
-  private static final int LAST_BATCH = ENTRY_SIZE_BYTES - Long.BYTES;
+  static final int EPOCH = 20;
+  static final int OFFSET_HIGH_BITS = 22;
+  static final int BATCHES = 24;
+  static final int LAST_BATCH = ENTRY_SIZE_BYTES - Long.BYTES;
 
   static final int BATCHES_PER_ENTRY = (ENTRY_SIZE_BYTES - BATCHES) / Long.BYTES;
 
-  private static final int OFFSET_BIT_COUNT = 36;
-  private static final long OFFSET_MASK = (1L << OFFSET_BIT_COUNT) - 1;
+  static final int OFFSET_BIT_COUNT = 36;
+  static final long OFFSET_MASK = (1L << OFFSET_BIT_COUNT) - 1;
 
   /** Set unless the partition has seen this epoch from sequence 0. */
   private static final int RESUMED_FLAG = Integer.MIN_VALUE;
@@ -144,9 +144,9 @@ final class ProducerTable {
         + (details == null ? 0 : details.getEntries().getMemoryBytes());
   }
 
-  long prefetchEntry(long producerId) {
-    return entries.prefetchEntry(producerId)
-        + (details == null ? 0 : details.getEntries().prefetchEntry(producerId));
+  /** Returns whether {@link RegularProducers} may record batches through {@code row}. */
+  boolean shareTable(TailRow row) {
+    return entries.shareTable(row) && details == null;
   }
 
   /** See {@link ProducerEntries#findEntry}. */
@@ -336,8 +336,7 @@ final class ProducerTable {
           entry + COORDINATOR_EPOCH, flag == 0 ? WRAPPED : baseSequence | Integer.MIN_VALUE);
     }
     buffer
-        .putLong(
-            entry + BATCHES, ((long) offsetCount << OFFSET_BIT_COUNT) | (baseOffset & OFFSET_MASK))
+        .putLong(entry + BATCHES, encodeBatch(baseOffset, offsetCount))
         .putChar(entry + OFFSET_HIGH_BITS, (char) (baseOffset >>> OFFSET_BIT_COUNT))
         .putInt(entry + NEXT_SEQUENCE, addToSequence(baseSequence, offsetCount) | flag);
   }
@@ -651,12 +650,19 @@ final class ProducerTable {
 
   private long getNewestOffset(int entry) {
     ByteBuffer buffer = entries.getBuffer();
-    return ((long) buffer.getChar(entry + OFFSET_HIGH_BITS) << OFFSET_BIT_COUNT)
-        | (buffer.getLong(entry + BATCHES) & OFFSET_MASK);
+    return joinOffset(buffer.getChar(entry + OFFSET_HIGH_BITS), buffer.getLong(entry + BATCHES));
+  }
+
+  static long joinOffset(char highBits, long batch) {
+    return ((long) highBits << OFFSET_BIT_COUNT) | (batch & OFFSET_MASK);
+  }
+
+  static long encodeBatch(long baseOffset, int offsetCount) {
+    return ((long) offsetCount << OFFSET_BIT_COUNT) | (baseOffset & OFFSET_MASK);
   }
 
   /** Restores the high bits from an offset that is at most OFFSET_MASK above the batch. */
-  private static long getBaseOffset(long batch, long laterOffset) {
+  static long getBaseOffset(long batch, long laterOffset) {
     return laterOffset - ((laterOffset - batch) & OFFSET_MASK);
   }
 

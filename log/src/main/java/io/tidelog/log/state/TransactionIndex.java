@@ -51,6 +51,10 @@ final class TransactionIndex {
         * TRANSACTION_SIZE_BYTES;
   }
 
+  boolean hasUnstableTransaction() {
+    return hasUnstable;
+  }
+
   int getAbortedCount() {
     return abortedByMarkerOffset.size();
   }

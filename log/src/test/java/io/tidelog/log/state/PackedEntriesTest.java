@@ -35,7 +35,9 @@ class PackedEntriesTest {
 
     ProducerEntries copy = ProducerEntries.decodeEntries(100, packed);
 
-    assertEquals(0, copy.prefetchEntry(1));
+    var row = new TailRow();
+    assertTrue(copy.shareTable(row));
+    assertEquals(0, RegularProducers.prefetchEntry(row, 0));
     assertArrayEquals(packed, copy.encodeEntries());
     assertEquals(packed.length, copy.getMemoryBytes());
   }

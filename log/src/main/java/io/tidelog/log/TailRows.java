@@ -1,0 +1,108 @@
+package io.tidelog.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.log.api.AppendCommands;
+import io.tidelog.log.state.RegularProducers;
+import io.tidelog.log.state.TailRow;
+import java.util.Arrays;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link TailRow}s of the owned partitions in one array, at their slots of the {@link
+ * PublishedOffsets}. Confined to the log's thread.
+ */
+final class TailRows {
+  static final int NO_SLOT = -1;
+
+  private static final int INITIAL_SLOT_COUNT = 16;
+  private static final int WORDS_PER_CACHE_LINE = 8;
+
+  /** Each collision is a mispredicted branch, so the load factor is low. */
+  private final Long2LongHashMap slotsByPartitionId =
+      new Long2LongHashMap(INITIAL_SLOT_COUNT, 0.35f, NO_SLOT);
+
+  private @Nullable OwnedPartition[] partitions = new OwnedPartition[INITIAL_SLOT_COUNT];
+  private long[] table = new long[INITIAL_SLOT_COUNT * TailRow.FIELD_COUNT];
+  private TailRow cursor = new TailRow(table);
+  private long lastAppenderId;
+
+  @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from removing the loads.
+  private long prefetchResult;
+
+  /** Returns a new value for {@link TailRow#ENABLED_APPENDER_ID}. */
+  long allocateAppenderId() {
+    return ++lastAppenderId;
+  }
+
+  void addPartition(OwnedPartition partition) {
+    int slot = partition.getSlot();
+    if (slot >= partitions.length) {
+      growTable(2 * slot);
+    }
+    partitions[slot] = partition;
+    slotsByPartitionId.put(partition.getPartitionId(), slot);
+    partition.getTail().row.moveFields(table, slot);
+  }
+
+  /** The tail keeps its fields, and the slot is left disabled. */
+  void removePartition(OwnedPartition partition) {
+    TailRow row = partition.getTail().row;
+    row.disableRow();
+    row.moveFields(new long[TailRow.FIELD_COUNT], 0);
+    partitions[partition.getSlot()] = null;
+    slotsByPartitionId.remove(partition.getPartitionId());
+  }
+
+  OwnedPartition getPartition(int slot) {
+    return requireNonNull(partitions[slot]);
+  }
+
+  /** Returns a view that is valid until the next call of any method. */
+  TailRow selectRow(int slot) {
+    cursor.selectSlot(slot);
+    return cursor;
+  }
+
+  /** Returns the slot of a pending command's partition, or {@link #NO_SLOT}. */
+  int findSlot(AppendCommands commands, int index) {
+    int hint = commands.getSlotHint(index);
+    long partitionId = commands.getPartitionId(index);
+    return hint >= 0
+            && selectRow(hint).getField(TailRow.PARTITION_ID) == partitionId
+            && cursor.getField(TailRow.ENABLED_APPENDER_ID) != 0
+        ? hint
+        : (int) slotsByPartitionId.get(partitionId);
+  }
+
+  /** Implements {@link io.tidelog.log.api.Log#prefetchPartitions}. */
+  void prefetchRows(AppendCommands commands, int endIndex) {
+    long sum = 0;
+    for (int index = 0; index < endIndex; index++) {
+      int slot = (int) slotsByPartitionId.get(commands.getPartitionId(index));
+      commands.setSlotHint(index, slot);
+      if (slot != NO_SLOT) {
+        TailRow row = selectRow(slot);
+        sum +=
+            RegularProducers.prefetchEntry(row, commands.getProducerId(index))
+                + row.getField(0)
+                + row.getField(WORDS_PER_CACHE_LINE)
+                + row.getField(2 * WORDS_PER_CACHE_LINE)
+                + row.getField(TailRow.FIELD_COUNT - 1);
+      }
+    }
+    prefetchResult = sum;
+  }
+
+  private void growTable(int slotCount) {
+    partitions = Arrays.copyOf(partitions, slotCount);
+    table = new long[slotCount * TailRow.FIELD_COUNT];
+    cursor = new TailRow(table);
+    for (OwnedPartition partition : partitions) {
+      if (partition != null) {
+        partition.getTail().row.moveFields(table, partition.getSlot());
+      }
+    }
+  }
+}
