@@ -23,6 +23,8 @@ final class Checkpointer {
   private static final int MAX_DESCRIPTOR_RECORD_BYTES = 128 << 10;
   private static final long MAX_QUEUED_DESCRIPTOR_BYTES = 16 << 20;
   private static final long MAX_QUEUED_BYTES = 256 << 20;
+
+  /** In unpacked descriptors, so that it bounds the time to replay a small state's batches. */
   private static final long MIN_ROTATION_INTERVAL_BYTES = 8 << 20;
 
   /** A takeover shortens a producer's idle time by at most twice this interval. */
@@ -212,7 +214,7 @@ final class Checkpointer {
   }
 
   /**
-   * Starts a rotation once it halves what recovery would replay, relative to the state's size, and
+   * Starts a rotation once it frees a third of what recovery would read, and
    * early enough to leave half of the room for descriptors to the appends during the rotation.
    */
   void startRotationIfDue() {
@@ -222,11 +224,11 @@ final class Checkpointer {
     // The tails know only their size in memory, which is several times their encoded size.
     long stateBytes =
         Math.max(rotationBytes, Math.min(rotationBytes + receivedBytes, stateSizeBytes));
-    long intervalBytes =
-        Math.min(Math.max(MIN_ROTATION_INTERVAL_BYTES, stateBytes / 2), ringSizeBytes / 8);
     long roomBytes = Math.max(ringSizeBytes / 2 - stateBytes, ringSizeBytes / 16);
-    if (writer.getUsedBytes() + savedDescriptorBytes
-            > stateBytes + Math.min(intervalBytes, roomBytes / 2)
+    long maxIntervalBytes = Math.min(ringSizeBytes / 8, roomBytes / 2);
+    long addedBytes = writer.getUsedBytes() - stateBytes;
+    if ((addedBytes > Math.min(stateBytes / 2, maxIntervalBytes)
+            && addedBytes + savedDescriptorBytes > Math.min(MIN_ROTATION_INTERVAL_BYTES, maxIntervalBytes))
         || getNonRotationBytes() > ringSizeBytes / 2) {
       startRotation();
     }
