@@ -214,8 +214,8 @@ final class Checkpointer {
   }
 
   /**
-   * Starts a rotation once it frees a third of what recovery would read, and
-   * early enough to leave half of the room for descriptors to the appends during the rotation.
+   * Starts a rotation once it frees a third of what recovery would read, and early enough to leave
+   * half of the room for descriptors to the appends during the rotation.
    */
   void startRotationIfDue() {
     if (rotating) {
@@ -228,7 +228,8 @@ final class Checkpointer {
     long maxIntervalBytes = Math.min(ringSizeBytes / 8, roomBytes / 2);
     long addedBytes = writer.getUsedBytes() - stateBytes;
     if ((addedBytes > Math.min(stateBytes / 2, maxIntervalBytes)
-            && addedBytes + savedDescriptorBytes > Math.min(MIN_ROTATION_INTERVAL_BYTES, maxIntervalBytes))
+            && addedBytes + savedDescriptorBytes
+                > Math.min(MIN_ROTATION_INTERVAL_BYTES, maxIntervalBytes))
         || getNonRotationBytes() > ringSizeBytes / 2) {
       startRotation();
     }

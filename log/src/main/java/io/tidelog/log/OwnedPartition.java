@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * of the {@link PublishedOffsets}.
  */
 final class OwnedPartition implements LeaderPartition {
+  static final int PREFETCH_STEP_COUNT = 3;
+
   /**
    * With more aborted transactions, which count against the producer budget, uploaded batches are
    * read from the objects.
@@ -91,6 +93,18 @@ final class OwnedPartition implements LeaderPartition {
   long getLastEntryId() {
     long entryId = published.getField(slot, PublishedOffsets.LAST_ENTRY_ID);
     return status == Status.CLOSED ? finalEntryId : entryId;
+  }
+
+  /**
+   * Loads what {@link #appendBatch} needs beside the row. Each step follows the references that the
+   * previous one loaded, so it needs a loop of its own.
+   */
+  long prefetchObjects(int step, long producerId) {
+    return switch (step) {
+      case 0 -> partitionId + logStartOffset + tail.getUploadedOffset() + state.getKeyedSizeBytes();
+      case 1 -> state.getProducerSizeBytes() + state.getEndOffset();
+      default -> state.prefetchProducer(producerId);
+    };
   }
 
   /** Follows an append. Lets regular batches bypass these objects, until one of them changes. */

@@ -23,6 +23,9 @@ final class TailRows {
   private final Long2LongHashMap slotsByPartitionId =
       new Long2LongHashMap(INITIAL_SLOT_COUNT, 0.35f, NO_SLOT);
 
+  /** The objects of more partitions would leave the L2 cache before they are used. */
+  private final int[] irregularIndexes = new int[512];
+
   private @Nullable OwnedPartition[] partitions = new OwnedPartition[INITIAL_SLOT_COUNT];
   private long[] table = new long[INITIAL_SLOT_COUNT * TailRow.FIELD_COUNT];
   private TailRow cursor = new TailRow(table);
@@ -79,6 +82,7 @@ final class TailRows {
   /** Implements {@link io.tidelog.log.api.Log#prefetchPartitions}. */
   void prefetchRows(AppendCommands commands, int endIndex) {
     long sum = 0;
+    int irregularCount = 0;
     for (int index = 0; index < endIndex; index++) {
       int slot = (int) slotsByPartitionId.get(commands.getPartitionId(index));
       commands.setSlotHint(index, slot);
@@ -90,6 +94,18 @@ final class TailRows {
                 + row.getField(WORDS_PER_CACHE_LINE)
                 + row.getField(2 * WORDS_PER_CACHE_LINE)
                 + row.getField(TailRow.FIELD_COUNT - 1);
+        if ((row.getField(TailRow.ENABLED_APPENDER_ID) == 0 || !commands.isPending(index))
+            && irregularCount < irregularIndexes.length) {
+          irregularIndexes[irregularCount++] = index;
+        }
+      }
+    }
+    for (int step = 0; step < OwnedPartition.PREFETCH_STEP_COUNT; step++) {
+      for (int position = 0; position < irregularCount; position++) {
+        int index = irregularIndexes[position];
+        sum +=
+            getPartition(commands.getSlotHint(index))
+                .prefetchObjects(step, commands.getProducerId(index));
       }
     }
     prefetchResult = sum;

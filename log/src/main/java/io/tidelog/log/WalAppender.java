@@ -158,7 +158,7 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
       return false;
     }
     if (row.getField(TailRow.RUN_SEGMENT_NUMBER) != segmentNumber) {
-      rows.getPartition(slot).getTail().startRegularRun(segmentNumber);
+      rows.getPartition(slot).getTail().startRun(segmentNumber);
     }
     long producerId = commands.getProducerId(index);
     return producerId < 0
@@ -182,7 +182,8 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
     int offsetCount = commands.getRecordCount(index);
     int sizeBytes = commands.getSizeBytes(index);
     long maxTimestamp = NativeMemory.getLong(batchAddress + RecordBatches.MAX_TIMESTAMP_OFFSET);
-    WalTail.applyRegularBatch(row, offsetCount, maxTimestamp, sizeBytes);
+    row.addToField(TailRow.END_OFFSET, offsetCount);
+    WalTail.extendRun(row, maxTimestamp, sizeBytes);
     indexBatch(row, baseOffset, offsetCount, target, batchIndex, sizeBytes);
     Descriptors descriptors = checkpointer.getDescriptors();
     if (featureLevel < FeatureLevel.PACKED_DESCRIPTORS) {

@@ -40,8 +40,11 @@ final class WalTail {
   final PartitionState state;
   final TailRow row;
 
-  /** Lacks the regular batches that only the row has. Read it through {@link #getRuns}. */
+  /** Lacks the newest batches, which only the row has. Read it through {@link #getRuns}. */
   private final SegmentRunList storedRuns;
+
+  /** The start of the batches that only the row has. */
+  private long rowStartOffset;
 
   private Phase phase;
   private Consumer<WalTail> changeListener = _ -> {};
@@ -65,6 +68,7 @@ final class WalTail {
     this.state = state;
     storedRuns = runs;
     row = state.getRow();
+    row.setField(TailRow.RUN_SEGMENT_NUMBER, NO_SEGMENT);
     this.phase = phase;
   }
 
@@ -133,8 +137,6 @@ final class WalTail {
         key,
         highWatermark);
     markChanged();
-    // A regular batch only continues a list of runs, which may now become empty.
-    row.disableRow();
     uploadedOffset = bounds.startOffset();
     sealedEndOffset = bounds.endOffset();
     getRuns().removeRuns(uploadedOffset);
@@ -198,7 +200,7 @@ final class WalTail {
   }
 
   void clearChanged() {
-    storeRegularBatches();
+    storeRowBatches();
     row.setField(TailRow.RUN_SEGMENT_NUMBER, NO_SEGMENT);
     changed = false;
   }
@@ -210,29 +212,29 @@ final class WalTail {
 
   /** Applies the next batch, or its descriptor. */
   void applyBatch(long segmentNumber, ByteBuf buffer, int index, long digest) {
-    startRegularRun(segmentNumber);
-    long baseOffset = state.getEndOffset();
+    if (row.getField(TailRow.RUN_SEGMENT_NUMBER) != segmentNumber) {
+      startRun(segmentNumber);
+    }
     state.applyBatch(buffer, index, digest);
-    getRuns()
-        .addBatches(
-            segmentNumber,
-            baseOffset,
-            state.getEndOffset(),
-            RecordBatches.getMaxTimestamp(buffer, index),
-            RecordBatches.getSizeBytes(buffer, index));
+    extendRun(
+        row,
+        RecordBatches.getMaxTimestamp(buffer, index),
+        RecordBatches.getSizeBytes(buffer, index));
   }
 
-  /** Precedes a regular batch if the row has another segment number. */
-  void startRegularRun(long segmentNumber) {
+  /**
+   * Precedes a batch if the row has another segment number, which it has unless the tail is
+   * changed.
+   */
+  void startRun(long segmentNumber) {
     markChanged();
-    storeRegularBatches();
+    storeRowBatches();
+    rowStartOffset = state.getEndOffset();
     row.setField(TailRow.RUN_SEGMENT_NUMBER, segmentNumber);
-    row.setField(TailRow.RUN_MAX_TIMESTAMP, Long.MIN_VALUE);
   }
 
-  /** Equals {@link #applyBatch} for an enabled row whose producer has recorded the batch. */
-  static void applyRegularBatch(TailRow row, int offsetCount, long maxTimestamp, int sizeBytes) {
-    row.addToField(TailRow.END_OFFSET, offsetCount);
+  /** Adds the batch that ends at the row's end offset. */
+  static void extendRun(TailRow row, long maxTimestamp, int sizeBytes) {
     row.setField(TailRow.RUN_END_OFFSET, row.getField(TailRow.END_OFFSET));
     row.setField(
         TailRow.RUN_MAX_TIMESTAMP, Math.max(row.getField(TailRow.RUN_MAX_TIMESTAMP), maxTimestamp));
@@ -240,20 +242,22 @@ final class WalTail {
   }
 
   private SegmentRunList getRuns() {
-    storeRegularBatches();
+    storeRowBatches();
     return storedRuns;
   }
 
-  private void storeRegularBatches() {
+  private void storeRowBatches() {
     if (row.getField(TailRow.RUN_SIZE_BYTES) > 0) {
       storedRuns.addBatches(
           row.getField(TailRow.RUN_SEGMENT_NUMBER),
-          storedRuns.getLastRun().endOffset(),
+          rowStartOffset,
           row.getField(TailRow.RUN_END_OFFSET),
           row.getField(TailRow.RUN_MAX_TIMESTAMP),
           (int) row.getField(TailRow.RUN_SIZE_BYTES));
       row.setField(TailRow.RUN_SIZE_BYTES, 0);
+      rowStartOffset = row.getField(TailRow.RUN_END_OFFSET);
     }
+    row.setField(TailRow.RUN_MAX_TIMESTAMP, Long.MIN_VALUE);
   }
 
   /** Returns the tail's newest entry in the {@link BatchIndex}. */

@@ -1,7 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.List;
-import io.tidelog.metadata.protocol.TopicCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -15,6 +13,8 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -104,10 +104,14 @@ class WriterWalTest {
     SimulatedBroker broker = cluster.getBroker(0);
     ReferenceLog reference = scenario.getReference();
     LeaderPartition deleted = broker.findActivePartition(reference.getPartitionId());
-    cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
+    cluster
+        .getVolumes()
+        .getFaults()
+        .setProbability(VolumeFault.STALL, scenario.getOwningWal().volumeId(), 1);
     scenario.createProducer(100).produceBatch(1_000);
     scenario.runUntil(() -> deleted.getUnuploadedBytes() > 0);
-    CompletableFuture<Boolean> confirmed = broker.getLog().awaitCommit(broker.getLog().requestCommit());
+    CompletableFuture<Boolean> confirmed =
+        broker.getLog().awaitCommit(broker.getLog().requestCommit());
 
     cluster.submitCommand(new TopicCommand.DeleteTopics(List.of(reference.getTopic().topicId())));
     scenario.runUntil(() -> deleted.getStatus() == LeaderPartition.Status.CLOSED);

@@ -329,6 +329,11 @@ public final class PartitionState {
             .toList();
   }
 
+  /** Loads the producer's entries into the CPU's cache. */
+  public long prefetchProducer(long producerId) {
+    return producers.prefetchEntry(producerId);
+  }
+
   public TailRow getRow() {
     return row;
   }

@@ -88,6 +88,11 @@ final class ProducerEntries implements AutoCloseable {
     return buffer.getLong(slot) == 0 ? NO_ENTRY : slot;
   }
 
+  /** Loads the slot that {@link #findEntry} probably needs, without a branch on its contents. */
+  long prefetchEntry(long producerId) {
+    return buffer.capacity() == 0 ? 0 : buffer.getLong(getFirstSlot(producerId));
+  }
+
   /**
    * Stores the table's address in {@code target}, until the table moves. Returns whether {@link
    * RegularProducers} can search it.

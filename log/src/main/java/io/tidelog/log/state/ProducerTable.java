@@ -144,6 +144,11 @@ final class ProducerTable {
         + (details == null ? 0 : details.getEntries().getMemoryBytes());
   }
 
+  long prefetchEntry(long producerId) {
+    return entries.prefetchEntry(producerId)
+        + (details == null ? 0 : details.getEntries().prefetchEntry(producerId));
+  }
+
   /** Returns whether {@link RegularProducers} may record batches through {@code row}. */
   boolean shareTable(TailRow row) {
     return entries.shareTable(row) && details == null;

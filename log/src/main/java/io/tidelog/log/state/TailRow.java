@@ -23,7 +23,7 @@ public final class TailRow {
   public static final int END_OFFSET = 7;
   public static final int HIGH_WATERMARK = 8;
 
-  // WalTail's: the regular batches that are not yet in its list of runs.
+  // WalTail's: the batches that are not yet in its list of runs.
   public static final int RUN_SEGMENT_NUMBER = 9;
   public static final int RUN_END_OFFSET = 10;
   public static final int RUN_MAX_TIMESTAMP = 11;

@@ -35,9 +35,7 @@ class PackedEntriesTest {
 
     ProducerEntries copy = ProducerEntries.decodeEntries(100, packed);
 
-    var row = new TailRow();
-    assertTrue(copy.shareTable(row));
-    assertEquals(0, RegularProducers.prefetchEntry(row, 0));
+    assertEquals(0, copy.prefetchEntry(1));
     assertArrayEquals(packed, copy.encodeEntries());
     assertEquals(packed.length, copy.getMemoryBytes());
   }
