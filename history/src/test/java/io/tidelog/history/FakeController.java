@@ -1,5 +1,6 @@
 package io.tidelog.history;
 
+import java.util.TreeSet;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.Address;
@@ -50,7 +51,9 @@ final class FakeController implements ControllerClient, HistoryHost {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<Long, Partition> partitions = new HashMap<>();
-  private final Map<Integer, TopicView> topics = new LinkedHashMap<>();
+  private final Map<Integer, Topic> topics = new LinkedHashMap<>();
+  private final Set<Integer> changedTopicNumbers = new TreeSet<>();
+  private Map<Integer, TopicView> publishedTopics = Map.of();
   private final Map<Integer, Broker> brokers = new TreeMap<>();
   private final Map<Long, Wal> wals = new TreeMap<>();
   private final Map<Integer, List<Long>> partitionIdsByTopic = new HashMap<>();
@@ -114,8 +117,20 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   ClusterView getView() {
+    if (!changedTopicNumbers.isEmpty()) {
+      publishedTopics = new LinkedHashMap<>(publishedTopics);
+      for (int number : changedTopicNumbers) {
+        publishedTopics.compute(
+            number,
+            (_, _) ->
+                topics.containsKey(number)
+                    ? new TopicView(topics.get(number), listPartitions(number))
+                    : null);
+      }
+      changedTopicNumbers.clear();
+    }
     return new ClusterView(
-        version, "test-cluster", brokers, wals, topics, Map.of(), Map.of(), Map.of());
+        version, "test-cluster", brokers, wals, publishedTopics, Map.of(), Map.of(), Map.of());
   }
 
   HistorySnapshot createSnapshot() {
@@ -151,26 +166,26 @@ final class FakeController implements ControllerClient, HistoryHost {
   void putTopic(int topicNumber, String name, Map<String, String> configs) {
     topics.put(
         topicNumber,
-        new TopicView(
-            new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs),
-            createPartitionList(topicNumber)));
+new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs));
+    changedTopicNumbers.add(topicNumber);
   }
 
   void deleteTopic(int topicNumber) {
     topics.remove(topicNumber);
+    changedTopicNumbers.add(topicNumber);
     partitions
         .keySet()
         .removeIf(partitionId -> PartitionIds.getTopicNumber(partitionId) == topicNumber);
   }
 
   void createPartition(long partitionId, long walEpoch) {
-    partitionIdsByTopic.get(PartitionIds.getTopicNumber(partitionId)).add(partitionId);
+    partitionIdsByTopic.computeIfAbsent(PartitionIds.getTopicNumber(partitionId), _ -> new ArrayList<>()).add(partitionId);
     createUnlistedPartition(partitionId, walEpoch);
   }
 
   /** Creates a partition that the view omits, so that the members do not all cache its index. */
   void createUnlistedPartition(long partitionId, long walEpoch) {
-    partitions.put(
+    putPartition(
         partitionId,
         new Partition(
             partitionId, 0, walEpoch, null, 0, List.of(new Tail(0, walEpoch, 0, Tail.OPEN_END))));
@@ -224,7 +239,7 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   @Override
   public Topic findTopic(int topicNumber) {
-    return topics.containsKey(topicNumber) ? topics.get(topicNumber).topic() : null;
+    return topics.get(topicNumber);
   }
 
   @Override
@@ -272,7 +287,7 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   private void replacePartition(Partition partition, long logStartOffset, Stream<Tail> tails) {
     List<Tail> remaining = tails.filter(tail -> tail.startOffset() < tail.endOffset()).toList();
-    partitions.put(
+    putPartition(
         partition.partitionId(),
         new Partition(
             partition.partitionId(),
@@ -315,20 +330,15 @@ final class FakeController implements ControllerClient, HistoryHost {
     return faultProbability > 0 && random.nextDouble() < faultProbability;
   }
 
-  private List<Partition> createPartitionList(int topicNumber) {
-    List<Long> partitionIds =
-        partitionIdsByTopic.computeIfAbsent(topicNumber, _ -> new ArrayList<>());
-    return new AbstractList<>() {
-      @Override
-      public Partition get(int index) {
-        return partitions.get(partitionIds.get(index));
-      }
+  private List<Partition> listPartitions(int topicNumber) {
+    return partitionIdsByTopic.getOrDefault(topicNumber, List.of()).stream()
+        .map(partitions::get)
+        .toList();
+  }
 
-      @Override
-      public int size() {
-        return partitionIds.size();
-      }
-    };
+  private void putPartition(long partitionId, Partition partition) {
+    partitions.put(partitionId, partition);
+    changedTopicNumbers.add(PartitionIds.getTopicNumber(partitionId));
   }
 
   @Override

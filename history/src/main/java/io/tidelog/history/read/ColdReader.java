@@ -43,10 +43,14 @@ public final class ColdReader {
   /** Thousands of searches would otherwise take every core for seconds. */
   private final Executor searchExecutor;
 
+  private final long maxIndexAgeNs;
   private boolean closed;
 
   public ColdReader(HistoryContext context, ObjectStore store) {
     this.context = context;
+    maxIndexAgeNs =
+        TimeUnit.MILLISECONDS.toNanos(
+            HistorySettings.readMaintenancePolicy(context.settings()).deleteDelayMs() / 2);
     searchExecutor = new SerialExecutor(context.executor());
     rateLimit = new ReadRateLimit(context);
     deliveries = new DeliveryQueue(context.scheduler(), rateLimit);
@@ -87,15 +91,9 @@ public final class ColdReader {
     }
     rateLimit.updateRate();
     if (registered.getAsBoolean()) {
-      indexes.refreshIndexes(
-          context.view().get().topicsByNumber().values().stream()
-              .flatMap(topic -> topic.partitions().stream())
-              .filter(partition -> !partition.tails().isEmpty())
-              .toList(),
-          TimeUnit.MILLISECONDS.toNanos(
-              HistorySettings.readMaintenancePolicy(context.settings()).deleteDelayMs() / 2));
+      indexes.refreshIndexes(maxIndexAgeNs);
     }
-    context.scheduler().scheduleMs(INDEX_REFRESH_INTERVAL_MS, () -> startPeriodicTasks(registered));
+    context.scheduler().scheduleTick(INDEX_REFRESH_INTERVAL_MS, () -> startPeriodicTasks(registered));
   }
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */

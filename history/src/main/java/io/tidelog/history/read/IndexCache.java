@@ -1,5 +1,10 @@
 package io.tidelog.history.read;
 
+import static java.util.Objects.requireNonNullElse;
+import io.tidelog.metadata.model.ViewComparison;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
@@ -47,13 +52,21 @@ final class IndexCache {
   private final ControllerClient controller;
   private final Supplier<ClusterView> view;
   private final long capacityBytes;
-  private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
+
+  // In the order of their loads. Only the other entries are evicted.
+  private final LinkedHashMap<Long, Entry> ownedEntries = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Entry> otherEntries = new LinkedHashMap<>();
+
+  /** The owned partitions whose index {@link #refreshIndexes} has yet to find current. */
+  private final Set<Long> unverifiedIds = new LinkedHashSet<>();
 
   /** Loads whose query has not been sent, so that its answer is newer than their request. */
   private final LinkedHashMap<Long, CompletableFuture<PartitionIndex>> queuedLoads =
       new LinkedHashMap<>();
 
-  private Set<Long> ownedIds = Set.of();
+  /** The view that decides which partitions are owned. */
+  private ClusterView comparedView = ClusterView.EMPTY;
+
   private long queryStartTimeNs;
   private long usedBytes;
   private boolean querying;
@@ -71,7 +84,7 @@ final class IndexCache {
    */
   CompletableFuture<PartitionIndex> getIndex(
       long partitionId, Predicate<PartitionIndex> sufficient) {
-    Entry entry = entries.get(partitionId);
+    Entry entry = findEntry(partitionId);
     if (entry == null || predatesLeader(entry.index()) || !sufficient.test(entry.index())) {
       return loadIndex(partitionId);
     }
@@ -82,24 +95,58 @@ final class IndexCache {
     }
     CompletableFuture<PartitionIndex> index = loadIndex(partitionId).copy();
     scheduler.scheduleNs(
-        QUERY_TIMEOUT_NS, () -> index.complete(entries.getOrDefault(partitionId, entry).index()));
+        QUERY_TIMEOUT_NS, () -> index.complete(requireNonNullElse(findEntry(partitionId), entry).index()));
     return index;
   }
 
   /** Loads each owned partition's index that lacks an upload or is older than {@code maxAgeNs}. */
-  void refreshIndexes(List<Partition> owned, long maxAgeNs) {
-    ownedIds = owned.stream().map(Partition::partitionId).collect(Collectors.toSet());
-    for (Partition partition : owned) {
-      Entry entry = entries.get(partition.partitionId());
-      boolean stale =
-          entry == null
-              ? partition.tails().getLast().startOffset() > partition.logStartOffset()
-              : !entry.index().tails().equals(partition.tails())
-                  || scheduler.getTimeNs() - entry.loadTimeNs() > maxAgeNs;
-      if (stale) {
-        var _ = loadIndex(partition.partitionId());
-      }
+  void refreshIndexes(long maxAgeNs) {
+    ClusterView previous = comparedView;
+    comparedView = view.get();
+    ViewComparison.visitChangedPartitions(
+        previous,
+        comparedView,
+        (partitionId, before, after) -> {
+          if (isOwned(after)) {
+            unverifiedIds.add(partitionId);
+          } else if (isOwned(before)) {
+            unverifiedIds.remove(partitionId);
+            Entry entry = ownedEntries.remove(partitionId);
+            if (entry != null) {
+              otherEntries.put(partitionId, entry);
+            }
+          }
+        });
+    unverifiedIds.removeIf(this::hasCurrentTails);
+    for (long partitionId : unverifiedIds) {
+      var _ = loadIndex(partitionId);
     }
+    long timeNs = scheduler.getTimeNs();
+    for (Entry entry : ownedEntries.values()) {
+      if (timeNs - entry.loadTimeNs() <= maxAgeNs) {
+        break;
+      }
+      var _ = loadIndex(entry.index().history().partitionId());
+    }
+  }
+
+  /** An entry from before the partition was owned is loaded again. */
+  private boolean hasCurrentTails(long partitionId) {
+    Partition partition = requireNonNull(comparedView.findPartition(partitionId));
+    Entry entry = ownedEntries.get(partitionId);
+    return entry == null
+        ? !otherEntries.containsKey(partitionId)
+            && partition.tails().getLast().startOffset() <= partition.logStartOffset()
+        : entry.index().tails().equals(partition.tails());
+  }
+
+  private static boolean isOwned(@Nullable Partition partition) {
+    return partition != null && !partition.tails().isEmpty();
+  }
+
+  private @Nullable Entry findEntry(long partitionId) {
+    Entry entry = ownedEntries.get(partitionId);
+    return entry != null ? entry : otherEntries.get(partitionId);
   }
 
   /** Returns an index that includes every command that was committed before this call. */
@@ -149,18 +196,20 @@ final class IndexCache {
 
   private void storeIndex(PartitionIndex index) {
     var entry = new Entry(index, scheduler.getTimeNs());
-    Entry previous = entries.putLast(index.history().partitionId(), entry);
+    long partitionId = index.history().partitionId();
+    Entry previous = findEntry(partitionId);
+    if (isOwned(comparedView.findPartition(partitionId))) {
+      otherEntries.remove(partitionId);
+      ownedEntries.putLast(partitionId, entry);
+    } else {
+      otherEntries.putLast(partitionId, entry);
+    }
     usedBytes += entry.getWeightBytes() - (previous == null ? 0 : previous.getWeightBytes());
   }
 
   private void evictIndexes() {
-    for (Iterator<Entry> iterator = entries.values().iterator();
-        usedBytes > capacityBytes && iterator.hasNext(); ) {
-      Entry entry = iterator.next();
-      if (!ownedIds.contains(entry.index().history().partitionId())) {
-        usedBytes -= entry.getWeightBytes();
-        iterator.remove();
-      }
+    while (usedBytes > capacityBytes && !otherEntries.isEmpty()) {
+      usedBytes -= otherEntries.pollFirstEntry().getValue().getWeightBytes();
     }
   }
 }
