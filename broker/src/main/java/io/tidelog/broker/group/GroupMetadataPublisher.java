@@ -179,20 +179,19 @@ final class GroupMetadataPublisher {
     if (previous.topicsById() == view.topicsById()) {
       return;
     }
-    MetadataDelta delta = new MetadataDelta.Builder().setImage(image).build();
+    var next = new TopicImages(image);
     Map<Uuid, String> deletedNamesById = new HashMap<>();
     for (TopicImage topic : image.topics().topicsById().values()) {
       if (!view.topicsById().containsKey(TopicLookup.fromKafkaId(topic.id()))) {
-        delta.replay(new RemoveTopicRecord().setTopicId(topic.id()));
+        next.removeTopic(topic);
         deletedNamesById.put(topic.id(), topic.name());
       }
     }
-    view.topicsById().values().forEach(topic -> addNewPartitions(delta, topic));
-    if (delta.topicsDelta() != null) {
-      // Subscriptions by regular expression use the offset as the image's version.
-      image = delta.apply(new MetadataProvenance(view.version(), 0, 0, true));
+    view.topicsById().values().forEach(next::updateTopic);
+    if (next.getDelta().topicsDelta() != null) {
+      image = next.buildImage(view.version());
       writeFailed = false;
-      started.onMetadataUpdate(delta, image);
+      started.onMetadataUpdate(next.getDelta(), image);
       if (writeFailed) {
         deletedTopicNamesById.putAll(deletedNamesById);
       }
@@ -219,18 +218,6 @@ final class GroupMetadataPublisher {
     }
   }
 
-  private void addNewPartitions(MetadataDelta delta, Topic topic) {
-    Uuid topicId = TopicLookup.toKafkaId(topic.topicId());
-    TopicImage known = image.topics().getTopic(topicId);
-    if (known == null) {
-      delta.replay(new TopicRecord().setName(topic.name()).setTopicId(topicId));
-    }
-    for (int index = known == null ? 0 : known.partitions().size();
-        index < topic.partitionCount();
-        index++) {
-      delta.replay(new PartitionRecord().setTopicId(topicId).setPartitionId(index));
-    }
-  }
 
   private void publishConfigs(Map<String, Map<String, String>> current) {
     Set<String> groupIds = new TreeSet<>(configsByGroup.keySet());
