@@ -1,5 +1,10 @@
 package io.tidelog.broker.discovery;
 
+import org.apache.kafka.common.protocol.Message;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import java.util.HashSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded topics of Metadata responses in one format. A topic is encoded again only after it or
- * one of its leaders has changed. Holds at most two copies of a full response. Thread-safe.
+ * the leader or the replicas of one of its partitions have changed. Holds at most two copies of a full response. Thread-safe.
  */
 @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
 final class TopicMetadataCache {
@@ -59,7 +64,27 @@ final class TopicMetadataCache {
     }
   }
 
-  private record EncodedTopic(TopicView source, byte[] bytes) {}
+  private static final int PARTITION_INDEX_OFFSET = 2;
+  private static final int LEADER_EPOCH_OFFSET = 10;
+  private static final short FIRST_LEADER_EPOCH_VERSION = 7;
+  private static final short FIRST_OPERATIONS_VERSION = 8;
+
+  /** {@code templates} has the distinct templates of the topic's partitions. */
+  private record EncodedTopic(TopicView source, byte[] bytes, List<Template> templates) {}
+
+  private record TemplateKey(long walEpoch, int replicationFactor) {}
+
+  /** The encoding that partitions with the same key share, except for their index and epoch. */
+  private static final class Template {
+    final byte[] bytes;
+    final boolean hasLeaderEpoch;
+    boolean obsolete;
+
+    Template(byte[] bytes, boolean hasLeaderEpoch) {
+      this.bytes = bytes;
+      this.hasLeaderEpoch = hasLeaderEpoch;
+    }
+  }
 
   /** What the encoding of every topic takes from the brokers and WALs of a view. */
   private record Fleet(
@@ -93,6 +118,10 @@ final class TopicMetadataCache {
 
   private final Format format;
   private final Map<Integer, EncodedTopic> topicsByNumber = new HashMap<>();
+
+  /** Those of {@code latest}. */
+  private final Map<TemplateKey, Template> templatesByKey = new HashMap<>();
+
   private Snapshot latest =
       new Snapshot(
           ClusterView.EMPTY,
@@ -118,7 +147,7 @@ final class TopicMetadataCache {
       return snapshot;
     }
     if (fleet != latest.fleet) {
-      clearCache();
+      removeObsoleteTemplates(snapshot);
     }
     if (view.topicsByNumber() != latest.view.topicsByNumber()) {
       topicsByNumber
@@ -141,9 +170,9 @@ final class TopicMetadataCache {
     }
     return usesCache
         ? topicsByNumber
-            .computeIfAbsent(topic.topicNumber(), _ -> encodeTopic(latest, source))
+            .computeIfAbsent(topic.topicNumber(), _ -> encodeTopic(latest, source, templatesByKey))
             .bytes()
-        : encodeTopic(snapshot, source).bytes();
+        : encodeTopic(snapshot, source, new HashMap<>()).bytes();
   }
 
   synchronized long getSizeBytes() {
@@ -152,6 +181,7 @@ final class TopicMetadataCache {
 
   synchronized void clearCache() {
     topicsByNumber.clear();
+    templatesByKey.clear();
     releaseAllTopics();
   }
 
@@ -205,40 +235,88 @@ final class TopicMetadataCache {
     }
   }
 
-  private EncodedTopic encodeTopic(Snapshot snapshot, TopicView source) {
-    Topic topic = source.topic();
-    var message =
-        new MetadataResponseTopic()
-            .setName(topic.name())
-            .setIsInternal(topic.isInternal())
-            .setTopicId(TopicLookup.toKafkaId(topic.topicId()));
-    for (Partition partition : source.partitions()) {
-      int leaderId =
-          format.getLeaderId(
-              snapshot.fleet.leadersByWal().getOrDefault(partition.walEpoch(), Broker.NO_BROKER));
-      int index = PartitionIds.getPartitionIndex(partition.partitionId());
-      ReportedReplicas.Replicas replicas = snapshot.replicas.getReplicas(leaderId, topic, index);
-      message
-          .partitions()
-          .add(
-              new MetadataResponsePartition()
-                  .setErrorCode(
-                      (leaderId == Broker.NO_BROKER ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE)
-                          .code())
-                  .setPartitionIndex(index)
-                  .setLeaderId(leaderId)
-                  .setLeaderEpoch(
-                      leaderId == Broker.NO_BROKER && format.omitsOfflineEpochs()
-                          ? RecordBatch.NO_PARTITION_LEADER_EPOCH
-                          : partition.leaderEpoch())
-                  .setReplicaNodes(replicas.all())
-                  .setIsrNodes(replicas.inSync())
-                  .setOfflineReplicas(replicas.offline()));
+  private void removeObsoleteTemplates(Snapshot snapshot) {
+    templatesByKey.forEach(
+        (key, template) ->
+            template.obsolete =
+                !snapshot.view.wals().containsKey(key.walEpoch())
+                    || !Arrays.equals(template.bytes, createTemplate(snapshot, key).bytes));
+    if (templatesByKey.values().removeIf(template -> template.obsolete)) {
+      topicsByNumber
+          .values()
+          .removeIf(topic -> topic.templates().stream().anyMatch(template -> template.obsolete));
+      releaseAllTopics();
     }
-    return new EncodedTopic(source, encodeMessage(message));
   }
 
-  private byte[] encodeMessage(MetadataResponseTopic message) {
+  /** Inserts the partitions into Kafka's encoding of the topic without any. */
+  private EncodedTopic encodeTopic(
+      Snapshot snapshot, TopicView source, Map<TemplateKey, Template> templates) {
+    Topic topic = source.topic();
+    List<Partition> partitions = source.partitions();
+    var partitionTemplates = new Template[partitions.size()];
+    int partitionBytes = 0;
+    for (int index = 0; index < partitions.size(); index++) {
+      var key =
+          new TemplateKey(
+              partitions.get(index).walEpoch(), topic.replicationFactors().getFactor(index));
+      partitionTemplates[index] = templates.computeIfAbsent(key, _ -> createTemplate(snapshot, key));
+      partitionBytes += partitionTemplates[index].bytes.length;
+    }
+    byte[] empty =
+        encodeMessage(
+            new MetadataResponseTopic()
+                .setName(topic.name())
+                .setIsInternal(topic.isInternal())
+                .setTopicId(TopicLookup.toKafkaId(topic.topicId())));
+    boolean flexible = format.version() >= MetadataHandler.FIRST_FLEXIBLE_VERSION;
+    int suffixBytes =
+        (format.version() >= FIRST_OPERATIONS_VERSION ? Integer.BYTES : 0) + (flexible ? 1 : 0);
+    int prefixBytes = empty.length - suffixBytes - (flexible ? 1 : Integer.BYTES);
+    int countBytes =
+        flexible ? ByteUtils.sizeOfUnsignedVarint(partitions.size() + 1) : Integer.BYTES;
+    ByteBuffer output =
+        ByteBuffer.allocate(prefixBytes + countBytes + partitionBytes + suffixBytes)
+            .put(empty, 0, prefixBytes);
+    if (flexible) {
+      ByteUtils.writeUnsignedVarint(partitions.size() + 1, output);
+    } else {
+      output.putInt(partitions.size());
+    }
+    for (int index = 0; index < partitions.size(); index++) {
+      int position = output.position();
+      output.put(partitionTemplates[index].bytes).putInt(position + PARTITION_INDEX_OFFSET, index);
+      if (partitionTemplates[index].hasLeaderEpoch) {
+        output.putInt(position + LEADER_EPOCH_OFFSET, partitions.get(index).leaderEpoch());
+      }
+    }
+    output.put(empty, empty.length - suffixBytes, suffixBytes);
+    return new EncodedTopic(
+        source, output.array(), Arrays.stream(partitionTemplates).distinct().toList());
+  }
+
+  private Template createTemplate(Snapshot snapshot, TemplateKey key) {
+    int leaderId =
+        format.getLeaderId(
+            snapshot.fleet.leadersByWal().getOrDefault(key.walEpoch(), Broker.NO_BROKER));
+    boolean offline = leaderId == Broker.NO_BROKER;
+    ReportedReplicas.Replicas replicas =
+        snapshot.replicas.getReplicas(leaderId, key.replicationFactor());
+    var message =
+        new MetadataResponsePartition()
+            .setErrorCode((offline ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
+            .setLeaderId(leaderId)
+            .setLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH)
+            .setReplicaNodes(replicas.all())
+            .setIsrNodes(replicas.inSync())
+            .setOfflineReplicas(replicas.offline());
+    return new Template(
+        encodeMessage(message),
+        format.version() >= FIRST_LEADER_EPOCH_VERSION
+            && !(offline && format.omitsOfflineEpochs()));
+  }
+
+  private byte[] encodeMessage(Message message) {
     return ByteBufUtil.getBytes(Messages.encodeMessage(message, format.version()));
   }
 

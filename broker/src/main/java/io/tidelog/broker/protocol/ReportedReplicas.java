@@ -42,9 +42,11 @@ public final class ReportedReplicas {
 
   /** {@code leaderId} may be {@link Broker#NO_BROKER}. */
   public Replicas getReplicas(int leaderId, Topic topic, int partitionIndex) {
-    return replicasByKey.computeIfAbsent(
-        new Key(leaderId, topic.replicationFactors().getFactor(partitionIndex)),
-        this::computeReplicas);
+    return getReplicas(leaderId, topic.replicationFactors().getFactor(partitionIndex));
+  }
+
+  public Replicas getReplicas(int leaderId, int replicationFactor) {
+    return replicasByKey.computeIfAbsent(new Key(leaderId, replicationFactor), this::computeReplicas);
   }
 
   private Replicas computeReplicas(Key key) {
