@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.tidelog.log.ViewChange;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -189,7 +190,7 @@ public final class BrokerNode implements Node {
             new SecureRandom(),
             controller,
             this::measureLoad,
-            this::applyUpdate);
+            this::prepareUpdate);
     BrokerProbes.addHandlers(rpcServer, rpcClient, session);
     BrokerInspection.addHandlers(rpcServer, brokerId, log, security.getAccessControl(), metrics);
     LogMetrics.registerMetrics(log, metrics);
@@ -304,8 +305,13 @@ public final class BrokerNode implements Node {
     return session.getViewFreshness();
   }
 
-  private void applyUpdate(long epoch, ClusterUpdate update) {
-    log.applyUpdate(epoch, update);
+  private Runnable prepareUpdate(long epoch, ClusterUpdate update) {
+    ViewChange change = log.prepareUpdate(update);
+    return () -> applyChange(epoch, change);
+  }
+
+  private void applyChange(long epoch, ViewChange change) {
+    log.applyChange(epoch, change);
     if (!clusterId.isDone()) {
       // Requests that wait for the id must not start on the log thread.
       var _ = clusterId.completeAsync(log.getView()::clusterId, historyLoop);

@@ -1,5 +1,8 @@
 package io.tidelog.broker;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -59,6 +62,13 @@ public final class KafkaListener implements AutoCloseable {
   private final FairExecutor workers =
       new FairExecutor("kafka-worker", WORKER_COUNT, Long.MAX_VALUE, Long.MAX_VALUE);
 
+  /** The log's thread may still submit views after {@link #close}. */
+  private final ExecutorService detectorThread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("failed-brokers").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
   private final Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
 
   private final MetadataHandler metadataHandler;
@@ -96,7 +106,7 @@ public final class KafkaListener implements AutoCloseable {
     ConnectionAdmission admission = security.createAdmission(apiVersions);
     server = new SocketServer(settings, loops, endpoints, admission, metrics);
     var detector =
-        new UnresponsiveBrokerDetector(brokerId, log.getView(), this::releaseWaitingClients);
+        new UnresponsiveBrokerDetector(brokerId, log.getView(), detectorThread, this::releaseWaitingClients);
     metadataHandler =
         new MetadataHandler(
             log::getView,
@@ -202,6 +212,7 @@ public final class KafkaListener implements AutoCloseable {
     executors.close();
     metadataHandler.releaseCaches();
     workers.close();
+    detectorThread.close();
   }
 
   /** The connections of one tenant share all workers but one. */

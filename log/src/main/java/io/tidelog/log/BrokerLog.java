@@ -95,26 +95,43 @@ public final class BrokerLog implements Log {
     scheduler.scheduleTick(HeldWal.TICK_MS, this::runTick);
   }
 
-  /** Acts on an update for the registration {@code brokerEpoch}. Call it on the scheduler. */
-  public void applyUpdate(long brokerEpoch, ClusterUpdate update) {
+  /**
+   * Does the work of {@code update} that grows with the cluster. Call it on another thread than the
+   * log's, once the previous result has been applied.
+   */
+  public ViewChange prepareUpdate(ClusterUpdate update) {
+    ViewChange change = ViewChange.computeChange(view, update);
+    listeners.forEach(listener -> listener.prepareView(change.view()));
+    return change;
+  }
+
+  /** Acts on a change for the registration {@code brokerEpoch}. Call it on the scheduler. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+  public void applyChange(long brokerEpoch, ViewChange change) {
     if (closed) {
       return;
     }
-    ClusterView previousView = view;
-    ClusterView updatedView = view.applyUpdate(update);
+    ClusterView updatedView = change.view();
     view = updatedView;
-    if (update.wals() != null) {
+    context.heldPartitions.applyChange(change);
+    if (updatedView.wals() != change.previous().wals()) {
       updateMaxBatchSize();
     }
     // A fenced WAL must stop before any of its partitions follows the new view.
     reconcileWals(brokerEpoch);
     List<HeldWal> activated = activateWals();
-    if (update.full() || !update.deletedTopicNumbers().isEmpty()) {
+    if (change.full()) {
       reconcileWalPartitions(heldWalsByHolderEpoch.values());
     } else {
       reconcileWalPartitions(activated);
-      update.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
-      update.topics().forEach(topic -> reconcileTopic(previousView, topic));
+      change.partitionIds().forEach(this::reconcilePartition);
+      // A handoff's state can arrive for a partition in which neither view shows a role.
+      heldWalsByHolderEpoch.values().stream()
+          .flatMap(held -> held.tails.getIncomingTails().stream())
+          .map(tail -> tail.key.partitionId())
+          .filter(id -> updatedView.findPartition(id) != change.previous().findPartition(id))
+          .toList()
+          .forEach(this::reconcilePartition);
     }
     finishReconciliation();
     applyEffects();
@@ -403,31 +420,17 @@ public final class BrokerLog implements Log {
       return;
     }
     Set<PartitionKey> partitionIds = new LinkedHashSet<>();
-    Set<Long> walEpochs = new HashSet<>();
     for (HeldWal held : wals) {
-      walEpochs.add(held.getWal().walEpoch());
       held.getAllTails()
           .forEach(tail -> partitionIds.add(new PartitionKey(tail.key.partitionId())));
-    }
-    for (TopicView topic : view.topicsByNumber().values()) {
-      for (Partition partition : topic.partitions()) {
-        for (Tail tail : partition.tails()) {
-          if (walEpochs.contains(tail.walEpoch())) {
-            partitionIds.add(new PartitionKey(partition.partitionId()));
-          }
-        }
-      }
+      context
+          .heldPartitions
+          .listPartitions(view, held.getWal().walEpoch())
+          .forEach(partition -> partitionIds.add(new PartitionKey(partition.partitionId())));
     }
     partitionIds.forEach(key -> reconcilePartition(key.partitionId()));
   }
 
-  /** An update does not list the partitions of a topic whose settings have changed. */
-  private void reconcileTopic(ClusterView previousView, Topic topic) {
-    TopicView previous = previousView.topicsByNumber().get(topic.topicNumber());
-    if (previous != null) {
-      previous.partitions().forEach(partition -> reconcilePartition(partition.partitionId()));
-    }
-  }
 
   private void reconcilePartition(long partitionId) {
     Partition partition = view.findPartition(partitionId);

@@ -37,6 +37,7 @@ final class LogContext {
   final PublishedOffsets publishedOffsets;
   final TailRows rows;
   final LogEffects effects;
+  final HeldPartitions heldPartitions;
   final ReaderSegmentCache readerSegments;
 
   /** Separate from the readers' budget, because a flush keeps its segments during an outage. */
@@ -80,6 +81,7 @@ final class LogContext {
     publishedOffsets = new PublishedOffsets();
     rows = new TailRows();
     effects = new LogEffects();
+    heldPartitions = new HeldPartitions();
     readerSegments = new ReaderSegmentCache(new LoadBudget(getColdBytes() / 2, scheduler));
     uploadBudget = new LoadBudget(getColdBytes(), scheduler);
     recoveryBudget = new LoadBudget(getColdBytes(), scheduler);
@@ -109,6 +111,7 @@ final class LogContext {
     publishedOffsets = parent.publishedOffsets;
     rows = parent.rows;
     effects = parent.effects;
+    heldPartitions = parent.heldPartitions;
     readerSegments = parent.readerSegments;
     uploadBudget = parent.uploadBudget;
     recoveryBudget = parent.recoveryBudget;

@@ -84,7 +84,7 @@ final class RecoveredWal extends HeldWal {
         () -> {
           // One missing tail keeps all partitions offline, before any is handed off.
           if (!wal.isLost()) {
-            tails.checkCoverage(wal.walEpoch(), context.getView());
+            tails.checkCoverage(wal.walEpoch(), context.getView(), context.heldPartitions);
           }
           tailManager = new TailManager(containedContext, wal, tails, this, segments, null);
         });

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.log.api.StateUsage;
 import io.tidelog.log.state.ProducerBudget;
@@ -122,14 +123,12 @@ final class TailTable {
   }
 
   /** Throws if a tail that the view has in this WAL is missing from this table or shorter. */
-  void checkCoverage(long walEpoch, ClusterView view) {
-    for (TopicView topic : view.topicsByNumber().values()) {
-      for (Partition partition : topic.partitions()) {
-        for (Tail bounds : partition.tails()) {
-          if (bounds.walEpoch() == walEpoch
-              && !coversBounds(topic.topic(), partition.partitionId(), bounds)) {
-            throw new CorruptWalException("The WAL lacks %s of %s", bounds, partition);
-          }
+  void checkCoverage(long walEpoch, ClusterView view, HeldPartitions heldPartitions) {
+    for (Partition partition : heldPartitions.listPartitions(view, walEpoch)) {
+      Topic topic = requireNonNull(view.findTopic(partition.partitionId()));
+      for (Tail bounds : partition.tails()) {
+        if (bounds.walEpoch() == walEpoch && !coversBounds(topic, partition.partitionId(), bounds)) {
+          throw new CorruptWalException("The WAL lacks %s of %s", bounds, partition);
         }
       }
     }

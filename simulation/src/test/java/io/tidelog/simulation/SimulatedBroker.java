@@ -82,7 +82,7 @@ final class SimulatedBroker {
             cluster.getRandom(),
             controller,
             this::measureLoad,
-            this::applyUpdate);
+            (brokerEpoch, update) -> () -> applyUpdate(brokerEpoch, update));
     failures = new FailureInjector(process, cluster.getTrace());
     ClusterClock clock = SynchronizedClock.startClock(brokerId, hostId, process, controller);
     Executor worker = this::runWorkerTask;
@@ -242,9 +242,9 @@ final class SimulatedBroker {
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */
   private void applyUpdate(long brokerEpoch, ClusterUpdate update) {
-    log.applyUpdate(
+    log.applyChange(
         brokerEpoch,
-        new ClusterUpdate(
+log.prepareUpdate(        new ClusterUpdate(
             update.version(),
             update.full(),
             update.clusterId(),
@@ -255,7 +255,7 @@ final class SimulatedBroker {
             update.partitions(),
             update.entries(),
             update.removedBrokerIds(),
-            update.removedWalEpochs()));
+            update.removedWalEpochs())));
     getView().wals().values().stream()
         .findAny()
         .ifPresent(wal -> dataRingOffset = WalLayout.of(wal).dataRing().volumeOffset());

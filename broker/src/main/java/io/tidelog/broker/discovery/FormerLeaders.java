@@ -1,5 +1,7 @@
 package io.tidelog.broker.discovery;
 
+import static java.util.Objects.requireNonNull;
+import io.tidelog.metadata.model.ViewComparison;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.TopicView;
@@ -19,25 +21,16 @@ final class FormerLeaders {
   private final LinkedHashMap<Leadership, Long> endTimesNs = new LinkedHashMap<>();
 
   /** Visits only the topics that have changed. */
-  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
   void recordMoves(ClusterView previous, ClusterView current, long nowNs) {
-    if (previous.topicsByNumber() == current.topicsByNumber()) {
-      return;
-    }
-    for (TopicView before : previous.topicsByNumber().values()) {
-      TopicView after = current.topicsByNumber().get(before.topic().topicNumber());
-      if (after == null || after == before) {
-        continue;
-      }
-      int partitionCount = Math.min(before.partitions().size(), after.partitions().size());
-      for (int index = 0; index < partitionCount; index++) {
-        Partition partition = before.partitions().get(index);
-        if (partition.walEpoch() != after.partitions().get(index).walEpoch()) {
-          endTimesNs.putLast(
-              new Leadership(previous.getLeaderId(partition), before.topic().name()), nowNs);
-        }
-      }
-    }
+    ViewComparison.visitChangedPartitions(
+        previous,
+        current,
+        (partitionId, before, after) -> {
+          if (before != null && after != null && before.walEpoch() != after.walEpoch()) {
+            String topicName = requireNonNull(previous.findTopic(partitionId)).name();
+            endTimesNs.putLast(new Leadership(previous.getLeaderId(before), topicName), nowNs);
+          }
+        });
     removeOldEntries(nowNs);
   }
 

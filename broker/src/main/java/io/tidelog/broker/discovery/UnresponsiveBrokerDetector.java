@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import java.util.concurrent.Executor;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -43,15 +44,21 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   private final Map<Broker, Long> detectionTimesNs = new HashMap<>();
   private final Set<String> affectedTopics = new HashSet<>();
   private final FormerLeaders formerLeaders = new FormerLeaders();
+  private final Executor executor;
+
+  /** Confined to the log's thread. */
+  private ClusterView notifiedView = ClusterView.EMPTY;
+
   private ClusterView lastView;
   private CompletableFuture<Void> probes = CompletableFuture.completedFuture(null);
 
   /**
    * {@code onUnresponsiveBroker} may block. Its argument completes once that broker has registered
-   * again or has been removed.
+   * again or has been removed. {@code executor} must run its tasks in order.
    */
   public UnresponsiveBrokerDetector(
-      int brokerId, ClusterView view, Consumer<CompletableFuture<Void>> onUnresponsiveBroker) {
+      int brokerId, ClusterView view, Executor executor, Consumer<CompletableFuture<Void>> onUnresponsiveBroker) {
+    this.executor = executor;
     this.brokerId = brokerId;
     this.onUnresponsiveBroker = onUnresponsiveBroker;
     lastView = view;
@@ -64,7 +71,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   public synchronized CompletableFuture<Void> awaitProbes(ClusterView view) {
     // The log publishes a view before it calls its listeners.
     if (view.version() > lastView.version()) {
-      onViewChanged(view);
+      processView(view);
     }
     return probes;
   }
@@ -86,8 +93,21 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
         .toList();
   }
 
+  /** A fence takes a pass over all partitions, so another thread processes the view. */
   @Override
-  public synchronized void onViewChanged(ClusterView view) {
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+  public void onViewChanged(ClusterView view) {
+    if (view.brokers() != notifiedView.brokers()
+        || view.topicsByNumber() != notifiedView.topicsByNumber()) {
+      executor.execute(
+          () -> {
+            var _ = awaitProbes(view);
+          });
+    }
+    notifiedView = view;
+  }
+
+  private void processView(ClusterView view) {
     for (Broker broker : view.brokers().values()) {
       Broker previous = lastView.brokers().get(broker.brokerId());
       if ((broker.phase() == Broker.Phase.FENCED || broker.isEvacuated())

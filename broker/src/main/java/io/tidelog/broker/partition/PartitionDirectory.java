@@ -15,8 +15,9 @@ public final class PartitionDirectory implements Log.Listener {
   private final long maxPauseNs;
   private volatile WireTopicTable topics = WireTopicTable.EMPTY;
 
-  /** Confined to the log's thread. */
+  // Used by prepareView and onViewChanged in turn.
   private Map<String, Topic> tableSource = Map.of();
+  private WireTopicTable nextTopics = WireTopicTable.EMPTY;
 
   public PartitionDirectory(Log log, int brokerId, long maxPauseMs) {
     this.log = log;
@@ -53,10 +54,16 @@ public final class PartitionDirectory implements Log.Listener {
 
   @Override
   @SuppressWarnings("ReferenceEquality") // An unchanged map keeps its identity.
-  public void onViewChanged(ClusterView view) {
+  public void prepareView(ClusterView view) {
     if (view.topicsByName() != tableSource) {
       tableSource = view.topicsByName();
-      topics = topics.withTopics(tableSource.values());
+      nextTopics = nextTopics.withTopics(tableSource.values());
     }
+  }
+
+  @Override
+  public void onViewChanged(ClusterView view) {
+    prepareView(view);
+    topics = nextTopics;
   }
 }

@@ -62,7 +62,7 @@ class MetadataOperationsTest {
             () -> view,
             access,
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
-            new UnresponsiveBrokerDetector(0, view, _ -> {}),
+            new UnresponsiveBrokerDetector(0, view, Runnable::run, _ -> {}),
             new HomeSelector(new Settings(Map.of())));
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
@@ -96,7 +96,7 @@ class MetadataOperationsTest {
             view::get,
             new AccessControl(new Settings(Map.of()), view::get),
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
-            new UnresponsiveBrokerDetector(0, oldView, _ -> {}),
+            new UnresponsiveBrokerDetector(0, oldView, Runnable::run, _ -> {}),
             new HomeSelector(new Settings(Map.of())));
     KafkaRequest request = createRequest(allTopics);
     request

@@ -60,13 +60,15 @@ public final class ControllerSession implements AutoCloseable {
     }
   }
 
-  /** Receives the controller's state on the broker's scheduler. */
+  /** Receives the controller's state. */
   public interface Listener {
     /**
      * Versions never decrease. A registration's first update is full and includes the registration;
-     * its last one shows it FENCED, replaced or absent.
+     * its last one shows it FENCED, replaced or absent. This runs on the heartbeats' scheduler.
+     *
+     * @return what the broker's scheduler runs, before the next update is requested
      */
-    void onUpdate(long brokerEpoch, ClusterUpdate update);
+    Runnable prepareUpdate(long brokerEpoch, ClusterUpdate update);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerSession.class);
@@ -96,7 +98,7 @@ public final class ControllerSession implements AutoCloseable {
   /**
    * Creates a session that has not registered.
    *
-   * @param heartbeatScheduler sends heartbeats and calls {@code measureLoad}, so that no long task
+   * @param heartbeatScheduler sends heartbeats, prepares updates and calls {@code measureLoad}, so that no long task
    *     of {@code scheduler} delays them
    * @param isProgressing whether {@code scheduler} still runs its tasks; otherwise the broker is
    *     silent
@@ -218,7 +220,8 @@ public final class ControllerSession implements AutoCloseable {
 
   private void pollUpdate(long knownVersion, long minVersion) {
     long sendTimeNs = scheduler.getTimeNs();
-    awaitResponse(
+    long epoch = brokerEpoch;
+    heartbeatScheduler.onCompletion(
         client.pollUpdate(new UpdatePoll(identity.brokerId(), knownVersion, minVersion)),
         update -> {
           checkState(
@@ -226,12 +229,21 @@ public final class ControllerSession implements AutoCloseable {
               "An update has version=%d below minVersion=%d",
               update.version(),
               minVersion);
-          listener.onUpdate(brokerEpoch, update);
-          viewFreshness.recordUpdate(sendTimeNs);
-          if (verifyRegistration(update)) {
-            pollUpdate(update.version(), update.version());
-          }
-        });
+          Runnable application = listener.prepareUpdate(epoch, update);
+          scheduler.execute(() -> applyUpdate(update, application, sendTimeNs));
+        },
+        ControllerSession::logClosedClient);
+  }
+
+  private void applyUpdate(ClusterUpdate update, Runnable application, long sendTimeNs) {
+    if (closed) {
+      return;
+    }
+    application.run();
+    viewFreshness.recordUpdate(sendTimeNs);
+    if (verifyRegistration(update)) {
+      pollUpdate(update.version(), update.version());
+    }
   }
 
   /** Returns whether the registration is current, and otherwise starts a new one. */

@@ -71,7 +71,7 @@ class ControllerSessionTest {
           new Random(1),
           client,
           () -> new BrokerLoad(List.of(), 1, 2, BrokerHealth.UNMEASURED),
-          (epoch, update) -> deliveries.add(new Delivery(epoch, update)));
+          (epoch, update) -> () -> deliveries.add(new Delivery(epoch, update)));
 
   @BeforeEach
   void startSession() {

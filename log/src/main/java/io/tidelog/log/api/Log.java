@@ -37,6 +37,12 @@ public interface Log {
     /** These partitions appeared, or changed their status or their logStartOffset. */
     default void onPartitionsChanged(List<? extends LeaderPartition> partitions) {}
 
+    /**
+     * {@code view} will be the next one. Unlike the other events, this runs on the thread that
+     * receives updates, and never at the same time as {@link #onViewChanged}.
+     */
+    default void prepareView(ClusterView view) {}
+
     /** {@link #getView} changed. Follows the partition changes that the view caused. */
     default void onViewChanged(ClusterView view) {}
 
