@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.common.NativeMemory;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TailSlice;
@@ -66,6 +67,10 @@ final class SegmentSlice implements TailSlice {
   }
 
   private static final int PREFETCH_COUNT = 16;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The CPU's own prefetcher follows a longer copy. */
+  private static final int MAX_PREFETCH_BYTES = 1536;
 
   private final TailKey key;
   private final List<AbortedTransaction> abortedTransactions;
@@ -138,8 +143,8 @@ final class SegmentSlice implements TailSlice {
   @Override
   public void copyBatch(
       int batchIndex, int batchPosition, byte[] target, int targetIndex, int length) {
-    if (batchIndex % PREFETCH_COUNT == 0) {
-      prefetchBatches(batchIndex + 1);
+    if (batchIndex % PREFETCH_COUNT == 0 && batchPosition == 0) {
+      prefetchBatches(batchIndex);
     }
     buffers
         .get(batchIndex)
@@ -156,17 +161,34 @@ final class SegmentSlice implements TailSlice {
     return hasTransactions;
   }
 
-  /** Each batch is on another page, so its first and last byte miss the TLB as well. */
+  /**
+   * Each batch is on another page. Loading one line of each batch in turn overlaps their misses,
+   * which a pass over one batch after another does not (journal/decisions/upload-pacing.md).
+   */
   private void prefetchBatches(int startIndex) {
+    int count = Math.min(PREFETCH_COUNT, buffers.size() - startIndex);
+    var addresses = new long[PREFETCH_COUNT];
+    var lastPositions = new int[PREFETCH_COUNT];
+    int maxPosition = 0;
+    for (int batch = 0; batch < count; batch++) {
+      ByteBuf buffer = buffers.get(startIndex + batch);
+      if (!buffer.hasMemoryAddress()) {
+        return;
+      }
+      int index = bufferIndexes.getInt(startIndex + batch);
+      addresses[batch] = buffer.memoryAddress() + index;
+      lastPositions[batch] =
+          Math.clamp(
+              batchSizesBytes.getInt(startIndex + batch) - 1L,
+              0,
+              Math.min(MAX_PREFETCH_BYTES, buffer.capacity() - index - 1));
+      maxPosition = Math.max(maxPosition, lastPositions[batch]);
+    }
     int sum = 0;
-    for (int index = startIndex;
-        index < Math.min(startIndex + PREFETCH_COUNT, buffers.size());
-        index++) {
-      ByteBuf buffer = buffers.get(index);
-      int bufferIndex = bufferIndexes.getInt(index);
-      sum +=
-          buffer.getByte(bufferIndex)
-              + buffer.getByte(bufferIndex + batchSizesBytes.getInt(index) - 1);
+    for (int position = 0; position < maxPosition + CACHE_LINE_BYTES; position += CACHE_LINE_BYTES) {
+      for (int batch = 0; batch < count; batch++) {
+        sum += NativeMemory.getByte(addresses[batch] + Math.min(position, lastPositions[batch]));
+      }
     }
     prefetchResult = sum;
   }
