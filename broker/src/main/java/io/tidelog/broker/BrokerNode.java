@@ -1,6 +1,5 @@
 package io.tidelog.broker;
 
-import io.tidelog.log.ViewChange;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -33,6 +32,7 @@ import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogDependencies;
 import io.tidelog.log.LogStatistics;
+import io.tidelog.log.ViewChange;
 import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;

@@ -1,8 +1,5 @@
 package io.tidelog.broker;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -45,6 +42,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -106,7 +106,8 @@ public final class KafkaListener implements AutoCloseable {
     ConnectionAdmission admission = security.createAdmission(apiVersions);
     server = new SocketServer(settings, loops, endpoints, admission, metrics);
     var detector =
-        new UnresponsiveBrokerDetector(brokerId, log.getView(), detectorThread, this::releaseWaitingClients);
+        new UnresponsiveBrokerDetector(
+            brokerId, log.getView(), detectorThread, this::releaseWaitingClients);
     metadataHandler =
         new MetadataHandler(
             log::getView,

@@ -1,6 +1,5 @@
 package io.tidelog.history;
 
-import java.util.TreeSet;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.Address;
@@ -25,7 +24,6 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -35,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -164,9 +163,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   void putTopic(int topicNumber, String name, Map<String, String> configs) {
-    topics.put(
-        topicNumber,
-new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs));
+    topics.put(topicNumber, new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs));
     changedTopicNumbers.add(topicNumber);
   }
 
@@ -179,7 +176,9 @@ new Topic(topicNumber, new UUID(0, topicNumber), name, 0, configs));
   }
 
   void createPartition(long partitionId, long walEpoch) {
-    partitionIdsByTopic.computeIfAbsent(PartitionIds.getTopicNumber(partitionId), _ -> new ArrayList<>()).add(partitionId);
+    partitionIdsByTopic
+        .computeIfAbsent(PartitionIds.getTopicNumber(partitionId), _ -> new ArrayList<>())
+        .add(partitionId);
     createUnlistedPartition(partitionId, walEpoch);
   }
 

@@ -14,14 +14,10 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.PartitionLoad;
-import io.tidelog.metadata.model.Tail;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.TopicView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -430,7 +426,6 @@ public final class BrokerLog implements Log {
     }
     partitionIds.forEach(key -> reconcilePartition(key.partitionId()));
   }
-
 
   private void reconcilePartition(long partitionId) {
     Partition partition = view.findPartition(partitionId);

@@ -27,7 +27,8 @@ final class HeldPartitions {
   List<Partition> listPartitions(ClusterView view, long walEpoch) {
     return partitionIds.stream()
         .map(key -> requireNonNull(view.findPartition(key.partitionId())))
-        .filter(partition -> partition.tails().stream().anyMatch(tail -> tail.walEpoch() == walEpoch))
+        .filter(
+            partition -> partition.tails().stream().anyMatch(tail -> tail.walEpoch() == walEpoch))
         .toList();
   }
 }

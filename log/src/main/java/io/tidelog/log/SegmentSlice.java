@@ -1,7 +1,7 @@
 package io.tidelog.log;
 
-import io.tidelog.common.NativeMemory;
 import io.netty.buffer.ByteBuf;
+import io.tidelog.common.NativeMemory;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.metadata.model.AbortedTransaction;
@@ -185,7 +185,9 @@ final class SegmentSlice implements TailSlice {
       maxPosition = Math.max(maxPosition, lastPositions[batch]);
     }
     int sum = 0;
-    for (int position = 0; position < maxPosition + CACHE_LINE_BYTES; position += CACHE_LINE_BYTES) {
+    for (int position = 0;
+        position < maxPosition + CACHE_LINE_BYTES;
+        position += CACHE_LINE_BYTES) {
       for (int batch = 0; batch < count; batch++) {
         sum += NativeMemory.getByte(addresses[batch] + Math.min(position, lastPositions[batch]));
       }

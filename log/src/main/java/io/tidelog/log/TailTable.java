@@ -1,6 +1,7 @@
 package io.tidelog.log;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.log.api.StateUsage;
 import io.tidelog.log.state.ProducerBudget;
@@ -10,7 +11,6 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.TopicView;
 import io.tidelog.wal.CorruptWalException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -127,7 +127,8 @@ final class TailTable {
     for (Partition partition : heldPartitions.listPartitions(view, walEpoch)) {
       Topic topic = requireNonNull(view.findTopic(partition.partitionId()));
       for (Tail bounds : partition.tails()) {
-        if (bounds.walEpoch() == walEpoch && !coversBounds(topic, partition.partitionId(), bounds)) {
+        if (bounds.walEpoch() == walEpoch
+            && !coversBounds(topic, partition.partitionId(), bounds)) {
           throw new CorruptWalException("The WAL lacks %s of %s", bounds, partition);
         }
       }

@@ -1,9 +1,9 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.ViewComparison;
-import io.tidelog.metadata.model.ClusterUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

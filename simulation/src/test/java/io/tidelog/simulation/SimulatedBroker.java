@@ -244,18 +244,19 @@ final class SimulatedBroker {
   private void applyUpdate(long brokerEpoch, ClusterUpdate update) {
     log.applyChange(
         brokerEpoch,
-log.prepareUpdate(        new ClusterUpdate(
-            update.version(),
-            update.full(),
-            update.clusterId(),
-            update.brokers(),
-            update.wals() == null ? null : update.wals().stream().map(this::resizeWal).toList(),
-            update.topics(),
-            update.deletedTopicNumbers(),
-            update.partitions(),
-            update.entries(),
-            update.removedBrokerIds(),
-            update.removedWalEpochs())));
+        log.prepareUpdate(
+            new ClusterUpdate(
+                update.version(),
+                update.full(),
+                update.clusterId(),
+                update.brokers(),
+                update.wals() == null ? null : update.wals().stream().map(this::resizeWal).toList(),
+                update.topics(),
+                update.deletedTopicNumbers(),
+                update.partitions(),
+                update.entries(),
+                update.removedBrokerIds(),
+                update.removedWalEpochs())));
     getView().wals().values().stream()
         .findAny()
         .ifPresent(wal -> dataRingOffset = WalLayout.of(wal).dataRing().volumeOffset());

@@ -1,10 +1,9 @@
 package io.tidelog.broker.discovery;
 
 import static java.util.Objects.requireNonNull;
-import io.tidelog.metadata.model.ViewComparison;
+
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.TopicView;
+import io.tidelog.metadata.model.ViewComparison;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

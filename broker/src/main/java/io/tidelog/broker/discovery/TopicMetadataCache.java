@@ -1,10 +1,5 @@
 package io.tidelog.broker.discovery;
 
-import org.apache.kafka.common.protocol.Message;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import org.apache.kafka.common.utils.internals.ByteUtils;
-import java.util.HashSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
@@ -16,10 +11,11 @@ import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.metadata.model.Wal;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +25,15 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded topics of Metadata responses in one format. A topic is encoded again only after it or
- * the leader or the replicas of one of its partitions have changed. Holds at most two copies of a full response. Thread-safe.
+ * the leader or the replicas of one of its partitions have changed. Holds at most two copies of a
+ * full response. Thread-safe.
  */
 @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
 final class TopicMetadataCache {
@@ -260,7 +259,8 @@ final class TopicMetadataCache {
       var key =
           new TemplateKey(
               partitions.get(index).walEpoch(), topic.replicationFactors().getFactor(index));
-      partitionTemplates[index] = templates.computeIfAbsent(key, _ -> createTemplate(snapshot, key));
+      partitionTemplates[index] =
+          templates.computeIfAbsent(key, _ -> createTemplate(snapshot, key));
       partitionBytes += partitionTemplates[index].bytes.length;
     }
     byte[] empty =

@@ -1,6 +1,5 @@
 package io.tidelog.broker.discovery;
 
-import java.util.concurrent.Executor;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -57,7 +57,10 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
    * again or has been removed. {@code executor} must run its tasks in order.
    */
   public UnresponsiveBrokerDetector(
-      int brokerId, ClusterView view, Executor executor, Consumer<CompletableFuture<Void>> onUnresponsiveBroker) {
+      int brokerId,
+      ClusterView view,
+      Executor executor,
+      Consumer<CompletableFuture<Void>> onUnresponsiveBroker) {
     this.executor = executor;
     this.brokerId = brokerId;
     this.onUnresponsiveBroker = onUnresponsiveBroker;

@@ -18,14 +18,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.image.MetadataProvenance;
 import org.apache.kafka.image.TopicImage;
 import org.slf4j.LoggerFactory;
 
@@ -217,7 +215,6 @@ final class GroupMetadataPublisher {
       deletedTopicNamesById.clear();
     }
   }
-
 
   private void publishConfigs(Map<String, Map<String, String>> current) {
     Set<String> groupIds = new TreeSet<>(configsByGroup.keySet());

@@ -46,7 +46,8 @@ public final class ReportedReplicas {
   }
 
   public Replicas getReplicas(int leaderId, int replicationFactor) {
-    return replicasByKey.computeIfAbsent(new Key(leaderId, replicationFactor), this::computeReplicas);
+    return replicasByKey.computeIfAbsent(
+        new Key(leaderId, replicationFactor), this::computeReplicas);
   }
 
   private Replicas computeReplicas(Key key) {

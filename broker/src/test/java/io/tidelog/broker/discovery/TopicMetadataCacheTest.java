@@ -1,6 +1,5 @@
 package io.tidelog.broker.discovery;
 
-import io.tidelog.metadata.model.BrokerConfiguration;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -11,6 +10,7 @@ import io.tidelog.broker.protocol.Messages;
 import io.tidelog.broker.protocol.ReportedReplicas;
 import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -35,7 +35,8 @@ class TopicMetadataCacheTest {
   private final ClusterView initialView = createView();
   private final ClusterView failedView =
       initialView.applyUpdate(
-          createUpdate(2, List.of(), List.of(createWal(1, Wal.Phase.REVOKED)), List.of(), List.of()));
+          createUpdate(
+              2, List.of(), List.of(createWal(1, Wal.Phase.REVOKED)), List.of(), List.of()));
 
   @Test
   void encodesEveryVersionAsKafkaDoes() {
@@ -118,7 +119,17 @@ class TopicMetadataCacheTest {
       List<Topic> topics,
       List<Partition> partitions) {
     return new ClusterUpdate(
-        version, false, "cluster", brokers, wals, topics, List.of(), partitions, null, List.of(), List.of());
+        version,
+        false,
+        "cluster",
+        brokers,
+        wals,
+        topics,
+        List.of(),
+        partitions,
+        null,
+        List.of(),
+        List.of());
   }
 
   private static Wal createWal(int brokerId, Wal.Phase phase) {
@@ -127,6 +138,16 @@ class TopicMetadataCacheTest {
 
   private static Broker createBroker(int brokerId) {
     var address = new Address("127.0.0.1", 1000 + brokerId);
-    return new Broker(brokerId, 1, "host", address, address, Broker.Phase.ACTIVE, "", 0, null, BrokerConfiguration.EMPTY);
+    return new Broker(
+        brokerId,
+        1,
+        "host",
+        address,
+        address,
+        Broker.Phase.ACTIVE,
+        "",
+        0,
+        null,
+        BrokerConfiguration.EMPTY);
   }
 }

@@ -33,7 +33,9 @@ class UnresponsiveBrokerDetectorTest {
     try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       var address = new Address("127.0.0.1", socket.getLocalPort());
       var broker = new Broker(1, 1, "host", address, address, Broker.Phase.ACTIVE);
-      var detector = new UnresponsiveBrokerDetector(0, createView(1, broker, sourceId), Runnable::run, _ -> {});
+      var detector =
+          new UnresponsiveBrokerDetector(
+              0, createView(1, broker, sourceId), Runnable::run, _ -> {});
       detector.onViewChanged(createView(2, broker, 0));
       detector.awaitProbes(createView(3, broker.withPhase(Broker.Phase.FENCED), 0)).join();
       return detector.affectsProducersOf(List.of(TOPIC.name()));

@@ -98,8 +98,8 @@ public final class ControllerSession implements AutoCloseable {
   /**
    * Creates a session that has not registered.
    *
-   * @param heartbeatScheduler sends heartbeats, prepares updates and calls {@code measureLoad}, so that no long task
-   *     of {@code scheduler} delays them
+   * @param heartbeatScheduler sends heartbeats, prepares updates and calls {@code measureLoad}, so
+   *     that no long task of {@code scheduler} delays them
    * @param isProgressing whether {@code scheduler} still runs its tasks; otherwise the broker is
    *     silent
    * @param random must differ between processes, since it yields the registration ids

@@ -93,7 +93,9 @@ public final class ColdReader {
     if (registered.getAsBoolean()) {
       indexes.refreshIndexes(maxIndexAgeNs);
     }
-    context.scheduler().scheduleTick(INDEX_REFRESH_INTERVAL_MS, () -> startPeriodicTasks(registered));
+    context
+        .scheduler()
+        .scheduleTick(INDEX_REFRESH_INTERVAL_MS, () -> startPeriodicTasks(registered));
   }
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */

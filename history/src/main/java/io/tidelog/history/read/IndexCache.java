@@ -1,11 +1,7 @@
 package io.tidelog.history.read;
 
-import static java.util.Objects.requireNonNullElse;
-import io.tidelog.metadata.model.ViewComparison;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.cleaner.PassTimes;
@@ -13,17 +9,18 @@ import io.tidelog.history.context.HistoryContext;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.ViewComparison;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryQuery;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the controller's index of each partition, and batches the queries for them. It always
@@ -95,7 +92,8 @@ final class IndexCache {
     }
     CompletableFuture<PartitionIndex> index = loadIndex(partitionId).copy();
     scheduler.scheduleNs(
-        QUERY_TIMEOUT_NS, () -> index.complete(requireNonNullElse(findEntry(partitionId), entry).index()));
+        QUERY_TIMEOUT_NS,
+        () -> index.complete(requireNonNullElse(findEntry(partitionId), entry).index()));
     return index;
   }
 
