@@ -6,7 +6,7 @@ import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
-import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
@@ -19,26 +19,30 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One read or search of a partition's chain of extents and tails. A tail can be uploaded or change
- * its holder meanwhile, so a step that a holder refuses is repeated on the current view. Confined
- * to the log's thread.
+ * its holder meanwhile, so a step that a holder refuses is repeated on the current view. It starts
+ * on the caller's thread, and each later step runs on the thread that completed the previous one.
  */
 final class ChainReader {
   /** Offsets up to {@code endOffset} that are all in {@code tail}, or all in objects. */
   private record Link(@Nullable Tail tail, long endOffset, long uploadedOffset) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(ChainReader.class);
 
   private static final long TAIL_TIMEOUT_MS = 3_000;
   private static final long RETRY_DELAY_MS = 25;
   private static final int MAX_RETRY_COUNT = 8;
 
   private final LogContext context;
-  private final OwnedPartition partition;
+  private final ReadablePartition partition;
   private final long partitionId;
   private int retryCount;
 
-  ChainReader(LogContext context, OwnedPartition partition) {
+  ChainReader(LogContext context, ReadablePartition partition) {
     this.context = context;
     this.partition = partition;
     this.partitionId = partition.getPartitionId();
@@ -47,7 +51,7 @@ final class ChainReader {
   CompletableFuture<ReadResult> readBatches(
       long offset, long endOffset, int maxBytes, IntPredicate reservation) {
     var result = new CompletableFuture<ReadResult>();
-    context.scheduler.execute(() -> readLink(offset, endOffset, maxBytes, reservation, result));
+    runStep(result, () -> readLink(offset, endOffset, maxBytes, reservation, result));
     return result;
   }
 
@@ -55,7 +59,8 @@ final class ChainReader {
     var result = new CompletableFuture<Optional<TimestampedOffset>>();
     long startOffset = partition.getLogStartOffset();
     long endOffset = partition.getHighWatermark();
-    context.scheduler.execute(
+    runStep(
+        result,
         () ->
             searchLinks(
                 timestamp, new BestTimestampMatch(timestamp), startOffset, endOffset, result));
@@ -76,9 +81,15 @@ final class ChainReader {
     // for the hot cache, also after key compaction has removed their markers.
     List<AbortedTransaction> recent =
         partition.getAbortedTransactions(Math.max(offset, link.uploadedOffset()), link.endOffset());
+    // The log applies a view before it removes the transactions that the view shows as uploaded.
+    if (!link.equals(findLink(offset, endOffset, result))) {
+      readLink(offset, endOffset, maxBytes, reservation, result);
+      return;
+    }
     Tail tail = link.tail();
     if (tail == null) {
-      context.scheduler.onCompletion(
+      continueAfter(
+          result,
           Completions.cancelWith(
               result,
               context
@@ -174,7 +185,8 @@ final class ChainReader {
     Tail tail = link.tail();
     if (tail == null) {
       History history = context.dependencies.history();
-      context.scheduler.onCompletion(
+      continueAfter(
+          result,
           Completions.cancelWith(
               result,
               timestamp == RecordBatches.HIGHEST_TIMESTAMP
@@ -202,7 +214,7 @@ final class ChainReader {
     Partition current = context.getView().findPartition(partitionId);
     if (current == null
         || current.leaderEpoch() != partition.getLeaderEpoch()
-        || partition.getStatus() == LeaderPartition.Status.CLOSED) {
+        || partition.getStatus() == ReadablePartition.Status.CLOSED) {
       result.completeExceptionally(
           new IOException("This broker no longer owns partitionId=" + partitionId));
       return null;
@@ -235,7 +247,7 @@ final class ChainReader {
     Consumer<Object> onFailure =
         reason -> {
           if (retryCount++ < MAX_RETRY_COUNT && !result.isDone()) {
-            context.scheduler.scheduleMs(RETRY_DELAY_MS, retry);
+            context.scheduler.execute(() -> context.scheduler.scheduleMs(RETRY_DELAY_MS, () -> runStep(result, retry)));
           } else {
             result.completeExceptionally(
                 new IOException(
@@ -243,7 +255,8 @@ final class ChainReader {
                         .formatted(partitionId, request.walEpoch(), reason)));
           }
         };
-    context.scheduler.onCompletion(
+    continueAfter(
+        result,
         context.callHolder(request, TAIL_TIMEOUT_MS),
         response -> {
           if (responseType.isInstance(response)) {
@@ -253,5 +266,30 @@ final class ChainReader {
           }
         },
         onFailure::accept);
+  }
+
+  private static <T> void continueAfter(
+      CompletableFuture<?> result,
+      CompletableFuture<T> step,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
+    var _ =
+        step.whenComplete(
+            (value, failure) ->
+                runStep(
+                    result,
+                    failure == null
+                        ? () -> onSuccess.accept(value)
+                        : () -> onFailure.accept(Completions.unwrapFailure(failure))));
+  }
+
+  /** A read changes no state, so an exception fails only {@code result}. */
+  private static void runStep(CompletableFuture<?> result, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      LOG.error("A step of a cold read failed", e);
+      result.completeExceptionally(e);
+    }
   }
 }

@@ -8,7 +8,7 @@ import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.history.api.ReadResult;
-import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.log.api.PartitionReader;
 import io.tidelog.metadata.model.Partition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -196,7 +196,7 @@ final class ColdReadScheduler {
       return null;
     }
     readRunning = true;
-    ReadablePartition partition = requireNonNull(entry.partition);
+    PartitionReader partition = requireNonNull(entry.partition);
     long endOffset = entry.getEndOffset(request);
     return new ColdRead(
         EmptyBatchSkipper.readRecords(

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * The part of the log that is in objects. Called on the log's thread, so no method may block or
+ * The part of the log that is in objects. Called on network threads, so no method may block or
  * copy data on the calling thread. Futures complete on any thread.
  */
 public interface History {

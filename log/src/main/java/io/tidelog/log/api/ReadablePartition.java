@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  * What any thread may read of one partition during one leader epoch on this broker. The log
  * publishes the high watermark before the last stable offset, so read them in the opposite order.
  */
-public interface ReadablePartition {
+public interface ReadablePartition extends PartitionReader {
   /** What to do with a request for the partition. */
   enum Status {
     /** Serve it. */
@@ -60,25 +60,4 @@ public interface ReadablePartition {
    * a later {@link HotReader#readBatches} of that range succeeds.
    */
   List<AbortedTransaction> getAbortedTransactions(long startOffset, long endOffset);
-
-  /**
-   * Reads at least one batch, from a WAL or from objects, and none at or after {@code endOffset}. A
-   * failure never means that the offset is out of range. Cancelling the future ends the read.
-   *
-   * @param reservation see {@link io.tidelog.history.api.History#readBatches}. A read of a WAL does
-   *     not call it
-   */
-  CompletableFuture<ReadResult> readCold(
-      long offset, long endOffset, int maxBytes, IntPredicate reservation);
-
-  /** Reads without a memory budget. */
-  default CompletableFuture<ReadResult> readCold(long offset, long endOffset, int maxBytes) {
-    return readCold(offset, endOffset, maxBytes, _ -> true);
-  }
-
-  /** Finds the first record in [logStartOffset, highWatermark) at or after {@code timestamp}. */
-  CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp);
-
-  /** Finds the first record with the highest timestamp in [logStartOffset, highWatermark). */
-  CompletableFuture<Optional<TimestampedOffset>> findMaxTimestamp();
 }
