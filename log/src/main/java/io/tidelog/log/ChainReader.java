@@ -247,7 +247,8 @@ final class ChainReader {
     Consumer<Object> onFailure =
         reason -> {
           if (retryCount++ < MAX_RETRY_COUNT && !result.isDone()) {
-            context.scheduler.execute(() -> context.scheduler.scheduleMs(RETRY_DELAY_MS, () -> runStep(result, retry)));
+            context.scheduler.execute(
+                () -> context.scheduler.scheduleMs(RETRY_DELAY_MS, () -> runStep(result, retry)));
           } else {
             result.completeExceptionally(
                 new IOException(

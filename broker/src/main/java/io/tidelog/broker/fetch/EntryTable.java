@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
  * the slot of its partition, as the bit at its index. Confined to the connection's network loop.
  */
 final class EntryTable {
-  /** Up to this count, a search touches less memory than a hash table does. */
-  private static final int MAX_SEARCHED_COUNT = 4;
+  /** A search of this many ids touches less memory than a lookup in a hash table does. */
+  private static final int MAX_SEARCHED_COUNT = 8;
 
-  private FetchEntry[] entries = new FetchEntry[MAX_SEARCHED_COUNT];
+  private FetchEntry[] entries = new FetchEntry[2];
+  private long[] partitionIds = new long[2];
   private int count;
+
+  /** The index after the last one found. Most clients keep the order of their partitions. */
+  private int searchStartIndex;
+
+  /** Is present for more than MAX_SEARCHED_COUNT entries. */
   private @Nullable Long2ObjectHashMap<FetchEntry> entryByPartitionId;
+
   private Subscriptions subscriptions;
 
   /** The session's index, which is also the group of the first entries. */
@@ -42,15 +49,17 @@ final class EntryTable {
   }
 
   @Nullable FetchEntry findEntry(long partitionId) {
-    if (entryByPartitionId != null) {
-      return entryByPartitionId.get(partitionId);
-    }
-    for (int index = 0; index < count; index++) {
-      if (entries[index].partitionId == partitionId) {
-        return entries[index];
+    int index = searchStartIndex;
+    for (int remaining = Math.min(count, MAX_SEARCHED_COUNT); remaining > 0; remaining--) {
+      index = index < count ? index : 0;
+      if (partitionIds[index++] == partitionId) {
+        searchStartIndex = index;
+        return entries[index - 1];
       }
     }
-    return null;
+    FetchEntry entry = entryByPartitionId == null ? null : entryByPartitionId.get(partitionId);
+    searchStartIndex = entry == null ? searchStartIndex : entry.index + 1;
+    return entry;
   }
 
   /** Passes the entries whose partitions changed since the previous call. */
@@ -66,8 +75,10 @@ final class EntryTable {
   void addEntry(FetchEntry entry) {
     if (count == entries.length) {
       entries = Arrays.copyOf(entries, 2 * count);
+      partitionIds = Arrays.copyOf(partitionIds, 2 * count);
     }
     entry.index = count;
+    partitionIds[count] = entry.partitionId;
     entries[count++] = entry;
     allocateGroups();
     if (entryByPartitionId != null) {
@@ -93,6 +104,7 @@ final class EntryTable {
     }
     last.index = entry.index;
     entries[last.index] = last;
+    partitionIds[last.index] = last.partitionId;
     Arrays.fill(entries, count, count + 1, null);
     if (count > 0 && count % GROUP_SIZE == 0) {
       subscriptions.releaseGroup(furtherGroups.popInt());

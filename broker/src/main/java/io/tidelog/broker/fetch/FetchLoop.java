@@ -39,7 +39,7 @@ final class FetchLoop {
   private final Scheduler scheduler;
   private final Pacer pacer;
   private final Step step;
-  private final TurnQueue turns = new TurnQueue();
+  private final TurnQueue turns;
   private final IntConsumer markSlot = subscriptions::markSlot;
   private final AtomicBoolean commitSignaled = new AtomicBoolean();
   private final AtomicBoolean urgentSignaled = new AtomicBoolean();
@@ -69,6 +69,7 @@ final class FetchLoop {
     responseWriter = new FetchResponseWriter(hotReader, plan, new LeaderHints(directory));
     step = scheduler.createStep(CycleStage.FETCH, this::runStep);
     nextCycleNs = scheduler.getTimeNs();
+    turns = new TurnQueue(nextCycleNs);
   }
 
   /**
@@ -114,7 +115,7 @@ final class FetchLoop {
 
   /** As {@link #requestLaggingTurn}, but a consumer that was answered recently waits its cycle. */
   void requestTailTurn(int session, long lastResponseNs, long deadlineNs, long nowNs) {
-    long cycleNs = pacer.getCycleNs(nowNs);
+    long cycleNs = getCycleNs(nowNs);
     int delayCycles =
         cycleNs == 0
             ? 0
@@ -139,27 +140,27 @@ final class FetchLoop {
    */
   void deferNextRead(
       int session, Connection connection, boolean stable, long maxDelayNs, long nowNs) {
-    long cycleNs = pacer.getCycleNs(nowNs);
+    long cycleNs = getCycleNs(nowNs);
     if (cycleNs > 0 && maxDelayNs >= cycleNs && connection.deferReads()) {
       int delayCycles = stable ? TurnQueue.MAX_DELAY_CYCLES : turns.getRequestDelayCycles(0);
-      turns.addTailTurn(session, (int) Math.min(delayCycles, maxDelayNs / cycleNs));
+      turns.addTailTurn(session, Math.clamp(maxDelayNs / pacer.getMaxCycleNs(), 1, delayCycles));
     }
   }
 
-  void countResponse() {
-    turns.countResponse();
+  void countResponse(long previousResponseNs) {
+    turns.countResponse(previousResponseNs);
   }
 
   /** Under load a confirmation starts each cycle, so that the responses include its records. */
   private void runStep() {
     long nowNs = scheduler.getTimeNs();
-    long cycleNs = pacer.getCycleNs(nowNs);
+    long cycleNs = getCycleNs(nowNs);
     boolean urgent = urgentSignaled.getAndSet(false) || cycleNs == 0;
     boolean committed = commitSignaled.getAndSet(false);
     boolean cycleStart = nowNs - nextCycleNs >= (committed ? 0 : cycleNs);
     if (cycleStart) {
       nextCycleNs = nowNs + Math.max(cycleNs / 2, cycleNs - (nowNs - nextCycleNs));
-      turns.advanceCycle();
+      turns.advanceCycle(nowNs);
     }
     changeDelayCycles = urgent ? 0 : turns.getChangeDelayCycles(cycleStart);
     if ((changeDelayCycles == 0 || turns.isHolding() || hasDueTurns())
@@ -177,6 +178,12 @@ final class FetchLoop {
     } else if (turns.hasDelayedTurns() || (sessionCount > 0 && hotReader.hasChanges())) {
       step.requestRunAt(getTimerCycleNs(cycleNs, nowNs));
     }
+  }
+
+  /** The cycles of many consumers have their full length, also if commits are more frequent. */
+  private long getCycleNs(long nowNs) {
+    long cycleNs = pacer.getCycleNs(nowNs);
+    return cycleNs > 0 && turns.isHolding() ? pacer.getMaxCycleNs() : cycleNs;
   }
 
   /** Returns when the next cycle starts without a confirmation. The loop wakes up then anyway. */

@@ -308,6 +308,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       session.commitResponse(loop, principalCounters);
     }
     hasRequest = false;
+    long previousResponseNs = lastResponseNs;
     lastResponseNs = nowNs;
     if (throttleMs == 0) {
       lastUnthrottledResponseNs = nowNs;
@@ -315,7 +316,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     lastResponseTruncated = plan.isTruncated() || plan.hasColdRecords();
     lastResponseFailed = plan.hasErrors() && plan.getRecordBytes() == 0;
     if (plan.getRecordBytes() > 0 && !lastResponseTruncated) {
-      loop.countResponse();
+      loop.countResponse(previousResponseNs);
       // The next request is read just before its response, so the connection is loaded only once.
       if (!plan.hasErrors()
           && !plan.hasColdReads()

@@ -55,7 +55,8 @@ final class OffsetLookups {
   /** The lookups that one request may have in progress, so that requests share the readers. */
   private static final int MAX_CONCURRENT_COUNT = 2048;
 
-  // A search of a tail is a task of the log's thread, so they start in groups that delay no producer.
+  // A search of a tail is a task of the log's thread, so they start in groups that delay no
+  // producer.
   private static final int START_GROUP_SIZE = 32;
   private static final long START_INTERVAL_MS = 3;
 

@@ -1,6 +1,7 @@
 package io.tidelog.broker.fetch;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntArrayQueue;
@@ -16,15 +17,15 @@ import org.agrona.collections.IntArrayQueue;
  */
 final class TurnQueue {
   static final int NO_SESSION = -1;
-  static final int MAX_DELAY_CYCLES = 20;
+  static final int MAX_DELAY_CYCLES = 50;
 
   private static final int SHARED_PERIOD_CYCLES = 3;
   private static final int HOLD_CYCLES = 4;
 
-  // Responses per cycle. Holding at most halves their rate, so the policy does not oscillate.
-  private static final int MIN_RATE_TO_START_HOLDING = 24;
-  private static final int MIN_RATE_TO_KEEP_HOLDING = 10;
-  private static final int RATE_WINDOW_CYCLES = 30;
+  // The consumers that get records within one window. Holding does not halve their number.
+  private static final int MIN_COUNT_TO_START_HOLDING = 64;
+  private static final int MIN_COUNT_TO_KEEP_HOLDING = 32;
+  private static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private static final long NO_TURN = Long.MAX_VALUE;
   private static final long DUE = -1;
@@ -40,8 +41,13 @@ final class TurnQueue {
   private long[] cycleBySession = new long[0];
   private long cycleNumber;
   private int delayedCount;
-  private int windowResponseCount;
+  private long windowStartNs;
+  private int windowSessionCount;
   private boolean holding;
+
+  TurnQueue(long nowNs) {
+    windowStartNs = nowNs;
+  }
 
   /** Precedes the other calls for {@code session}, and cancels its turn. */
   void resetSession(int session) {
@@ -114,11 +120,12 @@ final class TurnQueue {
     return session;
   }
 
-  void countResponse() {
-    windowResponseCount++;
+  /** Counts a tail consumer's response, which follows one at {@code previousResponseNs}. */
+  void countResponse(long previousResponseNs) {
+    windowSessionCount += previousResponseNs - windowStartNs < 0 ? 1 : 0;
   }
 
-  void advanceCycle() {
+  void advanceCycle(long nowNs) {
     IntArrayList sessions = getSessions(++cycleNumber);
     for (int index = 0; index < sessions.size(); index++) {
       if (cycleBySession[sessions.getInt(index)] == cycleNumber) {
@@ -126,11 +133,11 @@ final class TurnQueue {
       }
     }
     sessions.clear();
-    if (cycleNumber % RATE_WINDOW_CYCLES == 0) {
+    if (nowNs - windowStartNs >= WINDOW_NS) {
       holding =
-          windowResponseCount / RATE_WINDOW_CYCLES
-              >= (holding ? MIN_RATE_TO_KEEP_HOLDING : MIN_RATE_TO_START_HOLDING);
-      windowResponseCount = 0;
+          windowSessionCount >= (holding ? MIN_COUNT_TO_KEEP_HOLDING : MIN_COUNT_TO_START_HOLDING);
+      windowStartNs = nowNs;
+      windowSessionCount = 0;
     }
   }
 

@@ -193,9 +193,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Leaves the next request in the socket until {@link #resumeReads}, a move, a full socket buffer
-   * or an idle second. Call it while writing a response. Returns false if this connection cannot
-   * defer reads, as with TLS or if it also carries other APIs.
+   * Leaves the next request in the socket until {@link #resumeReads}, further input, a move, a full
+   * socket buffer or an idle second. Call it while writing a response. Returns false if this
+   * connection cannot defer reads, as with TLS or if it also carries other APIs.
    */
   public boolean deferReads() {
     if (socket != null) {

@@ -164,6 +164,8 @@ final class DirectSocket implements EpollIoHandle, IoRegistration {
     requireNonNull(poller).recordClientEvent();
     int events = ((EpollIoEvent) event).ops().value();
     if (connection != null && events == INPUT_EVENT) {
+      // Input behind an unread request is probably a request of another API, which must not wait.
+      readsDeferred &= !readable;
       readable = true;
       queueUnreadInput();
       return;

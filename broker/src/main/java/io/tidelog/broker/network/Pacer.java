@@ -54,6 +54,11 @@ public final class Pacer {
     return nowNs - sampleTimeNs > 2 * SAMPLE_INTERVAL_NS ? 0 : cycleNs;
   }
 
+  /** Returns the length of a cycle at a load that neither shortens nor ends the cycles. */
+  public long getMaxCycleNs() {
+    return TimeUnit.MILLISECONDS.toNanos(maxCycleMs);
+  }
+
   private long computeCycleMs(double elapsedMs) {
     double load =
         (batchCount * 1000 / elapsedMs - MIN_BATCHES_PER_SECOND)

@@ -6,13 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TurnQueueTest {
   private static final int SESSION_COUNT = 900;
 
-  private final TurnQueue turns = new TurnQueue();
+  private final TurnQueue turns = new TurnQueue(0);
+  private final long[] responseTimesNs = new long[SESSION_COUNT];
+  private long nowNs;
 
   TurnQueueTest() {
     IntStream.range(0, SESSION_COUNT).forEach(turns::resetSession);
@@ -46,10 +49,10 @@ class TurnQueueTest {
     turns.addTailTurn(7, TurnQueue.MAX_DELAY_CYCLES);
     turns.addTailTurn(7, 1);
     turns.addTailTurn(7, 2);
-    turns.advanceCycle();
+    advanceCycle();
     assertEquals(List.of(7), pollTurns(false));
     assertFalse(turns.hasDelayedTurns());
-    IntStream.range(0, 2 * TurnQueue.MAX_DELAY_CYCLES).forEach(_ -> turns.advanceCycle());
+    IntStream.range(0, 2 * TurnQueue.MAX_DELAY_CYCLES).forEach(_ -> advanceCycle());
     assertEquals(List.of(), pollTurns(false));
   }
 
@@ -68,7 +71,7 @@ class TurnQueueTest {
     turns.resetSession(1);
     turns.resetSession(2);
     assertFalse(turns.hasDelayedTurns());
-    turns.advanceCycle();
+    advanceCycle();
     assertEquals(List.of(), pollTurns(false));
   }
 
@@ -79,17 +82,25 @@ class TurnQueueTest {
       int consumerCount, int batchIntervalCycles, int cycleCount) {
     List<Integer> counts = new ArrayList<>();
     for (int cycle = 0; cycle < cycleCount; cycle++) {
-      turns.advanceCycle();
+      advanceCycle();
       for (int session = cycle % batchIntervalCycles;
           session < consumerCount;
           session += batchIntervalCycles) {
         turns.addTailTurn(session, turns.getChangeDelayCycles(true));
       }
       List<Integer> answered = pollTurns(false);
-      answered.forEach(_ -> turns.countResponse());
+      for (int session : answered) {
+        turns.countResponse(responseTimesNs[session]);
+        responseTimesNs[session] = nowNs;
+      }
       counts.add(answered.size());
     }
     return counts;
+  }
+
+  private void advanceCycle() {
+    nowNs += TimeUnit.MILLISECONDS.toNanos(5);
+    turns.advanceCycle(nowNs);
   }
 
   private List<Integer> pollTurns(boolean lagging) {

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * The part of the log that is in objects. Called on network threads, so no method may block or
- * copy data on the calling thread. Futures complete on any thread.
+ * The part of the log that is in objects. Called on network threads, so no method may block or copy
+ * data on the calling thread. Futures complete on any thread.
  */
 public interface History {
   /**

@@ -1,13 +1,8 @@
 package io.tidelog.log.api;
 
-import io.tidelog.history.api.ReadResult;
-import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.LostRange;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
  * What any thread may read of one partition during one leader epoch on this broker. The log
