@@ -1,7 +1,9 @@
 # J12: a consumer that discards a prefetched error can cross a lost range silently
 
-**State:** open.
+**State:** client defect.
 **Expected-to-fail test:** `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning`
+
+The application discards the error itself, and gets every surviving record. On Kafka, [a replay across lost records](../reports/client-defects-on-kafka.md) gets no error either.
 
 **Found by** reading the code. **Partly fixed.**
 
@@ -11,7 +13,7 @@
 **Fixed.** For Java and librdkafka, a rewind counts only after a ListOffsets request on the same connection, which their resets always
 send. A seek to a known offset therefore gets the error again.
 
-**Open, because no broker can fix it.** A Fetch carries no reset policy. A consumer with `none` whose application calls
+**No broker can fix the rest.** A Fetch carries no reset policy. A consumer with `none` whose application calls
 `seekToBeginning` after each prefetched error sends exactly the requests of a consumer with `earliest`. A broker that ever lets the
 second pass the range also lets the first pass, and one that never does breaks `earliest`. For other libraries, whose resets may use
 another connection or a timestamp, the same holds for any rewind. The consumer receives every surviving record, but no error. Since

@@ -1,11 +1,11 @@
 # adapters-1: KafkaJS and Sarama consumers skip the first records of a partition
 
-**State:** open. Fixed for moves, resizes and the failures of other brokers than the home.
+**State:** client defect. Fixed for moves, resizes and the failures of other brokers than the home.
 **Test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`, `HomeBrokerTest`
 
-A consumer with a [home](../decisions/home-brokers.md) sees no move, and so does not rejoin. It still does when its home exits. The rest of this page describes 0.3.0.
-
-It stays open.
+A consumer with a [home](../decisions/home-brokers.md) sees no move, and so does not rejoin. It can when its home exits, and does when another member joins.
+[Kafka has the same loss](../reports/client-defects-on-kafka.md) at a join. In rolling restarts KafkaJS skipped records on Kafka, and none here.
+[No default of start offsets is right](../decisions/start-offsets.md#a-default). The rest of this page describes 0.3.0.
 
 **Found by** the independent test of stock clients. During `tidelog scale`, a default KafkaJS consumer skipped the first record of 6 and 15 of 299 partitions.
 Sarama skipped 37 after a kill.

@@ -23,4 +23,4 @@ before any I/O. The first call needs all groups, and the second is documented to
 
 The text above describes 0.3.0. Coordinators now [stay on the lowest ids](../decisions/stable-brokers.md), and a new broker gets none for 11 minutes.
 The script no longer requires that a coordinator moves. The expected-to-fail test was deleted, because its trigger was a manual reassignment.
-As on Kafka, that, or replacing the coordinators' brokers with new ids, still needs a metadata refresh.
+As [on Kafka](../reports/client-defects-on-kafka.md), that, or replacing the coordinators' brokers with new ids, still needs a metadata refresh.

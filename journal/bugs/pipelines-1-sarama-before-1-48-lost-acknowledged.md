@@ -1,9 +1,10 @@
 # pipelines-1: Sarama before 1.48 lost acknowledged records after a move
 
-**State:** open. Partly fixed.
+**State:** client defect. Fixed for moves, resizes and the failures of other brokers than the home.
 **Expected-to-fail test:** `SequenceRestartTest.refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset`
 
 With a [home](../decisions/home-brokers.md), the idempotent `AsyncProducer` of 1.45.2 does not retry after a move or the failure of another broker, and `HomeBrokerTest` showed no failed send. When its home exited, about 2,000 sends failed and none was lost.
+The restart of [a single Kafka broker](../reports/client-defects-on-kafka.md) fails as many, and lost 2 acknowledged records.
 
 **Found by** the independent test of clients and connectors. One move lost 15 to 39% of an idempotent `AsyncProducer`'s records, and the loss did not end. Kafka lost 2%.
 

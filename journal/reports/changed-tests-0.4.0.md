@@ -26,12 +26,14 @@ The former order was not restored, because it fails. The cause was not investiga
 `BadInputTest`, `RequestMemoryTest` and `TenantIsolationTest` had been switched to `kafka.listener.routing.map=DEFAULT:owner`.
 They pass with the default routing (one run), and again equal those of 0.3.0.
 
+`ColdReadBudgetTest` had the same switch, because a home started cold reads for a throttled consumer (1,097 charged bytes instead of 0).
+The home now marks such a Fetch for the owner, and the test passes with the default routing.
+
 ## Weaker, and not restored
 
 | Test | Change | What is no longer checked |
 |---|---|---|
-| All tests with `KafkaConnection` | The broker exempts its client id, `wire-client`, from homes | Most raw protocol and limit tests skip the path that an unknown client takes by default |
-| `ColdReadBudgetTest` | Sets the routing mode `owner` | With the default routing, `startsNoReadForAThrottledConsumer` fails with 1,097 charged bytes instead of 0 (one run) |
+| All tests with `KafkaConnection` | Test clusters list its client id in `kafka.routing.owner.client.ids`. The broker's own exemption of that id was removed after this check | Most raw protocol and limit tests skip the path that an unknown client takes by default |
 | `FaultRunnerTest` | The default of `fault-test` is three volume services | CI has no fault test of a WAL with one replica, which Ceph, EBS, devices and a single service use |
 | `StaleMetadataTest` (J28), `BrokerDepartureTest` (clients-8) | `autoscale.min.brokers=2` keeps the killed broker from being a home | Both bugs count as fixed, but remain if the home exits. With the defaults, each of three brokers is a home |
 | `GroupCoordinatorTest` (membership-1) | The expected failure is deleted, and the script no longer requires a move | Listings are still incomplete after a coordinator's reassignment |
