@@ -53,11 +53,10 @@ final class OwnedPartition implements LeaderPartition {
   private volatile long pauseStartNs;
   private volatile long logStartOffset;
   private volatile List<LostRange> lostRanges = List.of();
-  private volatile long minHotOffset;
   private volatile long version;
+  private long minHotOffset;
 
   // The row's last values, for a CLOSED partition. The write of its status publishes them.
-  private long finalEntryId;
   private long finalHighWatermark;
   private long finalStableOffset;
 
@@ -79,20 +78,6 @@ final class OwnedPartition implements LeaderPartition {
 
   WalTail getTail() {
     return tail;
-  }
-
-  HotCache getHotCache() {
-    return hotCache;
-  }
-
-  long getMinHotOffset() {
-    return minHotOffset;
-  }
-
-  /** Returns an entry of the {@link BatchIndex} from which every confirmed batch is linked. */
-  long getLastEntryId() {
-    long entryId = published.getField(slot, PublishedOffsets.LAST_ENTRY_ID);
-    return status == Status.CLOSED ? finalEntryId : entryId;
   }
 
   /**
@@ -195,7 +180,6 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   void close() {
-    finalEntryId = getLastEntryId();
     finalHighWatermark = getHighWatermark();
     finalStableOffset = getLastStableOffset();
     status = Status.CLOSED;
