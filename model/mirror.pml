@@ -7,7 +7,8 @@
 
    A set has VOLUME_COUNT volumes. All but one confirm an entry, and a restore reads any two. Of three
    volumes, one may restart with an older or an empty disk, which also removes its fence. Its service then
-   reports that it may have reverted.
+   reports that it may have reverted. With BOTH_CONFIRM, a set of two volumes needs both for an entry, one
+   may revert, and a restore may do without that one.
 
    An entry is a number that is never reused, and parent[] links it to the previous entry of its log.
    That link is the frame's hash chain, and the entry's depth is the frame's position. The property:
@@ -118,6 +119,8 @@ inline apply_pending_entry() {
 
 #ifdef WITHOUT_WRITE_QUORUM
 #define WRITE_QUORUM 1
+#elif defined(BOTH_CONFIRM)
+#define WRITE_QUORUM 2
 #else
 #define WRITE_QUORUM (VOLUME_COUNT - 1)
 #endif
@@ -154,7 +157,7 @@ inline write_fence(v) {
 }
 
 /* A restore that has read a restarted volume waits for the third. */
-#ifdef WITHOUT_RESTORE_RESTART_CHECK
+#if defined(WITHOUT_RESTORE_RESTART_CHECK) || defined(BOTH_CONFIRM)
 #define MAY_SKIP true
 #else
 #define IS_TRUSTED(v) (v == skipped || !VOLUME(state.set, v).reverted)
@@ -183,6 +186,8 @@ fence_set:
 #if VOLUME_COUNT == 3
   :: skipped = 0 /* Only volume 0 reverts, so the others are symmetric. */
   :: skipped = NO_VOLUME
+#elif defined(BOTH_CONFIRM)
+  :: skipped = 0
 #endif
   fi;
 #ifndef WITHOUT_FENCE_BEFORE_READ
@@ -252,7 +257,7 @@ check_mirror:
 #elif defined(WITHOUT_SWITCH_IN_OLD_SET)
   :: d_step { next_set[pending] != 0 -> apply_pending_entry() }
 #endif
-  :: d_step { COUNT_STEPS(CONFIRMED) >= WRITE_QUORUM || COUNT_STEPS(CONFIRMED_AFTER_RESTART) == 3 ->
+  :: d_step { COUNT_STEPS(CONFIRMED) >= WRITE_QUORUM || COUNT_STEPS(CONFIRMED_AFTER_RESTART) == VOLUME_COUNT ->
        apply_pending_entry() }
   :: d_step { /* A backup. Those of an earlier generation have lower indexes than the newest. */
        state.generation == newest.generation && depth_of[state.entry] > depth_of[newest.entry] ->
@@ -288,7 +293,7 @@ init {
   byte id;
   atomic {
     for (id : 0 .. QUORUM_COUNT - 1) { run run_quorum(id) }
-#if VOLUME_COUNT == 3
+#if VOLUME_COUNT == 3 || defined(BOTH_CONFIRM)
     run revert_volume()
 #endif
   }

@@ -3,7 +3,7 @@
 **State:** fixed.
 **Test:** `MirrorTakeoverTest.olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim`, `model/mirror-claims.pml`
 
-On a mirror of three volumes, each position has its own claim: a copy of the frame. A mirror of two volumes keeps the single claim. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
+From feature level 2, each position has its own claim, also on a mirror of two volumes: a copy of the frame. See [the decision](../decisions/three-volume-mirror.md). The rest describes release 0.3.0.
 
 ## Finding
 

@@ -1,6 +1,6 @@
 # J38: a WAL's fields change under a valid checksum
 
-**State:** open. Only for WALs with one replica; see the proof below.
+**State:** open. Only for WALs with one replica, whose damage is outside the failure model; see the proof below.
 **Expected-to-fail test:** `WalRecoveryFuzzTest.servesNoWrongContentUnderAValidChecksum`, `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged`
 
 **Found by** the WAL recovery fuzzer: 26 of its 312 cases with a recomputed frame checksum served wrong content.
@@ -47,3 +47,6 @@ No reader can detect these, since each volume is also the result of a run withou
 | Below feature level 2, which writes initial markers: both markers and one of a WAL's first frames, before any frame records a confirmation | A power loss tears the first marker and that frame | None |
 
 A second marker write before each acknowledgement would cover the second row, at one more sequential write per commit. It was not built.
+
+The failure model lets stored bytes change only on one of three replicas. Damage in transit is inside it, and does not cause these cases: the writer computes the checksum before it sends a frame,
+and recovery reads an invalid frame or marker twice. The changed design that removes them is `wal.replicas=3`, which is the default wherever there are three volume services.

@@ -25,3 +25,6 @@ and an early one deletes the record early. So no choice of a timestamp is right 
   and one failed controller's machine would then stop all topics without limit, to avoid late retention. A timeout only postpones the choice.
 
 **Test.** `ClockAgreementTest.storesNoFutureTimeIfAFastBrokerStartsBeforeTheOthers`, which is expected to fail.
+
+**What remains with the stored time.** After a stop of over an hour, two clocks that are both ahead of the stored time give the same two runs as above, so the proof still holds for that case alone.
+It loses nothing: `LogAppendTime` is late, as that of a Kafka broker with the same clock, and `status` names the clock.

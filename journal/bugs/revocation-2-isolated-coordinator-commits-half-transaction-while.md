@@ -1,6 +1,6 @@
 # revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits
 
-**State:** open. Only after the loss of a whole WAL; see the proof below.
+**State:** open. Only after the loss of a whole WAL, which is outside the failure model; see the proof below.
 **Expected-to-fail test:** `findings/revocation/commit_while_command_waits.py`
 
 **Found by** the independent check of the fix of [losses-1](losses-1-isolated-coordinator-committed-half-transaction-after.md), which did not cause it.
@@ -15,3 +15,13 @@ The command cannot list such transactions either, because their records and mark
 can confirm nothing. The trigger then takes two lost replicas of one WAL, and two isolated ones of another.
 
 **Test.** `findings/revocation/commit_while_command_waits.py` sets `wal.replicas=1`, and is expected to fail.
+
+**Designs that would close it.** Each was rejected by reasoning, and none was built.
+
+| Design | Problem |
+|---|---|
+| A coordinator needs a lease from the controllers | Transactions would stop in every outage of the controllers, and the guarantee would depend on a timeout |
+| A commit first asks each partition's owner for its records | The owner can answer, and lose its WAL just afterwards. The commit is then as incomplete |
+| A commit waits for the upload of its records | It would depend on the object store, and take seconds |
+
+Only the last prevents a half transaction, because any commit whose records are in one WAL becomes half when that WAL is lost.

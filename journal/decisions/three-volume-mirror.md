@@ -25,10 +25,26 @@ starts a new generation after 7 s in that state: the conditional PUT excludes a 
 A restarted majority still waits for every service to answer, because a silent volume may have an unconfirmed frame of another log.
 The model has three quorums only with two volumes, and no missing volume apart from an empty one.
 
+## Sets of two volumes
+
+At first, either volume of every pair confirmed. A cluster with three services got such a pair after one had been down for 30 s, and so J35 again.
+
+| Option for that cluster | Result |
+|---|---|
+| Keep the set of three with its dead volume | Not built: a full set and a new generation would still create a pair |
+| **Both volumes confirm, and a restore needs either** | Chosen. 954,598 states, no violation; it fails if one confirms |
+
+The set now stores its write quorum. The cost is a pause of about 10 s if a second service fails, during which no WAL can be written either. The leader then starts a new generation.
+If only one service works, its two volumes are one copy, whatever confirms. Two configured services and a pool of devices keep "either confirms": their WALs have one replica,
+so the loss of any volume is outside the failure model, whereas a stalled one is inside it.
+
+Two tests found more. A new generation was created again on a service that could not read, since its first set is not probed. And a set that had waited long for its second volume
+never waited for the third, so it was a pair although all services were back.
+
 ## Delayed writes (J13)
 
 A new generation after each restart needs the bucket, and the claims would remain for its outages. One claim for each position had been
-rejected because earlier releases fill the whole volume. They never see a set of three, so its second half now has a copy of each frame,
+rejected because earlier releases fill the whole volume. They never see a set of feature level 2, so its second half now has a copy of each frame,
 written together with the claim. A restore also uses a copy if no volume has the frame. The first version then reported old volumes
 whenever the log ended on a copy, which `MirrorTest` found.
 

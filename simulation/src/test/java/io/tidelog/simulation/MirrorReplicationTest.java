@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mirror on three volume services, of which one fails. */
 class MirrorReplicationTest {
@@ -149,6 +150,53 @@ class MirrorReplicationTest {
     cluster.getScheduler().awaitResult(startRestore());
     electLeader();
     assertDecision(100);
+  }
+
+  /**
+   * Service 0 is paused during the last decision, so a pair must not confirm it without service 0.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRestoreNeedsOneOfTheTwoVolumesThatReplaceThree(int lostNodeIndex) {
+    replaceSetWithoutThirdService();
+    getNode(0).setPaused(true);
+    var result = controller.submitCommand(new BrokerCommand.AllocateProducerIds(1));
+    cluster.getScheduler().runFor(500);
+    assertFalse(result.isDone());
+    getNode(0).setPaused(false);
+    assertEquals(decisionCount++, cluster.getScheduler().awaitResult(result).value());
+    controller.loseDisks(0);
+    cluster.getVolumes().destroyVolume(findVolumeId(lostNodeIndex));
+
+    cluster.getScheduler().awaitResult(startRestore());
+
+    electLeader();
+    assertDecision(10_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void decisionsResumeAfterASecondServiceFails(Fault fault) {
+    replaceSetWithoutThirdService();
+
+    injectFault(fault);
+    cluster.getScheduler().runFor(30_000);
+
+    assertDecision(100);
+  }
+
+  private void replaceSetWithoutThirdService() {
+    cluster.getVolumes().stopNode(2, false);
+    cluster.runUntil("the set is replaced", () -> getLog().getVolumeIds().size() == 2);
+    cluster.getScheduler().runFor(10_000);
+    assertDecision(100);
+  }
+
+  private String findVolumeId(int nodeIndex) {
+    return getLog().getVolumeIds().stream()
+        .filter(volumeId -> cluster.getVolumes().getNode(volumeId).equals(getNode(nodeIndex)))
+        .findAny()
+        .orElseThrow();
   }
 
   @Test

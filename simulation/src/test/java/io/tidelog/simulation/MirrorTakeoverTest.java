@@ -37,8 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MirrorTakeoverTest {
   private static final Command ALLOCATION = new BrokerCommand.AllocateProducerIds(1);
 
-  private final SimulatedCluster cluster = new Scenario(1, 1).cluster;
-  private final SimulatedController controller = cluster.getController();
+  private SimulatedCluster cluster = new Scenario(1, 1).cluster;
+  private SimulatedController controller = cluster.getController();
   private long failoverDurationMs;
   private String copyAddress = "copy";
 
@@ -194,8 +194,13 @@ class MirrorTakeoverTest {
     assertEquals(1, allocateProducerId());
   }
 
-  @Test
-  void olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim() {
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void olderDisksDoNotLeadAfterASecondDelayedWriteHasReplacedTheClaim(String serviceCount) {
+    cluster =
+        new Scenario(1, 1, 1 << 20, Map.of(FakeVolumeService.NODE_COUNT_KEY, serviceCount)).cluster;
+    controller = cluster.getController();
+    stopBroker();
     loseEntryWithDelayedFrame(true);
     assertFalse(controller.isServing());
   }

@@ -2,6 +2,7 @@ package io.tidelog.controller.mirror;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -55,16 +56,27 @@ final class CurrentSet implements AutoCloseable {
         .toList();
   }
 
+  Set<String> listUnreadableServiceIds() {
+    return getVolumes().stream()
+        .filter(MirrorVolume::isUnreadable)
+        .map(volume -> context.volumeManager().getServiceId(volume.getVolumeId()))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns whether the volumes that still exist may lack a confirmed entry. */
   boolean isIncomplete() {
     int missingCount = getMissingVolumeIds().size();
     return missingCount > 0 && getVolumes().size() - missingCount < VolumeSet.READ_QUORUM;
   }
 
-  /** Returns whether exactly two of three volumes answer, and the third is not known to be lost. */
+  /**
+   * Returns whether exactly one volume of a redundant set does not answer. Of three volumes, the
+   * other two need no answer of one that is known to be lost.
+   */
   boolean lacksOneAnswer() {
-    return getVolumes().size() > VolumeSet.READ_QUORUM
-        && getMissingVolumeIds().isEmpty()
+    return !getVolumes().isEmpty()
+        && getSet().isRedundant()
+        && (getMissingVolumeIds().isEmpty() || getVolumes().size() == getSet().getWriteQuorum())
         && getVolumes().stream().filter(CurrentSet::isUnresponsive).count() == 1;
   }
 
@@ -89,6 +101,10 @@ final class CurrentSet implements AutoCloseable {
     volumes.forEach(MirrorVolume::close);
   }
 
+  private VolumeSet getSet() {
+    return state.getAppliedCursor().volumeSet();
+  }
+
   /** Returns whether the volumes that match {@code confirms} suffice for an entry. */
   private boolean canConfirm(Predicate<MirrorVolume> confirms) {
     List<WriteQuorum.Progress> progress = new ArrayList<>();
@@ -97,7 +113,8 @@ final class CurrentSet implements AutoCloseable {
       progress.add(
           new WriteQuorum.Progress(index, volume.hasRestarted() ? 0 : index, volume.isMissing()));
     }
-    return !progress.isEmpty() && WriteQuorum.computeConfirmedIndex(progress) > 0;
+    return !progress.isEmpty()
+        && WriteQuorum.computeConfirmedIndex(progress, getSet().getWriteQuorum()) > 0;
   }
 
   private static boolean isUnresponsive(MirrorVolume volume) {

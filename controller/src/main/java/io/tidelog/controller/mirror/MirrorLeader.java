@@ -146,7 +146,8 @@ public final class MirrorLeader implements AutoCloseable {
     boolean waiting =
         !creatingSet && volumeSet.lacksOneAnswer() && (!verified || volumeSet.isUnreachable());
     thirdVolumeWaitMs = waiting ? thirdVolumeWaitMs + MirroredLog.CHECK_INTERVAL_MS : 0;
-    if (thirdVolumeWaitMs < THIRD_VOLUME_TIMEOUT_MS) {
+    boolean volumeLost = waiting && !volumeSet.getMissingVolumeIds().isEmpty();
+    if (thirdVolumeWaitMs < THIRD_VOLUME_TIMEOUT_MS && !volumeLost) {
       bucketProbe = null;
     } else if (bucketProbe == null) {
       bucketProbe = generations.listGenerations();
@@ -163,10 +164,10 @@ public final class MirrorLeader implements AutoCloseable {
   }
 
   /**
-   * Returns whether a new generation should replace a mirror whose restarted volume waits for the
-   * third. A verified log is complete, and the conditional put excludes a restore as the fence
-   * would. During an outage of the bucket the leader keeps waiting, since the volume may return
-   * first.
+   * Returns whether a new generation should replace a mirror that cannot confirm entries without
+   * one failed volume. A verified log is complete, and the conditional put excludes a restore as
+   * the fence would. During an outage of the bucket the leader keeps waiting, since the volume may
+   * return first.
    */
   boolean needsNewGeneration() {
     return verified && !scope.isClosed() && bucketProbe != null && bucketProbe.isDone();
@@ -243,13 +244,16 @@ public final class MirrorLeader implements AutoCloseable {
 
   private void startGeneration() {
     long number = state.getNextGenerationNumber();
+    // A generation's first set is not probed, and a service may create volumes that it cannot read.
+    Set<String> avoidedServiceIds = volumeSet.listUnreadableServiceIds();
     creatingSet = true;
     awaitStep(
         generations
             .verifyNoNewerState(state)
             .thenCompose(_ -> activateLevelOfVersion1State())
             .thenCompose(_ -> assignClusterId())
-            .thenCompose(_ -> new SetCreation(context, scope, state, number).createSet(0, Set.of()))
+            .thenCompose(
+                _ -> new SetCreation(context, scope, state, number).createSet(0, avoidedServiceIds))
             .thenCompose(
                 newSet -> proposer.submitAction(new LogEntry.StartGeneration(number, newSet))),
         () -> {
@@ -347,7 +351,8 @@ public final class MirrorLeader implements AutoCloseable {
     }
     VolumeSet writtenSet = state.getAppliedCursor().volumeSet();
     long index =
-        WriteQuorum.computeConfirmedIndex(writers.stream().map(MirrorWriter::getProgress).toList());
+        WriteQuorum.computeConfirmedIndex(
+            writers.stream().map(MirrorWriter::getProgress).toList(), writtenSet.getWriteQuorum());
     if (index <= state.getAppliedIndex()) {
       return;
     }

@@ -10,18 +10,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the mirror's volumes to {@link FailureDomains}. Two domains get two volumes, since the
  * domain with two of three volumes would be needed for every decision.
  */
-record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
+record MirrorPlacement(VolumeManager manager, int maxVolumeCount, boolean storesQuorum) {
   static MirrorPlacement of(MirrorContext context, MirroredState state) {
+    boolean storesQuorum =
+        state.getClusterState().getFeatureLevel() >= FeatureLevel.THREE_VOLUME_MIRROR;
     return new MirrorPlacement(
         context.volumeManager(),
-        state.getClusterState().getFeatureLevel() >= FeatureLevel.THREE_VOLUME_MIRROR
-            ? context.maxVolumeCount()
-            : VolumeSet.READ_QUORUM);
+        storesQuorum ? context.maxVolumeCount() : VolumeSet.READ_QUORUM,
+        storesQuorum);
+  }
+
+  /**
+   * Two volumes that replace three during the outage of a domain both confirm, as the replicas of a
+   * WAL then do, so that one of them may still be lost.
+   */
+  VolumeSet.@Nullable Quorum selectQuorum(List<String> volumeIds) {
+    boolean redundant =
+        volumeIds.size() > VolumeSet.READ_QUORUM
+            || (getTargetDomainCount() > VolumeSet.READ_QUORUM && countDomains(volumeIds) > 1);
+    return storesQuorum ? new VolumeSet.Quorum(redundant ? 2 : 1) : null;
   }
 
   /**
@@ -45,9 +58,8 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount) {
     return Math.clamp(getDomains().countDomains(getServiceIds()), 1, maxVolumeCount);
   }
 
-  int countDomains(VolumeSet volumeSet) {
-    return getDomains()
-        .countDomains(volumeSet.volumeIds().stream().map(manager::getServiceId).toList());
+  int countDomains(List<String> volumeIds) {
+    return getDomains().countDomains(volumeIds.stream().map(manager::getServiceId).toList());
   }
 
   /** Returns the services that share a domain with any of {@code volumeIds}. */

@@ -27,7 +27,7 @@ final class MirrorReader {
   enum Outcome {
     /** No volume has another frame. */
     COMPLETE,
-    /** Fewer than two volumes exist, so the state may lack confirmed entries. */
+    /** Too few volumes exist, so the state may lack confirmed entries. */
     VOLUME_MISSING,
     /** Like {@link #VOLUME_MISSING}, but its storage has no volume of the cluster at all. */
     STORAGE_UNVERIFIED,
@@ -69,7 +69,7 @@ final class MirrorReader {
   private final TaskScope scope;
   private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
-  /** The missing volumes of each set that has fewer than two left. */
+  /** The missing volumes of each set that has too few left. */
   private final Set<String> missingVolumeIds = new HashSet<>();
 
   private final List<String> skippedMissingVolumeIds = new ArrayList<>();
@@ -174,7 +174,7 @@ final class MirrorReader {
         volume.close();
       }
       volumes = volumes.stream().filter(volume -> !volume.isMissing()).toList();
-      if (volumes.size() < VolumeSet.READ_QUORUM) {
+      if (volumes.size() < state.getAppliedCursor().volumeSet().getRestoreQuorum()) {
         missingVolumeIds.addAll(skippedMissingVolumeIds);
       }
       startReplay();

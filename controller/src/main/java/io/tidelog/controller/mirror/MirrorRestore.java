@@ -154,7 +154,7 @@ public final class MirrorRestore {
     return attempt.outcome() == MirrorReader.Outcome.DAMAGED
         ? "The mirror's volumes %s lack a confirmed entry at position=%d."
             .formatted(end.volumeSet().volumeIds(), end.position())
-        : "Fewer than two of the mirror's volumes %s exist. First check that the volume.* settings name this cluster's storage."
+        : "Too few of the mirror's volumes %s exist. First check that the volume.* settings name this cluster's storage."
             .formatted(end.volumeSet().volumeIds());
   }
 

@@ -98,7 +98,7 @@ final class MirrorRotation implements BackupSource {
     MirrorCursor cursor = state.getAppliedCursor();
     return cursor.position() >= cursor.volumeSet().getUsableBytes() / 2
         || needsSecondService()
-        || needsThirdVolume()
+        || isOutdated(cursor.volumeSet())
         || volumeSet.getVolumes().stream()
             .anyMatch(
                 volume ->
@@ -123,7 +123,8 @@ final class MirrorRotation implements BackupSource {
         .thenCompose(
             next ->
                 // Otherwise the next attempt uses the same tokens, and so the same volumes.
-                isSwitchDue() || getPlacement().countDomains(next) > countCurrentDomains()
+                isSwitchDue()
+                        || getPlacement().countDomains(next.volumeIds()) > countCurrentDomains()
                     ? proposer.submitAction(new LogEntry.SwitchMirror(next))
                     : CompletableFuture.completedFuture(null));
   }
@@ -156,20 +157,19 @@ final class MirrorRotation implements BackupSource {
   }
 
   private int countCurrentDomains() {
-    return getPlacement().countDomains(state.getAppliedCursor().volumeSet());
+    return getPlacement().countDomains(state.getAppliedCursor().volumeSet().volumeIds());
   }
 
   private MirrorPlacement getPlacement() {
     return MirrorPlacement.of(context, state);
   }
 
-  /**
-   * In a single failure domain, only a set from before an upgrade has fewer volumes than it may.
-   */
-  private boolean needsThirdVolume() {
+  /** In a single failure domain, only a changed setting lets a set have more volumes. */
+  private boolean isOutdated(VolumeSet current) {
     MirrorPlacement placement = getPlacement();
-    return volumeSet.getVolumes().size() < placement.maxVolumeCount()
-        && placement.getTargetDomainCount() == 1;
+    return (placement.storesQuorum() && !current.hasFrameCopies())
+        || (current.volumeIds().size() < placement.maxVolumeCount()
+            && placement.getTargetDomainCount() == 1);
   }
 
   /** Two volumes on one service are one copy, which is acceptable only while no other answers. */

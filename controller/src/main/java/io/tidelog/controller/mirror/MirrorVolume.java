@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 ///         1  leader heartbeat: random bytes that only a serving leader rewrites
 ///         2  fence: written by a restore
 ///         3  the first frame
-///    middle  with three volumes: a copy of each frame, which is written before the frame
+///    middle  from feature level 2: a copy of each frame, which is written before the frame
 ///    last 2  one [FrameClaim] each
 final class MirrorVolume implements AutoCloseable {
   /** A read or a write that has not succeeded yet. */
@@ -125,7 +125,11 @@ final class MirrorVolume implements AutoCloseable {
 
   /** Returns whether the cloud keeps reporting that the volume does not exist or is unreadable. */
   boolean isMissing() {
-    return missing || findStalledOperation().filter(operation -> operation.unreadable).isPresent();
+    return missing || isUnreadable();
+  }
+
+  boolean isUnreadable() {
+    return findStalledOperation().filter(operation -> operation.unreadable).isPresent();
   }
 
   /** Returns whether another process of this host had the volume open at the last attempt. */
@@ -144,8 +148,8 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   /**
-   * Returns whether the volume may have an old disk. A false result covers the earlier reads. Two
-   * volumes cannot outvote an old one, so they are not checked.
+   * Returns whether the volume may have an old disk. A false result covers the earlier reads. A set
+   * without redundancy cannot outvote an old volume, so it is not checked.
    */
   CompletableFuture<Boolean> checkForRestart() {
     return restarted || !volumeSet.isRedundant()
@@ -223,7 +227,7 @@ final class MirrorVolume implements AutoCloseable {
       return CompletableFuture.completedFuture(true);
     }
     CompletableFuture<Boolean> frame = hasDataBefore(cursor.position());
-    return volumeSet.isRedundant()
+    return volumeSet.hasFrameCopies()
         ? frame.thenCombine(
             hasDataBefore(volumeSet.getFrameLimit() + cursor.position()), Boolean::logicalOr)
         : frame;
@@ -261,7 +265,7 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   CompletableFuture<Void> writeFrameCopies(long position, byte[] frames) {
-    return volumeSet.isRedundant()
+    return volumeSet.hasFrameCopies()
         ? writeBytes(volumeSet.getFrameLimit() + position, frames)
         : CompletableFuture.completedFuture(null);
   }
@@ -292,7 +296,7 @@ final class MirrorVolume implements AutoCloseable {
   }
 
   CompletableFuture<Optional<MirrorFrame>> readFrameCopy(MirrorCursor start) {
-    return volumeSet.isRedundant()
+    return volumeSet.hasFrameCopies()
         ? readFrameAt(start, volumeSet.getFrameLimit() + start.position())
         : CompletableFuture.completedFuture(Optional.empty());
   }

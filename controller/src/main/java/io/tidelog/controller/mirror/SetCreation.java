@@ -122,7 +122,6 @@ final class SetCreation {
         () -> {
           if (!result.isDone()) {
             startVolume(avoidServices(listExcludedServiceIds()));
-            acceptTwoVolumes();
             scheduleRace(2 * timeoutMs);
           }
         });
@@ -204,11 +203,13 @@ final class SetCreation {
   /** The set's number covers every token that was used, so the next set shares none of them. */
   private void completeIfReady() {
     if (volumeIdByTokenNumber.size() == volumeCount) {
+      List<String> volumeIds = List.copyOf(volumeIdByTokenNumber.values());
       result.complete(
           new VolumeSet(
               (nextTokenNumber - 1) / VolumeSet.TOKENS_PER_NUMBER,
-              List.copyOf(volumeIdByTokenNumber.values()),
-              context.capacityBytes()));
+              volumeIds,
+              context.capacityBytes(),
+              placement.selectQuorum(volumeIds)));
     }
   }
 }

@@ -4,9 +4,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Decides which entries the mirror has confirmed. All volumes but one suffice. A volume whose
- * service has restarted may have lost the fence of a restore, so it counts only together with every
- * other volume that exists.
+ * Decides which entries the mirror has confirmed. A volume whose service has restarted may have
+ * lost the fence of a restore, so it counts only together with every other volume that exists.
  */
 final class WriteQuorum {
   /**
@@ -18,8 +17,7 @@ final class WriteQuorum {
 
   private WriteQuorum() {}
 
-  static long computeConfirmedIndex(List<Progress> volumes) {
-    int quorum = volumes.size() - 1;
+  static long computeConfirmedIndex(List<Progress> volumes, int quorum) {
     long trustedIndex =
         volumes.stream()
             .map(Progress::trustedIndex)
