@@ -1,5 +1,14 @@
 package io.tidelog.simulation;
 
+import java.util.Random;
+import java.util.ArrayList;
+import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.IndexRoot;
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.UsageEntry;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -374,6 +383,53 @@ class MirrorTest {
 
     assertEquals(CommandResult.Status.INVALID, result.status());
     assertTrue(result.message().contains("exceeds the limit"), result.message());
+  }
+
+  @Test
+  void storesTheIndexUpdateOfAShardOfAMillionCompactedPartitions() {
+    var random = new Random(1);
+    var objectId = new ObjectId(1, 1);
+    List<HistoryCommand.IndexChange> changes = new ArrayList<>();
+    List<UsageEntry> usageChanges = new ArrayList<>();
+    for (int index = 0; index < 1_000_000 / 32; index++) {
+      long startOffset = random.nextLong(1L << 30);
+      long endOffset = startOffset + random.nextLong(1L << 24);
+      long timeMs = 1_800_000_000_000L + random.nextLong(1L << 28);
+      var root =
+          new IndexRoot(
+              new BlockLocation(objectId, 2000 * index, random.nextInt(2000)),
+              random.nextLong(1L << 32),
+              new IndexRoot.FirstExtent(startOffset + 1000, timeMs, random.nextInt(1 << 20)),
+              new IndexRoot.CleanerState(
+                  endOffset, 0, timeMs, timeMs, timeMs, IndexRoot.PassOutcome.COMPLETE),
+              startOffset,
+              endOffset,
+              startOffset);
+      changes.add(
+          new HistoryCommand.IndexChange(
+              PartitionIds.of(1000 + index / 8, index % 8 * 32), root, endOffset, startOffset));
+    }
+    for (int index = 0; index < 50_000; index++) {
+      usageChanges.add(
+          UsageEntry.ofRelease(
+              new BlockLocation(new ObjectId(100_000, index), 0, random.nextInt(1 << 20))));
+    }
+    var result =
+        new HistoryCommand.CommitIndex(
+            1, 0, 0, 0, false, List.of(objectId), new BlockLocation(objectId, 0, 10), changes,
+            List.of(), usageChanges, List.of(), List.of(), false, List.of(), false);
+    var command = new HistoryCommand.FinishJob(objectId, 2, 0, result, "");
+    assertTrue(
+        RecordCodec.of(Command.class).encodeValue(command).length
+            > ConsensusLog.MAX_ENTRY_SIZE_BYTES);
+
+    SimulatedCluster large = new Scenario(1, 1, 1 << 20, Map.of()).cluster;
+    CommandResult outcome =
+        large.getScheduler().awaitResult(large.getController().submitCommand(command));
+
+    // The state machine treats the result of an unknown attempt as a repetition.
+    assertEquals(CommandResult.Status.OK, outcome.status(), outcome::toString);
+    assertTrue(outcome.version() > 0, outcome::toString);
   }
 
   private void assertRefusal(String expectedCause) {

@@ -58,6 +58,9 @@ public final class FeatureLevel {
   /** Settings files cannot make the topic defaults keep fewer records. */
   public static final int PROTECTED_TOPIC_DEFAULTS = 2;
 
+  /** The controllers' log may have a compressed result of a maintenance job. */
+  public static final int DEFLATED_JOB_RESULTS = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

@@ -1,5 +1,12 @@
 package io.tidelog.controller.mirror;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.common.codec.FeatureLevel;
@@ -70,6 +77,36 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
   @Since(2)
   record RecordAddresses(List<String> addresses) implements Action {}
 
+  /**
+   * Applies a command that exceeds the size of an entry unless it is compressed.
+   *
+   * @param deflated the encoded command in the format of zlib
+   * @param sizeBytes its size before the compression
+   */
+  @Tag(20)
+  @Since(2)
+  record ApplyDeflatedCommand(byte[] deflated, int sizeBytes) implements Action {
+    static ApplyDeflatedCommand deflateCommand(Command command) {
+      byte[] encoded = RecordCodec.of(Command.class).encodeValue(command);
+      var output = new ByteArrayOutputStream();
+      try (var deflater = new Deflater(Deflater.BEST_SPEED);
+          var stream = new DeflaterOutputStream(output, deflater)) {
+        stream.write(encoded);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return new ApplyDeflatedCommand(output.toByteArray(), encoded.length);
+    }
+
+    Command inflateCommand() {
+      try (var stream = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
+        return RecordCodec.of(Command.class).decodeValue(stream.readNBytes(sizeBytes));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
   private static final RecordCodec<LogEntry> CODEC = RecordCodec.of(LogEntry.class);
 
   static Action createAction(Command command) {
@@ -94,6 +131,7 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
     return switch (action) {
       case ApplyCommand(Command command) -> command;
       case ActivateFeatureLevel(_, Command command) -> command;
+      case ApplyDeflatedCommand deflated -> deflated.inflateCommand();
       default -> null;
     };
   }

@@ -311,6 +311,8 @@ final class MirroredState {
     switch (entry.action()) {
       case LogEntry.ApplyCommand(Command command) ->
           result = applier.applyCommand(index, command, sizeBytes);
+      case LogEntry.ApplyDeflatedCommand deflated ->
+          result = applier.applyCommand(index, deflated.inflateCommand(), deflated.sizeBytes());
       case LogEntry.ActivateFeatureLevel(_, Command command) ->
           result = applier.applyCommand(index, command, sizeBytes);
       case LogEntry.AssignClusterId(UUID clusterId) ->

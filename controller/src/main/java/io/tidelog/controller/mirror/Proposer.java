@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import io.tidelog.metadata.protocol.HistoryCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.volume.BlockVolume;
@@ -49,6 +50,13 @@ final class Proposer implements AutoCloseable {
               .formatted(entry.getRequiredLevel(), FeatureLevel.getSupportedLevel()));
     }
     byte[] data = entry.encodeEntry();
+    // An index update lists every partition of its shard, and cannot be split.
+    if (data.length > ConsensusLog.MAX_ENTRY_SIZE_BYTES
+        && command instanceof HistoryCommand.FinishJob
+        && state.getClusterState().getFeatureLevel() >= FeatureLevel.DEFLATED_JOB_RESULTS) {
+      entry = createEntry(LogEntry.ApplyDeflatedCommand.deflateCommand(command));
+      data = entry.encodeEntry();
+    }
     if (data.length > ConsensusLog.MAX_ENTRY_SIZE_BYTES) {
       String message =
           "A %s of sizeBytes=%d exceeds the limit of %d"
