@@ -23,6 +23,13 @@ record CollectionCodec(FieldType elementType, boolean isSet) implements ValueCod
     while ((fieldNumber = decoder.readFieldNumber()) != Decoder.NO_FIELD) {
       elements.add(elementType.readElement(decoder, fieldNumber));
     }
+    // Every partition of a view has such lists.
+    if (elements.isEmpty()) {
+      return createDefault();
+    }
+    if (elements.size() == 1 && !isSet) {
+      return Collections.singletonList(elements.getFirst());
+    }
     return isSet
         ? Collections.unmodifiableSet(new LinkedHashSet<>(elements))
         : Collections.unmodifiableList(elements);
