@@ -544,10 +544,7 @@ public final class BrokerLog implements Log {
     if (elapsedMs >= LOAD_WINDOW_MS) {
       loadWindowStartNs = nowNs;
       partitionLoads =
-          partitions.getPartitions().stream()
-              .map(partition -> partition.takeLoad(elapsedMs))
-              .filter(Objects::nonNull)
-              .toList();
+context.rows.takeLoads(context.publishedOffsets, elapsedMs);
     }
   }
 }

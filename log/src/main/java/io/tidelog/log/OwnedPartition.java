@@ -108,24 +108,6 @@ final class OwnedPartition implements LeaderPartition {
     publishOffsets();
   }
 
-  /** Returns the rates since the previous call, or null if there was no traffic. */
-  @Nullable PartitionLoad takeLoad(long elapsedMs) {
-    long appendedBytes = tail.row.getField(TailRow.APPENDED_BYTES);
-    long appendedBatchCount = tail.row.getField(TailRow.APPENDED_BATCH_COUNT);
-    long fetchedBytes = published.takeFetchedBytes(slot);
-    if (appendedBatchCount == 0 && fetchedBytes == 0) {
-      return null;
-    }
-    var load =
-        new PartitionLoad(
-            partitionId,
-            appendedBytes * 1000 / elapsedMs,
-            fetchedBytes * 1000 / elapsedMs,
-            Math.ceilDiv(appendedBatchCount * 1000, elapsedMs));
-    tail.row.setField(TailRow.APPENDED_BYTES, 0);
-    tail.row.setField(TailRow.APPENDED_BATCH_COUNT, 0);
-    return load;
-  }
 
   /** Follows the view, and returns whether the status or logStartOffset changed. */
   boolean updateStatus(Status newStatus, @Nullable Partition partition) {

@@ -38,9 +38,6 @@ final class OwnedPartitionTable {
     return sharedPartitionsById.get(new PartitionKey(partitionId));
   }
 
-  Collection<OwnedPartition> getPartitions() {
-    return partitionsById.values();
-  }
 
   int getPartitionCount() {
     return partitionsById.size();

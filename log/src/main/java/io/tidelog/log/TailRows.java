@@ -1,5 +1,8 @@
 package io.tidelog.log;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.tidelog.metadata.model.PartitionLoad;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.log.api.AppendCommands;
@@ -109,6 +112,34 @@ final class TailRows {
       }
     }
     prefetchResult = sum;
+  }
+
+  /**
+   * Returns the rates since the previous call, of the partitions that had traffic. It reads no
+   * object of the others.
+   */
+  List<PartitionLoad> takeLoads(PublishedOffsets published, long elapsedMs) {
+    List<PartitionLoad> loads = new ArrayList<>();
+    for (int slot = 0; slot < partitions.length; slot++) {
+      OwnedPartition partition = partitions[slot];
+      if (partition == null) {
+        continue;
+      }
+      TailRow row = selectRow(slot);
+      long batchCount = row.getField(TailRow.APPENDED_BATCH_COUNT);
+      long fetchedBytes = published.takeFetchedBytes(slot);
+      if (batchCount > 0 || fetchedBytes > 0) {
+        loads.add(
+            new PartitionLoad(
+                partition.getPartitionId(),
+                row.getField(TailRow.APPENDED_BYTES) * 1000 / elapsedMs,
+                fetchedBytes * 1000 / elapsedMs,
+                Math.ceilDiv(batchCount * 1000, elapsedMs)));
+        row.setField(TailRow.APPENDED_BYTES, 0);
+        row.setField(TailRow.APPENDED_BATCH_COUNT, 0);
+      }
+    }
+    return loads;
   }
 
   private void growTable(int slotCount) {
