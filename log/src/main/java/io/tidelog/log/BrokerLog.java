@@ -21,7 +21,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -543,8 +542,7 @@ public final class BrokerLog implements Log {
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - loadWindowStartNs);
     if (elapsedMs >= LOAD_WINDOW_MS) {
       loadWindowStartNs = nowNs;
-      partitionLoads =
-context.rows.takeLoads(context.publishedOffsets, elapsedMs);
+      partitionLoads = context.rows.takeLoads(context.publishedOffsets, elapsedMs);
     }
   }
 }

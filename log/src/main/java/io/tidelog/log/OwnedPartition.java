@@ -16,7 +16,6 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
-import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
 import java.util.Optional;
@@ -107,7 +106,6 @@ final class OwnedPartition implements LeaderPartition {
     state.confirmOffsets(confirmedOffset);
     publishOffsets();
   }
-
 
   /** Follows the view, and returns whether the status or logStartOffset changed. */
   boolean updateStatus(Status newStatus, @Nullable Partition partition) {

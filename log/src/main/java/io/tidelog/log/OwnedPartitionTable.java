@@ -38,7 +38,6 @@ final class OwnedPartitionTable {
     return sharedPartitionsById.get(new PartitionKey(partitionId));
   }
 
-
   int getPartitionCount() {
     return partitionsById.size();
   }

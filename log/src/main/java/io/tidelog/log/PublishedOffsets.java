@@ -115,7 +115,9 @@ final class PublishedOffsets {
   /** Returns the bytes since the previous call. Thread-safe. */
   long takeFetchedBytes(int slot) {
     // An atomic write would make a pass over idle slots wait for each cache miss.
-    return getField(slot, FETCHED_BYTES) == 0 ? 0 : (long) FIELDS.getAndSet(getPage(slot).rows(), getIndex(slot, FETCHED_BYTES), 0L);
+    return getField(slot, FETCHED_BYTES) == 0
+        ? 0
+        : (long) FIELDS.getAndSet(getPage(slot).rows(), getIndex(slot, FETCHED_BYTES), 0L);
   }
 
   /** Returns the position after the ring's newest change. Thread-safe. */

@@ -1,14 +1,14 @@
 package io.tidelog.log;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tidelog.metadata.model.PartitionLoad;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.state.RegularProducers;
 import io.tidelog.log.state.TailRow;
+import io.tidelog.metadata.model.PartitionLoad;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 

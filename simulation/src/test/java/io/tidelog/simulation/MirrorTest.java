@@ -1,14 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.Random;
-import java.util.ArrayList;
-import io.tidelog.common.codec.RecordCodec;
-import io.tidelog.metadata.protocol.HistoryCommand;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.history.ObjectId;
-import io.tidelog.metadata.history.IndexRoot;
-import io.tidelog.metadata.history.BlockLocation;
-import io.tidelog.metadata.history.UsageEntry;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -18,19 +9,28 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.controller.mirror.ConsensusLog;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.metadata.history.BlockLocation;
+import io.tidelog.metadata.history.IndexRoot;
+import io.tidelog.metadata.history.ObjectId;
+import io.tidelog.metadata.history.UsageEntry;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -416,8 +416,21 @@ class MirrorTest {
     }
     var result =
         new HistoryCommand.CommitIndex(
-            1, 0, 0, 0, false, List.of(objectId), new BlockLocation(objectId, 0, 10), changes,
-            List.of(), usageChanges, List.of(), List.of(), false, List.of(), false);
+            1,
+            0,
+            0,
+            0,
+            false,
+            List.of(objectId),
+            new BlockLocation(objectId, 0, 10),
+            changes,
+            List.of(),
+            usageChanges,
+            List.of(),
+            List.of(),
+            false,
+            List.of(),
+            false);
     var command = new HistoryCommand.FinishJob(objectId, 2, 0, result, "");
     assertTrue(
         RecordCodec.of(Command.class).encodeValue(command).length

@@ -1,6 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import io.tidelog.metadata.protocol.HistoryCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.volume.BlockVolume;
@@ -8,6 +7,7 @@ import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.controller.client.ControllerProtocol;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
