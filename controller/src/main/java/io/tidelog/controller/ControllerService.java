@@ -36,11 +36,11 @@ import io.tidelog.rpc.RpcConnection;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,12 +70,12 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private final MirroredLog log;
   private final BackupStore backups;
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
-  private final Map<Integer, BrokerConnection> connectionsByBrokerId = new HashMap<>();
+  private final Map<Integer, BrokerConnection> connectionsByBrokerId = new ConcurrentHashMap<>();
   private final Scheduler scheduler;
   private final Workers workers;
   private final LeadershipFactory leadershipFactory;
   private @Nullable RaftMember member;
-  private @Nullable Leadership leadership;
+  private volatile @Nullable Leadership leadership;
   private @Nullable Function<Command, CompletableFuture<CommandResult>> submit;
 
   private volatile String clusterId = "";
@@ -128,7 +128,9 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     server.addHandler(
         ControllerProtocol.HEARTBEAT,
         (heartbeat, connection) ->
-            callLeadership(leader -> handleHeartbeat(leader, heartbeat, connection)));
+            raftMember.getLeaderTerm() != NOT_LEADER && offerHeartbeat(heartbeat, connection)
+                ? CompletableFuture.completedFuture(null)
+                : callLeadership(leader -> handleHeartbeat(leader, heartbeat, connection)));
     scheduler.execute(
         () -> {
           member = raftMember;
@@ -333,6 +335,15 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     LOG.warn("A query failed", cause);
     return CompletableFuture.completedFuture(
         new QueryResponse(new byte[0], "The controller rejected the query: " + cause));
+  }
+
+  /** Runs on the network's event loop. The first heartbeat of a connection is not offered. */
+  private boolean offerHeartbeat(Heartbeat heartbeat, RpcConnection connection) {
+    Leadership leader = leadership;
+    return leader != null
+        && new BrokerConnection(connection, heartbeat.brokerEpoch())
+            .equals(connectionsByBrokerId.get(heartbeat.brokerId()))
+        && leader.offerHeartbeat(heartbeat);
   }
 
   private CompletableFuture<Void> handleHeartbeat(

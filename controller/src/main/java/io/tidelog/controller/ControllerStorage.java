@@ -32,12 +32,12 @@ public final class ControllerStorage implements AutoCloseable {
             : nodeSettings;
     try {
       EventLoop stateLoop = createEventLoop("controller-state");
-      EventLoop volumeLoop = createEventLoop("controller-volumes");
+      // Each reply of a volume is for the state, so another thread would only add a wake-up.
       VolumeBackend backend = VolumeBackend.loadBackend(settings);
-      VolumeManager manager = backend.openManager(settings, volumeLoop);
+      VolumeManager manager = backend.openManager(settings, stateLoop);
       resources.addResource(manager::close);
       String hostId = settings.getValue(VolumeSettings.HOST_ID);
-      VolumeHost host = backend.openControllerHost(settings, hostId, volumeLoop);
+      VolumeHost host = backend.openControllerHost(settings, hostId, stateLoop);
       resources.addResource(host::close);
       var objects = new S3ObjectStore(settings, "backup", 1);
       resources.addResource(objects::close);

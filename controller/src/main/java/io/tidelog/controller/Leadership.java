@@ -90,6 +90,12 @@ public final class Leadership implements AutoCloseable {
     supervisor.onHeartbeat(heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load());
   }
 
+  /** See {@link Supervisor#offerHeartbeat}. Thread-safe. */
+  public boolean offerHeartbeat(Heartbeat heartbeat) {
+    return supervisor.offerHeartbeat(
+        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load());
+  }
+
   public void onConnectionClosed(int brokerId, long brokerEpoch) {
     supervisor.onConnectionClosed(brokerId, brokerEpoch);
   }

@@ -45,7 +45,7 @@ final class UpdatePolls implements AutoCloseable {
     this.state = state;
     this.deferredTasks = deferredTasks;
     this.workers = workers;
-    scheduler.scheduleMs(POLL_TIMEOUT_MS, this::answerAllPolls);
+    scheduler.scheduleTick(POLL_TIMEOUT_MS, this::answerAllPolls);
   }
 
   void onStateChanged() {
@@ -112,7 +112,7 @@ final class UpdatePolls implements AutoCloseable {
   /** One timer for all brokers wakes this thread and the network's once instead of for each. */
   private void answerAllPolls() {
     if (!closed) {
-      scheduler.scheduleMs(POLL_TIMEOUT_MS, this::answerAllPolls);
+      scheduler.scheduleTick(POLL_TIMEOUT_MS, this::answerAllPolls);
       queueAnswers(_ -> true);
     }
   }

@@ -43,7 +43,9 @@ final class SimulatedControllerClient implements SessionClient {
   public CompletableFuture<Void> sendHeartbeat(Heartbeat heartbeat) {
     return callLeader(
         leader -> {
-          leader.onHeartbeat(heartbeat);
+          if (!leader.offerHeartbeat(heartbeat)) {
+            leader.onHeartbeat(heartbeat);
+          }
           return CompletableFuture.completedFuture(null);
         });
   }

@@ -43,6 +43,9 @@ public final class MirrorLeader implements AutoCloseable {
   /** Exceeds the timeout of an operation that was lost before its service returned. */
   private static final long THIRD_VOLUME_TIMEOUT_MS = MirrorVolume.OPERATION_TIMEOUT_MS + 1_000;
 
+  /** One task applies no further entry after this many bytes, which take about 5 ms. */
+  private static final int MAX_STEP_BYTES = 32 << 10;
+
   private final MirrorContext context;
   private final MirroredState state;
   private final CurrentSet volumeSet;
@@ -350,11 +353,15 @@ public final class MirrorLeader implements AutoCloseable {
       return;
     }
     VolumeSet writtenSet = state.getAppliedCursor().volumeSet();
-    long index =
+    long confirmedIndex =
         WriteQuorum.computeConfirmedIndex(
             writers.stream().map(MirrorWriter::getProgress).toList(), writtenSet.getWriteQuorum());
-    if (index <= state.getAppliedIndex()) {
+    if (confirmedIndex <= state.getAppliedIndex()) {
       return;
+    }
+    long index = state.limitConfirmedIndex(confirmedIndex, MAX_STEP_BYTES);
+    if (index < confirmedIndex) {
+      scope.scheduleMs(0, this::confirmEntries);
     }
     state.confirmEntries(index);
     writers.forEach(writer -> writer.trimQueue(index));

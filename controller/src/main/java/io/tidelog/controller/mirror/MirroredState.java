@@ -72,6 +72,9 @@ final class MirroredState {
     }
   }
 
+  /** Applying any entry takes about as long as applying this many bytes of a large one. */
+  private static final int MIN_ENTRY_COST_BYTES = 500;
+
   private static final int SNAPSHOT_MAGIC = 0x544c4353;
   private static final RecordCodec<SnapshotHeader> HEADER_CODEC =
       RecordCodec.of(SnapshotHeader.class);
@@ -205,6 +208,24 @@ final class MirroredState {
     var frame = MirrorFrame.of(getCommittedCursor(), index, data);
     unconfirmedEntries.add(new UnconfirmedEntry(entry, frame));
     return Optional.of(frame).filter(this::isOnCurrentSet);
+  }
+
+  /**
+   * Returns {@code confirmedIndex}, or a lower index if the entries up to it exceed {@code
+   * maxBytes}. That includes at least one entry.
+   */
+  long limitConfirmedIndex(long confirmedIndex, int maxBytes) {
+    long sizeBytes = 0;
+    for (UnconfirmedEntry unconfirmed : unconfirmedEntries) {
+      sizeBytes += unconfirmed.frame().entry().length + MIN_ENTRY_COST_BYTES;
+      if (unconfirmed.frame().index() >= confirmedIndex) {
+        break;
+      }
+      if (sizeBytes >= maxBytes) {
+        return unconfirmed.frame().index();
+      }
+    }
+    return confirmedIndex;
   }
 
   /** Applies the entries up to {@code confirmedIndex}, which the mirror must have. */

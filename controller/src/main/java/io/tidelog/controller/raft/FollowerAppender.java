@@ -1,5 +1,6 @@
 package io.tidelog.controller.raft;
 
+import io.tidelog.common.Scheduler;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -20,6 +22,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,22 +35,52 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
   private static final int MAX_BATCH_SIZE_BYTES = 1 << 20;
 
+  /** The longest time for which heartbeats are repeated without a look at Ratis's state. */
+  private static final long MAX_REPETITION_MS = 2_000;
+
+  private final RaftTransport transport;
+  private final Scheduler networkScheduler;
   private final Semaphore wakeUps = new Semaphore(0);
   private boolean failing;
 
-  FollowerAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+  /** Not null if the last request was a heartbeat that found the follower's log complete. */
+  private @Nullable HeartbeatRepeater repeater;
+
+  FollowerAppender(
+      RaftServer.Division division,
+      LeaderState leaderState,
+      FollowerInfo follower,
+      RaftTransport transport,
+      Scheduler networkScheduler) {
     super(division, leaderState, follower);
+    this.transport = transport;
+    this.networkScheduler = networkScheduler;
   }
 
   @Override
   public void run() throws InterruptedException, IOException {
     while (isRunning()) {
       wakeUps.drainPermits();
+      repeater = null;
       if (!replicateOnce()) {
         Thread.sleep(RaftConfiguration.HEARTBEAT_INTERVAL_MS);
       } else if (!hasAppendEntries()) {
-        var _ = wakeUps.tryAcquire(RaftConfiguration.HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        awaitEntries();
       }
+    }
+  }
+
+  private void awaitEntries() throws InterruptedException {
+    HeartbeatRepeater heartbeats = repeater;
+    if (heartbeats == null) {
+      var _ = wakeUps.tryAcquire(RaftConfiguration.HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      return;
+    }
+    heartbeats.scheduleHeartbeat();
+    try {
+      var _ = wakeUps.tryAcquire(MAX_REPETITION_MS, TimeUnit.MILLISECONDS);
+    } finally {
+      heartbeats.stopRepeating();
     }
   }
 
@@ -97,15 +130,16 @@ final class FollowerAppender extends LogAppenderBase {
     }
     List<LogEntryProto> entries = readEntries(nextIndex);
     getFollower().updateLastRpcSendTime(entries.isEmpty());
-    AppendEntriesReplyProto reply =
-        getServerRpc()
-            .appendEntries(
-                getLeaderState()
-                    .newAppendEntriesRequestProto(
-                        getFollower(), entries, previous, CallId.getAndIncrement()));
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement());
+    AppendEntriesReplyProto reply = transport.appendEntries(request);
     switch (reply.getResult()) {
       case SUCCESS -> {
-        if (!entries.isEmpty()) {
+        if (entries.isEmpty()) {
+          repeater = createRepeater(request, reply);
+        } else {
           getFollower().updateMatchIndex(entries.getLast().getIndex());
           getFollower().increaseNextIndex(entries.getLast().getIndex() + 1);
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
@@ -122,6 +156,17 @@ final class FollowerAppender extends LogAppenderBase {
       case NOT_LEADER -> stepDown(reply.getTerm());
       case UNRECOGNIZED -> throw new IOException("The reply has an unknown result");
     }
+  }
+
+  private HeartbeatRepeater createRepeater(
+      AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+    return new HeartbeatRepeater(
+        networkScheduler,
+        transport.prepareAppend(request),
+        reply.toByteArray(),
+        () -> isRunning() && getRaftLog().getLastCommittedIndex() == request.getLeaderCommit(),
+        getFollower()::updateLastRpcResponseTime,
+        wakeUps::release);
   }
 
   private List<LogEntryProto> readEntries(long firstIndex) throws IOException {

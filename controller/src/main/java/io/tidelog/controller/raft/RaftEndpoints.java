@@ -1,9 +1,11 @@
 package io.tidelog.controller.raft;
 
 import io.tidelog.controller.raft.RecoveryBarrier.PeerReport;
+import io.tidelog.rpc.RpcConnection;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -24,21 +26,29 @@ import org.jspecify.annotations.Nullable;
  * executor, and answers only once their effects are durable.
  */
 final class RaftEndpoints {
+  /** A request without entries that has succeeded. */
+  private record Heartbeat(byte[] request, byte[] reply, long leaderTerm, RaftPeerId leaderId) {}
+
   private final RaftServer.Division division;
   private final RecoveryBarrier barrier;
   private final RaftMonitor monitor;
   private final StorageSync storageSync;
+  private final EarlyElection earlyElection;
   private final Executor executor;
 
   /** The last vote that this process has granted. Confined to the executor. */
   private VoteConfirmer.@Nullable Vote lastVote;
+
+  private volatile @Nullable Heartbeat lastHeartbeat;
 
   RaftEndpoints(
       RaftServer.Division division,
       RecoveryBarrier barrier,
       RaftMonitor monitor,
       StorageSync storageSync,
+      EarlyElection earlyElection,
       Executor executor) {
+    this.earlyElection = earlyElection;
     this.monitor = monitor;
     this.division = division;
     this.barrier = barrier;
@@ -48,7 +58,14 @@ final class RaftEndpoints {
 
   void addHandlers(RpcServer server) {
     addBlockingHandler(server, RaftProtocol.REQUEST_VOTE, this::handleVoteRequest);
-    addBlockingHandler(server, RaftProtocol.APPEND_ENTRIES, this::handleAppendRequest);
+    server.addHandler(
+        RaftProtocol.APPEND_ENTRIES,
+        (request, connection) -> {
+          Heartbeat last = lastHeartbeat;
+          return last != null && acceptRepetition(last, request)
+              ? CompletableFuture.completedFuture(last.reply())
+              : runBlockingHandler(bytes -> handleAppendRequest(bytes, connection), request);
+        });
     addBlockingHandler(server, RaftProtocol.INSTALL_SNAPSHOT, this::handleSnapshotRequest);
     addBlockingHandler(server, RaftProtocol.REPORT_STATE, this::reportState);
     addBlockingHandler(server, RaftProtocol.CONFIRM_VOTE, vote -> vote.equals(lastVote));
@@ -64,18 +81,33 @@ final class RaftEndpoints {
 
   private <Q, R> void addBlockingHandler(
       RpcServer server, RpcMethod<Q, R> method, CheckedFunction<Q, R, IOException> handler) {
-    server.addHandler(
-        method,
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> {
-                  try {
-                    return handler.apply(request);
-                  } catch (IOException e) {
-                    throw new CompletionException(e);
-                  }
-                },
-                executor));
+    server.addHandler(method, request -> runBlockingHandler(handler, request));
+  }
+
+  private <Q, R> CompletableFuture<R> runBlockingHandler(
+      CheckedFunction<Q, R, IOException> handler, Q request) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return handler.apply(request);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        executor);
+  }
+
+  /**
+   * Restarts the election timer if {@code request} repeats the last heartbeat of the leader that
+   * this member still follows. That is all that Ratis would do for it. See {@link
+   * HeartbeatRepeater}.
+   */
+  private boolean acceptRepetition(Heartbeat last, byte[] request) {
+    return Arrays.equals(last.request(), request)
+        && barrier.permitsLeader(last.leaderTerm())
+        && division.getInfo().getCurrentTerm() == last.leaderTerm()
+        && last.leaderId().equals(division.getInfo().getLeaderId())
+        && RatisInternals.restartElectionTimer(division);
   }
 
   private byte[] handleVoteRequest(byte[] bytes) throws IOException {
@@ -94,7 +126,7 @@ final class RaftEndpoints {
     return reply.toByteArray();
   }
 
-  private byte[] handleAppendRequest(byte[] bytes) throws IOException {
+  private byte[] handleAppendRequest(byte[] bytes, RpcConnection connection) throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(bytes);
     verifyLeader(request.getServerRequest(), request.getLeaderTerm());
     AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
@@ -107,7 +139,17 @@ final class RaftEndpoints {
       }
       storageSync.syncLogDirectory(reply.getTerm(), request.getEntriesList().getLast().getTerm());
     }
-    return reply.toByteArray();
+    RaftPeerId leaderId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      earlyElection.recordLeader(connection, Peers.toNodeId(leaderId), request.getLeaderTerm());
+    }
+    byte[] replyBytes = reply.toByteArray();
+    lastHeartbeat =
+        request.getEntriesCount() == 0
+                && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+            ? new Heartbeat(bytes, replyBytes, request.getLeaderTerm(), leaderId)
+            : null;
+    return replyBytes;
   }
 
   private byte[] handleSnapshotRequest(byte[] bytes) throws IOException {

@@ -63,6 +63,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftMonitor monitor;
+  private final EarlyElection earlyElection;
   private final ClientId clientId = ClientId.randomId();
   private final ExecutorService peerExecutor = createExecutor("raft-peer-requests");
   private final ExecutorService commandExecutor = createExecutor("raft-commands");
@@ -86,11 +87,12 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
     barrier = new RecoveryBarrier(peers.getRemoteIds());
     Path dataDirectory = Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)).toAbsolutePath();
     var storageSync = new StorageSync(RatisInternals.getLogDirectory(dataDirectory));
-    transport = new RaftTransport(peers, barrier, storageSync);
+    var networkScheduler = new EventLoopScheduler(eventLoop, new Object());
+    transport = new RaftTransport(peers, networkScheduler, barrier, storageSync);
     var clusterIdFile = new ClusterIdFile(dataDirectory);
     monitor =
         new RaftMonitor(
-            new EventLoopScheduler(eventLoop, new Object()),
+            networkScheduler,
             peerExecutor,
             peers,
             barrier,
@@ -115,7 +117,9 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
           "Cannot load data.directory=%s: %s. If its files are damaged, move them elsewhere and %s."
               .formatted(dataDirectory, e.getMessage(), repair));
     }
-    new RaftEndpoints(division, barrier, monitor, storageSync, peerExecutor).addHandlers(rpcServer);
+    earlyElection = new EarlyElection(division, peers, networkScheduler, peerExecutor);
+    new RaftEndpoints(division, barrier, monitor, storageSync, earlyElection, peerExecutor)
+        .addHandlers(rpcServer);
     rpcServer.addHandler(
         RaftProtocol.CONFIRM_PROCESS_ID,
         processId -> CompletableFuture.completedFuture(processId.equals(clientId.toString())));
@@ -380,6 +384,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   @Override
   public void close() {
     monitor.close();
+    earlyElection.stopElections();
     peers.client().close();
     RatisInternals.stopApplyingEntries(division);
     try {

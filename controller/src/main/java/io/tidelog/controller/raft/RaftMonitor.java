@@ -20,7 +20,7 @@ final class RaftMonitor implements AutoCloseable {
   private record Member(RaftServer.Division division, RaftStateMachine stateMachine) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftMonitor.class);
-  private static final long CHECK_INTERVAL_MS = 250;
+  private static final long CHECK_INTERVAL_MS = 200;
   private static final long REPORT_INTERVAL_MS = 100;
   private static final long REPORT_TIMEOUT_MS = 2000;
   private static final int FAILED_REPORTS_PER_WARNING = 100;
@@ -127,7 +127,7 @@ final class RaftMonitor implements AutoCloseable {
   private void checkPeriodically() {
     if (member != null) {
       checkMember();
-      scheduler.scheduleMs(CHECK_INTERVAL_MS, this::checkPeriodically);
+      scheduler.scheduleTick(CHECK_INTERVAL_MS, this::checkPeriodically);
     }
   }
 

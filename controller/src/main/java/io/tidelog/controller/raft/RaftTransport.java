@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Address;
+import io.tidelog.common.Scheduler;
 import io.tidelog.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -39,12 +41,16 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final long REQUEST_TIMEOUT_MS = 10_000;
 
   private final Peers peers;
+  private final Scheduler networkScheduler;
   private final RecoveryBarrier barrier;
   private final StorageSync storageSync;
   private final VoteConfirmer voteConfirmer;
   private volatile long nextCandidacyTimeNs = System.nanoTime();
 
-  RaftTransport(Peers peers, RecoveryBarrier barrier, StorageSync storageSync) {
+  /** {@code networkScheduler} runs on the event loop of {@code peers}. */
+  RaftTransport(
+      Peers peers, Scheduler networkScheduler, RecoveryBarrier barrier, StorageSync storageSync) {
+    this.networkScheduler = networkScheduler;
     this.peers = peers;
     this.barrier = barrier;
     this.storageSync = storageSync;
@@ -95,6 +101,13 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         callPeer(request.getServerRequest(), RaftProtocol.APPEND_ENTRIES, request.toByteArray()));
   }
 
+  /** Returns a function that sends {@code request} without blocking, and yields the reply. */
+  Supplier<CompletableFuture<byte[]>> prepareAppend(AppendEntriesRequestProto request) {
+    int peerId = getRecipientId(request.getServerRequest());
+    byte[] bytes = request.toByteArray();
+    return () -> peers.callPeer(peerId, RaftProtocol.APPEND_ENTRIES, bytes, REQUEST_TIMEOUT_MS);
+  }
+
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
@@ -134,7 +147,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-    return new FollowerAppender(division, leaderState, follower);
+    return new FollowerAppender(division, leaderState, follower, this, networkScheduler);
   }
 
   @Override

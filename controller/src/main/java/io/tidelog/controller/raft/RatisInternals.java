@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -21,6 +22,8 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +39,83 @@ final class RatisInternals {
   private static final Logger LOG = LoggerFactory.getLogger(RatisInternals.class);
   private static final Pattern TERM_LINE = Pattern.compile("(?m)^term=([0-9]{1,18})$");
 
+  private static final Method UPDATE_LAST_RPC_TIME;
+
+  /** The constant that changes no count of requests in progress. */
+  private static final Object INSTANT_UPDATE_TYPE;
+
+  static {
+    try {
+      Class<?> updateType = Class.forName("org.apache.ratis.server.impl.FollowerState$UpdateType");
+      UPDATE_LAST_RPC_TIME =
+          Class.forName("org.apache.ratis.server.impl.RaftServerImpl")
+              .getDeclaredMethod("updateLastRpcTime", updateType);
+      UPDATE_LAST_RPC_TIME.setAccessible(true);
+      Field constant = updateType.getDeclaredField("REQUEST_VOTE");
+      constant.setAccessible(true);
+      INSTANT_UPDATE_TYPE = constant.get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's RaftServerImpl or FollowerState has changed", e);
+    }
+  }
+
   private RatisInternals() {}
+
+  /** Returns false unless this member is a running follower. Takes no lock. */
+  static boolean restartElectionTimer(RaftServer.Division division) {
+    try {
+      return ((Optional<?>) UPDATE_LAST_RPC_TIME.invoke(division, INSTANT_UPDATE_TYPE)).isPresent();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's RaftServerImpl has changed", e);
+    }
+  }
+
+  /**
+   * Makes a follower act as if it had not heard from its leader for the shortest election timeout,
+   * so that it grants pre-votes. The next request from a leader or a candidate reverts this.
+   */
+  static void expireLeader(RaftServer.Division division) {
+    try {
+      Object follower = findFollowerState(division);
+      if (follower != null) {
+        Field lastRpcTime = follower.getClass().getDeclaredField("lastRpcTime");
+        lastRpcTime.setAccessible(true);
+        lastRpcTime.set(
+            follower,
+            Timestamp.currentTime().addTime(division.properties().minRpcTimeout().negate()));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis's FollowerState has changed", e);
+    }
+  }
+
+  /**
+   * Makes a follower whose leader has expired a candidate for a pre-vote. Blocks on Ratis's lock.
+   */
+  static void startDueElection(RaftServer.Division division) {
+    synchronized (division) {
+      try {
+        Object follower = findFollowerState(division);
+        if (follower != null
+            && division.getInfo().isAlive()
+            && division.getInfo().isFollower()
+            && !(boolean) callGetter(follower, "isCurrentLeaderValid")) {
+          Method transition =
+              division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+          transition.setAccessible(true);
+          transition.invoke(division, false);
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("Ratis's RaftServerImpl or FollowerState has changed", e);
+      }
+    }
+  }
+
+  private static @Nullable Object findFollowerState(RaftServer.Division division)
+      throws ReflectiveOperationException {
+    return ((Optional<?>) callGetter(callGetter(division, "getRole"), "getFollowerState"))
+        .orElse(null);
+  }
 
   static Path getGroupDirectory(Path dataDirectory) {
     return dataDirectory.resolve(RaftConfiguration.GROUP_ID.getUuid().toString());

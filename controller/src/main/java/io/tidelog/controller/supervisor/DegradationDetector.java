@@ -87,6 +87,19 @@ final class DegradationDetector {
     missingTraffic = new MissingTrafficDetector(context, loads);
   }
 
+  /** Returns false if every time in {@code health} is below the margin of its kind. */
+  static boolean mayShowSymptom(BrokerHealth health) {
+    return health.minProduceLatencyMs() > MIN_LATENCY_MARGIN_MS
+        || health.meanProduceLatencyMs() >= MEAN_LATENCY_MARGIN_MS
+        || !health.unreachablePeerIds().isEmpty()
+        || hasLongRoundTrip(health.roundTripMsByPeerId())
+        || hasLongRoundTrip(health.roundTripMsByClientHash());
+  }
+
+  private static boolean hasLongRoundTrip(Map<Integer, Integer> timesMsByKey) {
+    return !timesMsByKey.isEmpty() && Collections.max(timesMsByKey.values()) > ROUND_TRIP_MARGIN_MS;
+  }
+
   @Nullable Symptom findSymptom(int brokerId) {
     return symptoms.get(brokerId);
   }

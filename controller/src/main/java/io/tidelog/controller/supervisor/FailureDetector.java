@@ -79,12 +79,12 @@ final class FailureDetector {
   }
 
   /** Records a heartbeat or a registration. */
-  void recordContact(Broker broker) {
+  void recordContact(Broker broker, long timeMs) {
     if (!isResponsive(broker)) {
       context.requestReconciliation();
     }
     Session session = getSession(broker);
-    session.lastContactMs = context.getTimeMs();
+    session.lastContactMs = Math.max(session.lastContactMs, timeMs);
     session.contactCount++;
     session.disconnected = false;
   }
@@ -103,6 +103,18 @@ final class FailureDetector {
     }
     Session session = getSession(broker);
     return session.contactCount > 0 && !isSuspected(session);
+  }
+
+  /** Returns whether a running broker is suspected, or would be without another heartbeat. */
+  boolean maySuspectWithin(long durationMs) {
+    long minContactMs = context.getTimeMs() + durationMs - suspicionTimeoutMs;
+    for (Broker broker : context.getFleet().getBrokers()) {
+      if (broker.isRunning()
+          && (!isResponsive(broker) || getSession(broker).lastContactMs < minContactMs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isHolderResponsive(Wal wal) {

@@ -31,15 +31,16 @@ import org.slf4j.LoggerFactory;
 final class LeaderContext {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderContext.class);
   private static final long RETRY_DELAY_MS = 100;
+  private static final int BROKERS_PER_RECONCILIATION_MS = 30;
 
   final Settings settings;
   final SupervisorMetrics metrics;
   private final Scheduler scheduler;
   private final ClusterState state;
   private final Function<Command, CompletableFuture<CommandResult>> submitter;
-  private final Runnable reconciler;
+  private final PacedTask reconciler;
+  private final Runnable beforeTask;
   private final Set<Object> pendingKeys = new HashSet<>();
-  private boolean reconciliationRequested;
   private long lastSubmitFailureTimeMs = Long.MIN_VALUE;
   private boolean closed;
   private Map<Long, List<Long>> internalIdsByWalEpoch = Map.of();
@@ -51,13 +52,15 @@ final class LeaderContext {
       Scheduler scheduler,
       ClusterState state,
       Function<Command, CompletableFuture<CommandResult>> submitter,
-      Runnable reconciler) {
+      Runnable reconciler,
+      Runnable beforeTask) {
+    this.beforeTask = beforeTask;
     this.settings = settings;
     this.metrics = metrics;
     this.scheduler = scheduler;
     this.state = state;
     this.submitter = submitter;
-    this.reconciler = reconciler;
+    this.reconciler = new PacedTask(this, BROKERS_PER_RECONCILIATION_MS, reconciler);
   }
 
   FleetTable getFleet() {
@@ -118,7 +121,7 @@ final class LeaderContext {
     return state.listInternalTopics();
   }
 
-  /** Returns a monotonic time. */
+  /** Returns a monotonic time. Thread-safe. */
   long getTimeMs() {
     return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs());
   }
@@ -129,19 +132,16 @@ final class LeaderContext {
 
   /** Runs the reconciler soon, once for any number of requests. */
   void requestReconciliation() {
-    if (!reconciliationRequested) {
-      reconciliationRequested = true;
-      scheduleMs(
-          0,
-          () -> {
-            reconciliationRequested = false;
-            reconciler.run();
-          });
-    }
+    reconciler.requestRun();
   }
 
   void scheduleMs(long delayMs, Runnable task) {
     scheduler.scheduleMs(delayMs, () -> runUnlessClosed(task));
+  }
+
+  /** See {@link Scheduler#scheduleTick}. */
+  void scheduleTick(long intervalMs, Runnable task) {
+    scheduler.scheduleTick(intervalMs, () -> runUnlessClosed(task));
   }
 
   <T> void onCompletion(
@@ -208,6 +208,7 @@ final class LeaderContext {
 
   private void runUnlessClosed(Runnable task) {
     if (!closed) {
+      beforeTask.run();
       task.run();
     }
   }

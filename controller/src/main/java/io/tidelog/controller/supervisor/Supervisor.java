@@ -32,7 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Supervisor implements AutoCloseable {
   private static final long TICK_MS = 100;
-  private static final int TICKS_PER_SECOND = 10;
+
+  /** While {@link FleetActivity} finds nothing. These ticks only check the brokers' sessions. */
+  private static final long IDLE_TICK_MS = 250;
+
+  private static final long FULL_TICK_MS = 1_000;
+  private static final int BROKERS_PER_FLEET_RECONCILIATION_MS = 4;
 
   private final ClusterState state;
   private final LeaderContext context;
@@ -64,10 +69,17 @@ public final class Supervisor implements AutoCloseable {
   private final NetworkCutMonitor networkCuts;
   private final DegradationManager degradations;
   private LongPredicate mayRecoverLostWal = _ -> false;
-  private long tickCount;
+  private final HeartbeatInbox inbox = new HeartbeatInbox();
+  private final FleetActivity activity;
+  private long nextFullTickMs;
 
-  /** Whether brokers, WALs or volumes may have changed; a handoff alone changes none of them. */
-  private boolean fleetChanged = true;
+  /** Identifies the tick that is scheduled. An earlier one does nothing. */
+  private long tickNumber;
+
+  private boolean idle;
+
+  /** Requested if brokers, WALs or volumes may have changed; a handoff changes none of them. */
+  private final PacedTask fleetReconciliation;
 
   /** {@code submitter} completes its future after the command has been applied to {@code state}. */
   public Supervisor(
@@ -81,7 +93,14 @@ public final class Supervisor implements AutoCloseable {
       SupervisorMetrics metrics) {
     this.state = state;
     context =
-        new LeaderContext(settings, metrics, scheduler, state, submitter, this::reconcileState);
+        new LeaderContext(
+            settings,
+            metrics,
+            scheduler,
+            state,
+            submitter,
+            this::reconcileChange,
+            this::takeHeartbeats);
     detector = new FailureDetector(context, prober);
     loads = new LoadTracker(context);
     coordinatorStates = new CoordinatorStateRecorder(context);
@@ -123,6 +142,10 @@ public final class Supervisor implements AutoCloseable {
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);
+    activity = new FleetActivity(context, detector, volumeManager, volumeDriver, moveQueue);
+    nextFullTickMs = context.getTimeMs();
+    fleetReconciliation =
+        new PacedTask(context, BROKERS_PER_FLEET_RECONCILIATION_MS, this::reconcileFleet);
   }
 
   /** {@code mayRecoverLostWal} returns false for a walEpoch whose loss awaits a backup. */
@@ -135,11 +158,35 @@ public final class Supervisor implements AutoCloseable {
 
   /** Records a heartbeat. {@code load} should be present about once a second. */
   public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
-    Broker broker = findRegistration(brokerId, brokerEpoch);
+    takeHeartbeats();
+    recordHeartbeat(new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
+    if (load != null && DegradationDetector.mayShowSymptom(load.health())) {
+      activity.recordSymptom();
+      endIdleTicks();
+    }
+  }
+
+  /**
+   * Records a heartbeat without waking the scheduler, or returns false if it needs {@link
+   * #onHeartbeat}. Thread-safe.
+   */
+  public boolean offerHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+    return (load == null || !DegradationDetector.mayShowSymptom(load.health()))
+        && inbox.offerEntry(
+            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
+  }
+
+  private void takeHeartbeats() {
+    inbox.takeEntries(this::recordHeartbeat);
+  }
+
+  private void recordHeartbeat(HeartbeatInbox.Entry heartbeat) {
+    Broker broker = findRegistration(heartbeat.brokerId(), heartbeat.brokerEpoch());
     if (broker != null) {
-      detector.recordContact(broker);
+      detector.recordContact(broker, heartbeat.timeMs());
+      BrokerLoad load = heartbeat.load();
       if (load != null) {
-        loads.recordReport(broker, load, context.getTimeMs());
+        loads.recordReport(broker, load, heartbeat.timeMs());
         coordinatorStates.addReport(load.coordinatorState());
       }
     }
@@ -151,6 +198,7 @@ public final class Supervisor implements AutoCloseable {
   }
 
   public void onConnectionClosed(int brokerId, long brokerEpoch) {
+    takeHeartbeats();
     Broker broker = findRegistration(brokerId, brokerEpoch);
     if (broker != null) {
       detector.recordDisconnection(broker);
@@ -159,6 +207,7 @@ public final class Supervisor implements AutoCloseable {
 
   /** Returns the answer to a command that should not be submitted, or null. */
   public @Nullable CommandResult findRefusal(Command command) {
+    takeHeartbeats();
     if (command instanceof OperatorCommand.AbandonWal(long walEpoch, _)) {
       return losses.findRefusal(walEpoch, state.getVersion());
     }
@@ -166,6 +215,8 @@ public final class Supervisor implements AutoCloseable {
       return stateRings.findRefusal(command, state);
     }
     stalls.recordReport(walEpoch);
+    activity.recordChange();
+    endIdleTicks();
     degradations.onStallReported(walEpoch);
     return new CommandResult(
         CommandResult.Status.UNAVAILABLE,
@@ -180,12 +231,13 @@ public final class Supervisor implements AutoCloseable {
     if (context.isClosed() || result.status() != CommandResult.Status.OK) {
       return;
     }
+    boolean fleetChanged = false;
     switch (command) {
       case HistoryCommand.CommitFlush flush -> {
         uploads.recordFlush(flush.walEpoch());
         return;
       }
-      case HistoryCommand _, BrokerCommand.AllocateProducerIds _ -> {
+      case HistoryCommand _, BrokerCommand.AllocateProducerIds _, SupervisorCommand.StoreTime _ -> {
         return;
       }
       case BrokerCommand.RegisterBroker register -> {
@@ -240,10 +292,14 @@ public final class Supervisor implements AutoCloseable {
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
     }
     context.requestReconciliation();
+    if (fleetChanged) {
+      fleetReconciliation.requestRun();
+    }
   }
 
   /** Answers a query from the state, and adds the leader's observations to a cluster status. */
   public <R> R runQuery(Query<R> query) {
+    takeHeartbeats();
     return query instanceof ClusterQuery.DescribeCluster
         ? query.getResultType().cast(describeCluster())
         : state.runQuery(query);
@@ -256,25 +312,68 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private void runTick() {
-    context.scheduleMs(TICK_MS, this::runTick);
-    volumeDriver.refillBudget();
-    fleetChanged = true;
-    reconcileState();
-    degradations.reconcileDegradations();
-    balancer.reconcileLoad();
-    if (tickCount++ % TICKS_PER_SECOND == 0) {
-      moveQueue.refreshManualMoves();
-      replacer.expireBackoffs();
-      loads.removeObsoleteEntries();
-      coordinatorStates.recordChanges();
-      capacities.updateEstimates();
-      homes.reconcileHomes();
-      autoscaler.reconcileBrokerCount();
-      context.metrics.publishStatus(describeCluster());
+    long nowMs = context.getTimeMs();
+    boolean full = nowMs >= nextFullTickMs - TICK_MS / 2;
+    if (full) {
+      nextFullTickMs = Math.max(nextFullTickMs, nowMs - TICK_MS) + FULL_TICK_MS;
+      activity.inspectFleet();
+    }
+    activity.inspectSilence(IDLE_TICK_MS);
+    scheduleTick();
+    if (full || activity.isChanging()) {
+      volumeDriver.refillBudget();
+      reconcileState();
+      fleetReconciliation.requestRun();
+    } else {
+      detector.reconcileSessions();
+    }
+    if (full || activity.mayHaveSymptoms()) {
+      context.scheduleMs(0, degradations::reconcileDegradations);
+    }
+    if (full || activity.isChanging()) {
+      context.scheduleMs(0, balancer::reconcileLoad);
+    }
+    if (full) {
+      context.scheduleMs(0, this::updateEstimates);
     }
   }
 
-  /** Submits the commands of takeovers before those of planned moves and of the volume pool. */
+  private void updateEstimates() {
+    moveQueue.refreshManualMoves();
+    replacer.expireBackoffs();
+    loads.removeObsoleteEntries();
+    coordinatorStates.recordChanges();
+    capacities.updateEstimates();
+    homes.reconcileHomes();
+    autoscaler.reconcileBrokerCount();
+    context.scheduleMs(0, () -> context.metrics.publishStatus(describeCluster()));
+  }
+
+  private void scheduleTick() {
+    idle = !activity.mayHaveSymptoms();
+    long number = ++tickNumber;
+    context.scheduleTick(
+        idle ? IDLE_TICK_MS : TICK_MS,
+        () -> {
+          if (number == tickNumber) {
+            runTick();
+          }
+        });
+  }
+
+  private void endIdleTicks() {
+    if (idle) {
+      scheduleTick();
+    }
+  }
+
+  private void reconcileChange() {
+    activity.recordChange();
+    endIdleTicks();
+    reconcileState();
+  }
+
+  /** Submits the commands of takeovers before those of planned moves. */
   private void reconcileState() {
     detector.reconcileSessions();
     attempts.reconcileAttempts();
@@ -284,13 +383,18 @@ public final class Supervisor implements AutoCloseable {
     moveQueue.dispatchMoves();
     events.reconcileEvents();
     deletions.reconcileDeletions();
-    if (fleetChanged) {
-      fleetChanged = false;
-      wals.reconcileWals();
-      followers.reconcileFollowers();
-      volumePlanner.reconcileVolumes();
-      volumeDriver.reconcileCloudVolumes();
-    }
+  }
+
+  /** Takes three steps, so that a takeover waits for one of them at most. */
+  private void reconcileFleet() {
+    wals.reconcileWals();
+    followers.reconcileFollowers();
+    context.scheduleMs(
+        0,
+        () -> {
+          volumePlanner.reconcileVolumes();
+          context.scheduleMs(0, volumeDriver::reconcileCloudVolumes);
+        });
   }
 
   private ClusterStatus describeCluster() {

@@ -92,6 +92,7 @@ final class VolumeDriver {
 
   private final Map<Action, Integer> failureCountByAction = new EnumMap<>(Action.class);
   private final Map<Action, Long> nextWarningTimeMsByAction = new EnumMap<>(Action.class);
+  private boolean hasRequiredCalls;
   private int callsPerTick = MAX_CALLS_PER_TICK;
   private int remainingCallCount = MAX_CALLS_PER_TICK;
   private long optionalAttachTimeMs = Long.MIN_VALUE;
@@ -118,6 +119,7 @@ final class VolumeDriver {
   void reconcileCloudVolumes() {
     List<Call> calls = new ArrayList<>();
     context.getFleet().getVolumes().forEach(volume -> addRequiredCalls(volume, calls));
+    hasRequiredCalls = !calls.isEmpty();
     operations.keySet().retainAll(calls.stream().map(Call::key).collect(Collectors.toSet()));
     long nowMs = context.getTimeMs();
     rejectionTimeMsByHostId.values().removeIf(timeMs -> nowMs - timeMs > FULL_HOST_BACKOFF_MS);
@@ -166,6 +168,11 @@ final class VolumeDriver {
   boolean isRateLimitNeeded() {
     long nowMs = context.getTimeMs();
     return throttleTimeMs > nowMs - OPTIONAL_ATTACH_DELAY_MS || nowMs < optionalAttachTimeMs;
+  }
+
+  /** Returns whether the last reconciliation found a call to make or to wait for. */
+  boolean hasRequiredCalls() {
+    return hasRequiredCalls;
   }
 
   boolean hasRejectedAttachment(String hostId) {

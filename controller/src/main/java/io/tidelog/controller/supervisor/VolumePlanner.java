@@ -58,6 +58,9 @@ final class VolumePlanner {
 
   private static final long EXTRA_STANDBY_SCAN_INTERVAL_MS = 1_000;
 
+  /** Each choice of a standby visits all brokers. The cloud attaches fewer volumes meanwhile. */
+  private static final int MAX_CHOICES_PER_RECONCILIATION = 32;
+
   private record AttachmentKey(long volumeNumber) {}
 
   private final LeaderContext context;
@@ -72,6 +75,11 @@ final class VolumePlanner {
   private final int standbyCount;
   private final int maxStandbyCount;
   private final int spareCount;
+  private int remainingChoiceCount;
+
+  /** Null until the current reconciliation needs it. */
+  private @Nullable Map<String, Integer> attachmentCountsByHostId;
+
   private long nextExtraStandbyTimeMs = Long.MIN_VALUE;
 
   /** The host of the last submitted attachment of each volume, which the state may not show yet. */
@@ -101,6 +109,8 @@ final class VolumePlanner {
   }
 
   void reconcileVolumes() {
+    attachmentCountsByHostId = null;
+    remainingChoiceCount = MAX_CHOICES_PER_RECONCILIATION;
     reconcileSpares();
     zones.countZones();
     detachBacklogStandbys();
@@ -138,7 +148,7 @@ final class VolumePlanner {
     if (volumes.isEmpty()) {
       return false;
     }
-    Map<String, Integer> counts = countAttachments((_, _) -> true);
+    Map<String, Integer> counts = getAttachmentCounts();
     for (Volume volume : volumes) {
       Optional<String> hostId =
           zones.listCandidates(volume).stream()
@@ -154,7 +164,21 @@ final class VolumePlanner {
     return false;
   }
 
+  /** Includes the attachments that have been submitted. */
+  private Map<String, Integer> getAttachmentCounts() {
+    Map<String, Integer> counts = attachmentCountsByHostId;
+    if (counts == null) {
+      counts = countAttachments((_, _) -> true);
+      for (String hostId : addedHostIdByVolumeNumber.values()) {
+        counts.merge(hostId, 1, Integer::sum);
+      }
+      attachmentCountsByHostId = counts;
+    }
+    return counts;
+  }
+
   private void addStandby(Volume volume, String hostId) {
+    getAttachmentCounts().merge(hostId, 1, Integer::sum);
     addedHostIdByVolumeNumber.put(volume.volumeNumber(), hostId);
     context.submitCommand(
         new AttachmentKey(volume.volumeNumber()),
@@ -446,9 +470,13 @@ final class VolumePlanner {
               && (holderHostId == null || !awaitsOnlyUpload);
       int standbyLimit =
           awaitsOnlyUpload ? MAX_BACKLOG_ATTACHMENT_COUNT : MAX_STANDBY_ATTACHMENT_COUNT;
+      if (remainingChoiceCount <= 0 && !needsRecoverer) {
+        return;
+      }
       String hostId =
           chooseStandbyHost(volume, needsRecoverer ? MAX_RECOVERY_ATTACHMENT_COUNT : standbyLimit);
       if (hostId != null) {
+        remainingChoiceCount--;
         addStandby(volume, hostId);
         return;
       }
@@ -490,10 +518,7 @@ final class VolumePlanner {
    * removes after the writer ranks equally, so that every broker can follow a WAL.
    */
   private @Nullable String chooseStandbyHost(Volume volume, int maxAttachmentCount) {
-    Map<String, Integer> attachmentCounts = countAttachments((_, _) -> true);
-    addedHostIdByVolumeNumber
-        .values()
-        .forEach(hostId -> attachmentCounts.merge(hostId, 1, Integer::sum));
+    Map<String, Integer> attachmentCounts = getAttachmentCounts();
     List<Broker> brokers = zones.listCandidates(volume);
     Set<String> coveredZones = zones.listCoveredZones(volume);
     int longLivedCount = Math.max(MIN_LONG_LIVED_COUNT, brokers.size() / LONG_LIVED_DIVISOR);

@@ -23,20 +23,30 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * SnapshotInstallationTest covers {@link RatisInternals#isLoadingSnapshot}, and FailedElectionTest
- * covers {@link RatisInternals#abortFailedElection}.
+ * covers {@link RatisInternals#abortFailedElection}. RaftLatencyTest covers the election timer.
  */
 class RatisInternalsTest {
   /** The CRC32C of each class whose implementation the controller relies on. */
   private static final Map<String, String> AUDITED_CHECKSUMS =
       Map.of(
-          "impl/LeaderElection", "a6c5dc33",
-          "impl/SnapshotInstallationHandler", "82d8e054",
-          "impl/StateMachineUpdater", "35a88b99",
-          "leader/LogAppenderBase", "7826cb79",
-          "raftlog/segmented/LogSegment", "cfbcf3db",
-          "raftlog/segmented/SegmentedRaftLogWorker", "7ae36ada",
-          "storage/RaftStorageDirectoryImpl", "4fda9be7",
-          "storage/RaftStorageMetadataFileImpl", "47cfbcad");
+          "impl/FollowerState",
+          "2c21d430",
+          "impl/LeaderElection",
+          "a6c5dc33",
+          "impl/SnapshotInstallationHandler",
+          "82d8e054",
+          "impl/StateMachineUpdater",
+          "35a88b99",
+          "leader/LogAppenderBase",
+          "7826cb79",
+          "raftlog/segmented/LogSegment",
+          "cfbcf3db",
+          "raftlog/segmented/SegmentedRaftLogWorker",
+          "7ae36ada",
+          "storage/RaftStorageDirectoryImpl",
+          "4fda9be7",
+          "storage/RaftStorageMetadataFileImpl",
+          "47cfbcad");
 
   private static final Pattern INTERNAL_IMPORT =
       Pattern.compile(

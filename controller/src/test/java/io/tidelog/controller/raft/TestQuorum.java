@@ -46,12 +46,15 @@ final class TestQuorum implements AutoCloseable {
     /** A test takes the permit to delay the application of an entry. */
     final Semaphore applyPermit = new Semaphore(1);
 
+    /** A test takes the permit to delay the encoding of a snapshot. */
+    final Semaphore encodePermit = new Semaphore(1);
+
     final RaftMember raft;
     private final CompletableFuture<RaftMember> started = new CompletableFuture<>();
 
-    Member(Settings settings) {
+    Member(Settings settings, RaftOptions options) {
       server = new RpcServer(group, settings);
-      raft = new RaftMember(settings, OPTIONS, group.next(), server, this, this::verifyLeaderLog);
+      raft = new RaftMember(settings, options, group.next(), server, this, this::verifyLeaderLog);
       started.complete(raft);
       server.startListening();
     }
@@ -86,7 +89,11 @@ final class TestQuorum implements AutoCloseable {
     @Override
     public SnapshotImage captureSnapshot() {
       byte[] snapshot = String.join(",", keys).getBytes(StandardCharsets.UTF_8);
-      return output -> output.write(snapshot);
+      return output -> {
+        encodePermit.acquireUninterruptibly();
+        encodePermit.release();
+        output.write(snapshot);
+      };
     }
 
     @Override
@@ -100,6 +107,9 @@ final class TestQuorum implements AutoCloseable {
   }
 
   static final RaftOptions OPTIONS = new RaftOptions(400, 16);
+
+  /** Those of the members that start next. */
+  RaftOptions options = OPTIONS;
 
   final List<Address> addresses;
   private final Path root;
@@ -124,7 +134,8 @@ final class TestQuorum implements AutoCloseable {
   }
 
   void startMembers(int... nodeIds) {
-    Arrays.stream(nodeIds).forEach(nodeId -> members.put(nodeId, new Member(getSettings(nodeId))));
+    Arrays.stream(nodeIds)
+        .forEach(nodeId -> members.put(nodeId, new Member(getSettings(nodeId), options)));
   }
 
   void stopMembers(int... nodeIds) {

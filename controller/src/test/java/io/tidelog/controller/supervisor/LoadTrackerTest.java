@@ -23,6 +23,7 @@ class LoadTrackerTest {
               fleet.scheduler,
               fleet.state,
               fleet::submitAsync,
+              () -> {},
               () -> {}));
 
   private long timeMs;

@@ -137,7 +137,10 @@ final class SimulatedBroker {
       List<Wal> wals = fleet.state.getFleet().getHeldWals(brokerId);
       boolean newSecond = stepCount % STEPS_PER_SECOND == 0;
       if (stepCount++ % STEPS_PER_HEARTBEAT == 0) {
-        fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, newSecond ? getLoad(wals) : null);
+        BrokerLoad load = newSecond ? getLoad(wals) : null;
+        if (!fleet.getSupervisor().offerHeartbeat(brokerId, brokerEpoch, load)) {
+          fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, load);
+        }
       }
       fleet.getSupervisor().onUpdatePoll(brokerId, appliedVersion);
       if (!stuck && !updatesDelayed) {

@@ -12,6 +12,7 @@ import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ public final class SortedLongMap<V> {
   }
 
   private final boolean readOnly;
+  private final MutableLong readCount;
 
   /** The lowest key that each page may have. The first page also takes all lower keys. */
   private long[] minKeys = new long[0];
@@ -85,11 +87,18 @@ public final class SortedLongMap<V> {
   private @Nullable SortedLongMap<V> snapshot;
 
   public SortedLongMap() {
+    this(new MutableLong());
+  }
+
+  /** Each value or key that is read from this map, but not from a snapshot, adds to the count. */
+  public SortedLongMap(MutableLong readCount) {
+    this.readCount = readCount;
     readOnly = false;
   }
 
   private SortedLongMap(SortedLongMap<V> source) {
     readOnly = true;
+    readCount = source.readCount;
     minKeys = Arrays.copyOf(source.minKeys, source.pageCount);
     pages = Arrays.copyOf(source.pages, source.pageCount);
     pageCount = source.pageCount;
@@ -117,6 +126,7 @@ public final class SortedLongMap<V> {
   }
 
   public @Nullable V findValue(long key) {
+    countRead();
     if (pageCount == 0) {
       return null;
     }
@@ -215,6 +225,12 @@ public final class SortedLongMap<V> {
     };
   }
 
+  private void countRead() {
+    if (!readOnly) {
+      readCount.increment();
+    }
+  }
+
   private int findPageIndex(long key) {
     int index = pageCount <= 1 ? 0 : Arrays.binarySearch(minKeys, 1, pageCount, key);
     return index >= 0 ? index : -index - 2;
@@ -285,6 +301,7 @@ public final class SortedLongMap<V> {
         throw new NoSuchElementException();
       }
       Page page = getPage(pageIndex);
+      countRead();
       E entry = reader.readEntry(page, index);
       if (++index == page.size) {
         pageIndex++;

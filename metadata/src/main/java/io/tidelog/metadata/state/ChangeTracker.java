@@ -2,11 +2,9 @@ package io.tidelog.metadata.state;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionKey;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Records what each version changed and which brokers that concerns. It is not part of a snapshot:
@@ -14,7 +12,6 @@ import java.util.stream.Stream;
  */
 final class ChangeTracker {
   private static final int MAX_TOPIC_CHANGE_COUNT = 20_000;
-  private static final int MAX_ROUTE_CHANGE_COUNT = 200_000;
   private static final int MIN_DETAIL_CHANGE_COUNT = 30_000;
 
   /**
@@ -35,15 +32,13 @@ final class ChangeTracker {
   }
 
   private final ChangeLog<Integer> topicNumbers = new ChangeLog<>(() -> MAX_TOPIC_CHANGE_COUNT);
-  private final ChangeLog<PartitionKey> routedPartitionIds =
-      new ChangeLog<>(() -> MAX_ROUTE_CHANGE_COUNT);
+  private final RouteLog routes = new RouteLog();
   private final Map<Integer, BrokerChanges> changesByBrokerId = new HashMap<>();
   private final ChangeLog<Integer> brokerIds = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
   private final ChangeLog<Long> walEpochs = new ChangeLog<>(() -> MAX_FLEET_CHANGE_COUNT);
   private long entriesVersion;
   private long initialVersion;
   private long broadcastVersion;
-  private long routeVersion;
   private long version;
 
   long getVersion() {
@@ -105,8 +100,7 @@ final class ChangeTracker {
 
   /** Records a new partition or a new owner, which concerns every broker. */
   void recordRouteChange(long partitionId) {
-    routedPartitionIds.recordChange(new PartitionKey(partitionId), version);
-    routeVersion = version;
+    routes.recordChange(partitionId, version);
   }
 
   /** Records a change of a partition that concerns one broker, which may be NO_BROKER. */
@@ -119,7 +113,7 @@ final class ChangeTracker {
   }
 
   boolean hasRouteChangeAfter(long knownVersion) {
-    return routeVersion > knownVersion;
+    return routes.hasChangeAfter(knownVersion);
   }
 
   /** Ignores the new owners of partitions in which the broker has no role. */
@@ -139,7 +133,7 @@ final class ChangeTracker {
         && brokerIds.isCompleteAfter(knownVersion)
         && walEpochs.isCompleteAfter(knownVersion)
         && topicNumbers.isCompleteAfter(knownVersion)
-        && routedPartitionIds.isCompleteAfter(knownVersion)
+        && routes.isCompleteAfter(knownVersion)
         && (changes == null || changes.partitionIds.isCompleteAfter(knownVersion));
   }
 
@@ -159,25 +153,13 @@ final class ChangeTracker {
     return topicNumbers.getKeysAfter(knownVersion);
   }
 
-  /** Returns distinct ids, in ascending order. */
-  long[] getPartitionIdsAfter(int brokerId, long knownVersion) {
+  RouteLog.Range getRouteChangesAfter(long knownVersion) {
+    return routes.getChangesAfter(knownVersion);
+  }
+
+  List<PartitionKey> getDetailChangesAfter(int brokerId, long knownVersion) {
     BrokerChanges changes = changesByBrokerId.get(brokerId);
-    long[] partitionIds =
-        Stream.concat(
-                routedPartitionIds.getKeysAfter(knownVersion).stream(),
-                changes == null
-                    ? Stream.empty()
-                    : changes.partitionIds.getKeysAfter(knownVersion).stream())
-            .mapToLong(PartitionKey::partitionId)
-            .toArray();
-    Arrays.sort(partitionIds);
-    int distinctCount = 0;
-    for (long partitionId : partitionIds) {
-      if (distinctCount == 0 || partitionIds[distinctCount - 1] != partitionId) {
-        partitionIds[distinctCount++] = partitionId;
-      }
-    }
-    return Arrays.copyOf(partitionIds, distinctCount);
+    return changes == null ? List.of() : changes.partitionIds.getKeysAfter(knownVersion);
   }
 
   private BrokerChanges getBrokerChanges(int brokerId) {

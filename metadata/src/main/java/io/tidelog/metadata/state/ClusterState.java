@@ -97,6 +97,14 @@ public final class ClusterState {
     return tables.groupInternalIdsByWalEpoch();
   }
 
+  /**
+   * Returns how many partitions have been looked up or iterated over since the last {@link
+   * #loadSnapshot}, except in images. It measures work independently of the machine.
+   */
+  public long getPartitionReadCount() {
+    return tables.partitions.getReadCount();
+  }
+
   public boolean hasUserTopic() {
     return tables.topics.hasUserTopic();
   }

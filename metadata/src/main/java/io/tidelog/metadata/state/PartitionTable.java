@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,8 @@ public final class PartitionTable {
 
   private final ChangeTracker changes;
   private final FleetTable fleet;
-  private final SortedLongMap<Row> rows = new SortedLongMap<>();
+  private final MutableLong readCount = new MutableLong();
+  private final SortedLongMap<Row> rows = new SortedLongMap<>(readCount);
   private final Map<IndexKey, SortedLongMap<Boolean>> index = new HashMap<>();
   private final Map<Long, Integer> pinnedBrokerIds = new TreeMap<>();
 
@@ -96,16 +98,13 @@ public final class PartitionTable {
     return requireNonNull(rows.findValue(partitionId));
   }
 
-  /** Omits the partitions that no longer exist. */
-  List<Row> listRows(long[] partitionIds) {
-    List<Row> found = new ArrayList<>(partitionIds.length);
-    for (long partitionId : partitionIds) {
-      Row row = rows.findValue(partitionId);
-      if (row != null) {
-        found.add(row);
-      }
-    }
-    return found;
+  @Nullable Row findRow(long partitionId) {
+    return rows.findValue(partitionId);
+  }
+
+  /** Returns how many entries have been read from the partitions and their indexes. */
+  long getReadCount() {
+    return readCount.get();
   }
 
   SortedLongMap<Row> getRowSnapshot() {
@@ -310,7 +309,7 @@ public final class PartitionTable {
     }
     for (IndexKey key : newKeys) {
       if (!oldKeys.contains(key)) {
-        index.computeIfAbsent(key, _ -> new SortedLongMap<>()).putValue(partitionId, true);
+        index.computeIfAbsent(key, _ -> new SortedLongMap<>(readCount)).putValue(partitionId, true);
       }
     }
   }

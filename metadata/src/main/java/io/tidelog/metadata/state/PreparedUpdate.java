@@ -1,12 +1,15 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.collections.SortedLongMap;
 import io.tidelog.metadata.model.AclChanges;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -15,11 +18,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of one update: the changes after a broker's known version that concern it, or all
- * state. Immutable, so any thread may build the update. Preparing a full one copies no partition.
+ * state. Immutable, so any thread may build the update. Preparing it reads only a few partitions.
  */
 public final class PreparedUpdate {
   /** The changed and the removed rows of one table. */
@@ -29,6 +33,9 @@ public final class PreparedUpdate {
     }
   }
 
+  /** Reading more rows at once costs more than a snapshot, after which changed pages are copied. */
+  private static final int MAX_COPIED_ROW_COUNT = 64;
+
   private final long knownVersion;
   private final long version;
   private final boolean full;
@@ -36,7 +43,8 @@ public final class PreparedUpdate {
   private final Difference<Integer, Broker> brokers;
   private final Difference<Long, Wal> wals;
   private final Difference<Integer, Topic> topics;
-  private final Collection<PartitionTable.Row> rows;
+  private final int maxRowCount;
+  private final Supplier<Collection<PartitionTable.Row>> rows;
   private final Set<Long> heldWalEpochs = new HashSet<>();
   private final @Nullable Map<String, byte[]> entries;
   private final @Nullable AclChanges acls;
@@ -53,11 +61,23 @@ public final class PreparedUpdate {
     topics =
         computeDifference(
             tables.topics.getTopics(), changes::getTopicNumbersAfter, tables::findTopic);
-    rows =
-        full
-            ? tables.partitions.getRowSnapshot().getValues()
-            : tables.partitions.listRows(changes.getPartitionIdsAfter(brokerId, knownVersion));
-    if (brokerId != Broker.NO_BROKER && !rows.isEmpty()) {
+    if (full) {
+      Collection<PartitionTable.Row> allRows = tables.partitions.getRowSnapshot().getValues();
+      maxRowCount = allRows.size();
+      rows = () -> allRows;
+    } else {
+      RouteLog.Range routes = changes.getRouteChangesAfter(knownVersion);
+      List<PartitionKey> details = changes.getDetailChangesAfter(brokerId, knownVersion);
+      maxRowCount = routes.getCount() + details.size();
+      if (maxRowCount <= MAX_COPIED_ROW_COUNT) {
+        List<PartitionTable.Row> copies = listRows(routes, details, tables.partitions::findRow);
+        rows = () -> copies;
+      } else {
+        SortedLongMap<PartitionTable.Row> snapshot = tables.partitions.getRowSnapshot();
+        rows = () -> listRows(routes, details, snapshot::findValue);
+      }
+    }
+    if (brokerId != Broker.NO_BROKER && maxRowCount > 0) {
       fleet.getHeldWals(brokerId).forEach(wal -> heldWalEpochs.add(wal.walEpoch()));
     }
     entries =
@@ -77,14 +97,14 @@ public final class PreparedUpdate {
     return brokers.changedValues().size()
         + wals.changedValues().size()
         + topics.changedValues().size()
-        + rows.size()
+        + maxRowCount
         + (entries == null ? 0 : entries.size())
         + (acls == null ? 0 : acls.added().size() + acls.removed().size());
   }
 
   public ClusterUpdate buildUpdate() {
-    List<Partition> partitions = new ArrayList<>(rows.size());
-    for (PartitionTable.Row row : rows) {
+    List<Partition> partitions = new ArrayList<>(maxRowCount);
+    for (PartitionTable.Row row : rows.get()) {
       // Omit the tails outside heldWalEpochs: they get no updates, so a recoverer would read stale
       // ones.
       Partition partition = row.partition();
@@ -103,6 +123,30 @@ public final class PreparedUpdate {
         brokers.removedKeys(),
         wals.removedKeys(),
         acls);
+  }
+
+  /** Returns each changed partition that still exists once, in id order. */
+  private static List<PartitionTable.Row> listRows(
+      RouteLog.Range routes,
+      List<PartitionKey> details,
+      LongFunction<PartitionTable.@Nullable Row> findRow) {
+    long[] partitionIds = new long[routes.getCount() + details.size()];
+    System.arraycopy(
+        routes.partitionIds(), routes.startIndex(), partitionIds, 0, routes.getCount());
+    for (int index = 0; index < details.size(); index++) {
+      partitionIds[routes.getCount() + index] = details.get(index).partitionId();
+    }
+    Arrays.sort(partitionIds);
+    List<PartitionTable.Row> found = new ArrayList<>(partitionIds.length);
+    for (int index = 0; index < partitionIds.length; index++) {
+      if (index == 0 || partitionIds[index] != partitionIds[index - 1]) {
+        PartitionTable.Row row = findRow.apply(partitionIds[index]);
+        if (row != null) {
+          found.add(row);
+        }
+      }
+    }
+    return found;
   }
 
   private <K, V> Difference<K, V> computeDifference(

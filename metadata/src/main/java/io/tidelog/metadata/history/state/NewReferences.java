@@ -7,21 +7,21 @@ import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.SmallExtentObject;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.protocol.HistoryCommand.NewObject;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import org.agrona.collections.LongArrayList;
 
 /** The references that one command adds to its own objects. */
 final class NewReferences {
   private final Map<ObjectId, Long> liveBytes = new HashMap<>();
-  private final Map<ObjectId, Set<Long>> partitionIds = new HashMap<>();
+  private final Map<ObjectId, LongArrayList> partitionIds = new HashMap<>();
 
   void addExtent(long partitionId, Extent extent) {
     ObjectId objectId = extent.location().objectId();
     liveBytes.merge(objectId, (long) extent.location().sizeBytes(), Long::sum);
-    partitionIds.computeIfAbsent(objectId, _ -> new TreeSet<>()).add(partitionId);
+    partitionIds.computeIfAbsent(objectId, _ -> new LongArrayList()).addLong(partitionId);
   }
 
   void registerObjects(
@@ -42,8 +42,9 @@ final class NewReferences {
         registry.unlinkObject(object.objectId(), timeMs);
       } else if (object.staged()) {
         long[] ids =
-            requireNonNull(partitionIds.get(object.objectId())).stream()
-                .mapToLong(Long::longValue)
+            Arrays.stream(requireNonNull(partitionIds.get(object.objectId())).toLongArray())
+                .sorted()
+                .distinct()
                 .toArray();
         registry.stageObject(new SmallExtentObject(usage, brokerId, timeMs, merged, ids));
       } else {
