@@ -13,3 +13,16 @@ KafkaJS 2.2.4 sent 12 records per call to six partitions, one call at a time.
 The idempotent losses fell in the brokers' restarts. With a home, that producer lost nothing through a resize, pauses and kills.
 
 **Likely cause.** Homes start only at `finish-upgrade`, so the upgrade's own drains reach KafkaJS as errors, as on 0.3.0. One pair of runs cannot show whether the upgrade is worse.
+
+## Six alternating pairs
+
+`findings/homes/kafkajs_upgrade.py` restarts the volume service, the controller and three brokers under 20 producers of each kind, and replaces a producer after a failed call.
+The machine was shared, at a load average of 30 to 50.
+
+| Restart with | Acknowledged and lost, idempotent | Of all acknowledged | Lost with `acks: 0`, in % |
+|---|---|---|---|
+| 0.3.0 | 240, 300, 86, 156, 194, 94 | 0.115% | 39, 26, 29, 26, 26, 25 |
+| `f2be7138`, before its rebase | 266, 240, 222, 190, 278, 144 | 0.135% | 32, 46, 32, 26, 22, 48 |
+
+The ranges overlap, but the upgrade's overall rates are 17% and 19% higher. So the runs show losses of the same order, and do not prove that it is no worse.
+Each broker that drains still runs 0.3.0, which accepts no tunnel and refuses the moved partitions itself, so no change of this release can hide those moves.
