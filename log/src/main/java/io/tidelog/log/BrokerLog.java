@@ -284,7 +284,7 @@ public final class BrokerLog implements Log {
 
   @Override
   public @Nullable LeaderPartition findPartition(long partitionId) {
-    return partitions.findPartition(partitionId);
+    return context.rows.findPartition(partitionId);
   }
 
   @Override

@@ -93,13 +93,11 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Follows an append. Lets regular batches bypass these objects, until one of them changes. */
   void tryEnableRow(long appenderId) {
-    if (state.prepareRow()) {
-      TailRow row = tail.row;
-      row.setField(TailRow.PARTITION_ID, partitionId);
-      row.setField(TailRow.LEADER_EPOCH, leaderEpoch);
-      row.setField(TailRow.LOG_START_OFFSET, logStartOffset);
-      row.setField(TailRow.ENABLED_APPENDER_ID, appenderId);
-    }
+    TailRow row = tail.row;
+    row.setField(TailRow.PARTITION_ID, partitionId);
+    row.setField(TailRow.LEADER_EPOCH, leaderEpoch);
+    row.setField(TailRow.LOG_START_OFFSET, logStartOffset);
+    state.enableRow(appenderId);
   }
 
   void confirmOffsets(long confirmedOffset) {

@@ -29,10 +29,6 @@ final class OwnedPartitionTable {
     this.context = context;
   }
 
-  @Nullable OwnedPartition findPartition(long partitionId) {
-    return partitionsById.get(partitionId);
-  }
-
   /** Any thread may call this. */
   @Nullable OwnedPartition findSharedPartition(long partitionId) {
     return sharedPartitionsById.get(new PartitionKey(partitionId));

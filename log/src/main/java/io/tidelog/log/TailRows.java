@@ -61,6 +61,11 @@ final class TailRows {
     slotsByPartitionId.remove(partition.getPartitionId());
   }
 
+  @Nullable OwnedPartition findPartition(long partitionId) {
+    int slot = (int) slotsByPartitionId.get(partitionId);
+    return slot == NO_SLOT ? null : partitions[slot];
+  }
+
   OwnedPartition getPartition(int slot) {
     return requireNonNull(partitions[slot]);
   }
@@ -97,7 +102,7 @@ final class TailRows {
                 + row.getField(WORDS_PER_CACHE_LINE)
                 + row.getField(2 * WORDS_PER_CACHE_LINE)
                 + row.getField(TailRow.FIELD_COUNT - 1);
-        if ((row.getField(TailRow.ENABLED_APPENDER_ID) == 0 || !commands.isPending(index))
+        if ((row.getField(TailRow.ENABLED_APPENDER_ID) <= 0 || !commands.isPending(index))
             && irregularCount < irregularIndexes.length) {
           irregularIndexes[irregularCount++] = index;
         }

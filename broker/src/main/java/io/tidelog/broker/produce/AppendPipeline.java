@@ -193,8 +193,7 @@ final class AppendPipeline implements Log.Listener {
   }
 
   /** Reads the outcome of each commit; a pending one has timed out. */
-  private void resolveOperation(ProduceOperation operation, long nowNs) {
-    ProduceRequest request = operation.request;
+  private void failUnconfirmedBatches(ProduceRequest request) {
     long commitSequence = ProduceEntry.NO_COMMIT;
     boolean confirmed = true;
     for (int index = 0; index < request.commands.getCount(); index++) {
@@ -208,6 +207,13 @@ final class AppendPipeline implements Log.Listener {
         // The batch may survive. Clients would take NOT_LEADER_OR_FOLLOWER to mean that it did not.
         request.getEntry(index).setError(Errors.REQUEST_TIMED_OUT);
       }
+    }
+  }
+
+  private void resolveOperation(ProduceOperation operation, long nowNs) {
+    if (operation.hasSeveralCommits
+        || log.getCommitStatus(operation.lastCommitSequence) != Log.CommitStatus.CONFIRMED) {
+      failUnconfirmedBatches(operation.request);
     }
     metrics.recordProduceLatency(nowNs - operation.startNs);
 

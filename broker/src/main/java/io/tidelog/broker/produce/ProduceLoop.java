@@ -45,6 +45,10 @@ final class ProduceLoop {
   private final Queue<List<ProduceOperation>> results = new ConcurrentLinkedQueue<>();
   private final List<Connection> answeredConnections = new ArrayList<>();
   private int poolWeight;
+
+  @SuppressWarnings("UnusedVariable") // See Log.prefetchPartitions.
+  private long prefetchResult;
+
   private List<ProduceOperation> validatedOperations = new ArrayList<>();
   private long validatedBytes;
   private boolean passEndScheduled;
@@ -159,6 +163,7 @@ final class ProduceLoop {
     for (List<ProduceOperation> operations; (operations = results.poll()) != null; ) {
       for (ProduceOperation operation : operations) {
         operation.markAsResolved();
+        prefetchResult += operation.request.prefetchOutcome();
         Connection connection = operation.getProcessor().connection;
         if (answeredConnections.isEmpty() || !answeredConnections.getLast().equals(connection)) {
           answeredConnections.add(connection);

@@ -44,8 +44,11 @@ final class ProduceOperation implements PendingResponse {
   /** When the client is within its quota again. */
   long earliestAppendNs;
 
-  /** The highest commit sequence of the entries. */
+  /** The commit sequence of the batch that was decided last, which is the highest. */
   long lastCommitSequence;
+
+  /** Whether the batches have different commit sequences. */
+  boolean hasSeveralCommits;
 
   /** Whether the closed connection has dropped this operation, which is then not reused. */
   volatile boolean cancelled;
@@ -83,6 +86,7 @@ final class ProduceOperation implements PendingResponse {
   void startRequest(ProduceProcessor newProcessor, WireReader reader, boolean validated) {
     processor = newProcessor;
     lastCommitSequence = ProduceEntry.NO_COMMIT;
+    hasSeveralCommits = false;
     buffer = reader.getBuffer().retain();
     startIndex = reader.getStartIndex();
     sizeBytes = reader.getSizeBytes();
@@ -167,6 +171,12 @@ final class ProduceOperation implements PendingResponse {
         }
       }
     }
+  }
+
+  void recordCommit(long commitSequence) {
+    hasSeveralCommits |=
+        lastCommitSequence != commitSequence && lastCommitSequence != ProduceEntry.NO_COMMIT;
+    lastCommitSequence = commitSequence;
   }
 
   void markAsResolved() {

@@ -45,6 +45,9 @@ final class ProduceProcessor implements RequestProcessor {
   private final TrafficCounters principalCounters;
   private final RetryHistory retries = new RetryHistory();
 
+  /** The opposite of {@link RetryHistory#isEmpty}, whose objects are rarely in the CPU's cache. */
+  private boolean hasRetries;
+
   private boolean hasStartedRequest;
   private boolean hasValidatedRequest;
 
@@ -88,7 +91,7 @@ final class ProduceProcessor implements RequestProcessor {
 
   @Override
   public int prefetchState() {
-    return (guard.hasAcls() ? 1 : 0) + (retries.isCountingAttempts() ? 1 : 0);
+    return (guard.hasAcls() ? 1 : 0) + (hasRetries ? 1 : 0);
   }
 
   /** Precedes the append of a validated request. */
@@ -103,7 +106,7 @@ final class ProduceProcessor implements RequestProcessor {
     if (connection.getClient().isRefreshPending()) {
       forceMetadataRefresh(request);
     }
-    for (int index = 0; retries.isCountingAttempts() && index < commands.getCount(); index++) {
+    for (int index = 0; hasRetries && index < commands.getCount(); index++) {
       if (!commands.isIrregular(index)
           && !retries.isCountingAttempts(
               commands.getPartitionId(index), commands.getProducerId(index))) {
@@ -127,7 +130,7 @@ final class ProduceProcessor implements RequestProcessor {
       long sizeBytes = 0;
       long recordCount = 0;
       for (int endIndex = request.getTopicEndIndex(topicIndex); index < endIndex; index++) {
-        if ((commands.isAppended(index) && retries.isEmpty())
+        if ((commands.isAppended(index) && !hasRetries)
             || completeEntry(request, request.getEntry(index))) {
           sizeBytes += commands.getSizeBytes(index);
           recordCount += commands.getRecordCount(index);
@@ -152,6 +155,7 @@ final class ProduceProcessor implements RequestProcessor {
   /** Chooses the entry's error, and returns whether its response has an offset. */
   private boolean completeEntry(ProduceRequest request, ProduceEntry entry) {
     retries.completeBatch(entry, request.client);
+    hasRetries = !retries.isEmpty();
     if (entry.baseOffset >= 0) {
       return true;
     }

@@ -105,6 +105,13 @@ final class ProduceRequest {
     return version >= FIRST_FLEXIBLE_VERSION;
   }
 
+  /** Loads what the response needs first into the CPU's cache. */
+  long prefetchOutcome() {
+    return topicCount == 0
+        ? 0
+        : commands.getBaseOffset(0) + topicEndIndexes[0] + topics[0].getTopicNumber();
+  }
+
   int getTopicCount() {
     return topicCount;
   }

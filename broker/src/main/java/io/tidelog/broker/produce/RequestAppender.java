@@ -130,7 +130,7 @@ final class RequestAppender {
       for (; index < stopIndex; index++) {
         batchCount++;
         batchBytes += commands.getSizeBytes(index);
-        operation.lastCommitSequence = commands.getCommitSequence(index);
+        operation.recordCommit(commands.getCommitSequence(index));
       }
       if (stopIndex < limitIndex) {
         break;
@@ -198,7 +198,7 @@ final class RequestAppender {
     }
     entry.commitSequence = result.getCommitSequence();
     entry.logStartOffset = partition.getLogStartOffset();
-    operation.lastCommitSequence = entry.commitSequence;
+    operation.recordCommit(entry.commitSequence);
     return true;
   }
 

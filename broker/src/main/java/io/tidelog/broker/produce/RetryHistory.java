@@ -26,12 +26,7 @@ final class RetryHistory {
   /** The last producer that sent new records with a used sequence. */
   private long reusingProducerId = -1;
 
-  /** If this is false, {@link #recordAttempt} has no effect. */
-  boolean isCountingAttempts() {
-    return rounds.isTracking();
-  }
-
-  /** As {@link #isCountingAttempts()}, for one producer's batches. */
+  /** If this is false, {@link #recordAttempt} has no effect for the producer's batches. */
   boolean isCountingAttempts(long partitionId, long producerId) {
     return rounds.isTracking(partitionId, producerId);
   }

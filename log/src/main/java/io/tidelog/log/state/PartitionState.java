@@ -339,16 +339,20 @@ public final class PartitionState {
   }
 
   /**
-   * Follows {@link #applyBatch}. Returns whether regular batches of the same leader epoch, and
-   * their confirmations, change only the row and its producer's entry. Whatever ends that disables
-   * the row.
+   * Follows {@link #applyBatch}. Enables the row for confirmations if they change nothing else, and
+   * for regular batches of the same leader epoch if they change only it and their producer's entry.
+   * Whatever ends that disables the row.
    */
-  public boolean prepareRow() {
+  public void enableRow(long appenderId) {
     row.setField(TailRow.TIME_SECONDS, producers.getTimeSeconds());
-    return producers.shareTable(row)
-        && keyedRecords == null
+    boolean hasRegularProducers = producers.shareTable(row);
+    if (keyedRecords == null
         && undoRecords == null
-        && (transactions == null || !transactions.hasUnstableTransaction());
+        && (transactions == null || !transactions.hasUnstableTransaction())) {
+      row.setField(
+          TailRow.ENABLED_APPENDER_ID,
+          hasRegularProducers ? appenderId : TailRow.CONFIRMATION_ONLY);
+    }
   }
 
   public short getProducerEpoch(long producerId) {

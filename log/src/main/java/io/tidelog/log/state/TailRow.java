@@ -6,8 +6,11 @@ package io.tidelog.log.state;
  * objects that own the fields keep no copies of them. Not thread-safe.
  */
 public final class TailRow {
-  /** The appender whose regular appends may bypass the tail's objects, or 0. */
+  /** The appender whose regular appends may bypass the tail's objects, CONFIRMATION_ONLY, or 0. */
   public static final int ENABLED_APPENDER_ID = 0;
+
+  /** Only confirmations may bypass the tail's objects. */
+  public static final long CONFIRMATION_ONLY = -1;
 
   // Copies, which are valid while the row is enabled.
   public static final int PARTITION_ID = 1;

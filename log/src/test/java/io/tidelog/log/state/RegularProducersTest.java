@@ -106,7 +106,7 @@ class RegularProducersTest {
     Status status = expected.appendBatch(batch, true);
     TailRow row = actual.state.getRow();
     if (actual.digest == BatchDigests.NONE
-        && row.getField(TailRow.ENABLED_APPENDER_ID) != 0
+        && row.getField(TailRow.ENABLED_APPENDER_ID) > 0
         && RegularProducers.tryRecordBatch(
             row, producerId, epochs[producerId], sequence, recordCount)) {
       regularCount++;
@@ -115,8 +115,8 @@ class RegularProducersTest {
       assertFalse(expected.result.isResumed());
     } else {
       assertEquals(status, actual.appendBatch(batch, true));
-      if (status == Status.APPENDED && actual.state.prepareRow()) {
-        row.setField(TailRow.ENABLED_APPENDER_ID, 1);
+      if (status == Status.APPENDED) {
+        actual.state.enableRow(1);
       }
     }
     if (status == Status.APPENDED) {
