@@ -15,13 +15,16 @@ import io.netty.util.internal.PlatformDependent;
 public final class RegularProducers {
   private RegularProducers() {}
 
-  /** Loads the producer's probable entry, without a branch on its contents. */
+  /** Loads the producer's first two slots, without a branch on their contents. */
   public static long prefetchEntry(TailRow row, long producerId) {
     int slotCount = (int) row.getField(TailRow.PRODUCER_SLOT_COUNT);
-    return slotCount == 0
-        ? 0
-        : PlatformDependent.getLong(
-            row.getField(TailRow.PRODUCERS_ADDRESS) + getFirstSlot(producerId, slotCount));
+    if (slotCount == 0) {
+      return 0;
+    }
+    long address = row.getField(TailRow.PRODUCERS_ADDRESS);
+    int slot = getFirstSlot(producerId, slotCount);
+    return PlatformDependent.getLong(address + slot)
+        + PlatformDependent.getLong(address + Math.min(slot + ENTRY_SIZE_BYTES, (slotCount - 1) * ENTRY_SIZE_BYTES));
   }
 
   /**
