@@ -1,6 +1,8 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidelog.wal.Frames;
 import io.tidelog.wal.GroupCommitter;
 import io.tidelog.wal.StateWriter;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Checkpointer {
   private static final int MAX_DESCRIPTOR_RECORD_BYTES = 128 << 10;
   private static final long MAX_QUEUED_DESCRIPTOR_BYTES = 16 << 20;
+  private static final int MAX_ENCODING_BUFFER_BYTES = 1 << 20;
   private static final long MAX_QUEUED_BYTES = 256 << 20;
 
   /** In unpacked descriptors, so that it bounds the time to replay a small state's batches. */
@@ -47,6 +50,7 @@ final class Checkpointer {
   private final Descriptors descriptors = new Descriptors();
   private final ArrayDeque<WalTail> rotationQueue = new ArrayDeque<>();
 
+  private ByteBuf encodingBuffer = Unpooled.buffer();
   private long segmentNumber;
   private int timeSeconds;
   private int recordedTimeSeconds;
@@ -270,7 +274,7 @@ final class Checkpointer {
         && stepBytes < ROTATION_STEP_BYTES) {
       WalTail tail = rotationQueue.removeFirst();
       if (tail.getPhase() != WalTail.Phase.RELEASED) {
-        records.add(StateRecord.CODEC.encodeValue(tail.toSnapshot()));
+        records.add(encodeRecord(tail.toSnapshot()));
         stepBytes += Integer.BYTES + records.getLast().length;
       }
     }
@@ -307,6 +311,16 @@ final class Checkpointer {
     onSpaceFreed.run();
   }
 
+  /** A new buffer for each record would allocate four times its size as it grows. */
+  private byte[] encodeRecord(StateRecord record) {
+    StateRecord.CODEC.encodeValue(record, encodingBuffer.clear(), List.of());
+    byte[] bytes = ByteBufUtil.getBytes(encodingBuffer);
+    if (bytes.length > MAX_ENCODING_BUFFER_BYTES) {
+      encodingBuffer = Unpooled.buffer();
+    }
+    return bytes;
+  }
+
   private void recordTime(int minElapsedSeconds) {
     if (timeSeconds - recordedTimeSeconds >= minElapsedSeconds) {
       queueDescriptors(null, () -> {});
@@ -319,7 +333,7 @@ final class Checkpointer {
     byte[] entries = descriptors.takeEntries();
     savedDescriptorBytes -= entries.length;
     byte[] record =
-        StateRecord.CODEC.encodeValue(
+        encodeRecord(
             new StateRecord.BatchDescriptors(segmentNumber, scanPosition, entries, timeSeconds));
     recordedTimeSeconds = timeSeconds;
     queuedDescriptorBytes += record.length;

@@ -24,7 +24,8 @@ public final class RegularProducers {
     long address = row.getField(TailRow.PRODUCERS_ADDRESS);
     int slot = getFirstSlot(producerId, slotCount);
     return PlatformDependent.getLong(address + slot)
-        + PlatformDependent.getLong(address + Math.min(slot + ENTRY_SIZE_BYTES, (slotCount - 1) * ENTRY_SIZE_BYTES));
+        + PlatformDependent.getLong(
+            address + Math.min(slot + ENTRY_SIZE_BYTES, (slotCount - 1) * ENTRY_SIZE_BYTES));
   }
 
   /**
