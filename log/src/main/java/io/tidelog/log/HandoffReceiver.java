@@ -23,6 +23,11 @@ final class HandoffReceiver {
    */
   CompletableFuture<PeerResponse> receiveStates(
       PeerRequest.TransferStates request, Checkpointer checkpointer) {
+    return receiveStates(request, checkpointer, /* needsExactSizes= */ false);
+  }
+
+  private CompletableFuture<PeerResponse> receiveStates(
+      PeerRequest.TransferStates request, Checkpointer checkpointer, boolean needsExactSizes) {
     List<StateRecord.TailSnapshot> snapshots = new ArrayList<>();
     List<WalTail> newTails = new ArrayList<>();
     for (PeerRequest.TransferredState transferred : request.states()) {
@@ -32,8 +37,13 @@ final class HandoffReceiver {
         continue;
       }
       PartitionState state;
+      byte[] encodedState = transferred.state();
       try {
-        state = PartitionState.decodeState(transferred.state());
+        state = PartitionState.decodeState(encodedState);
+        if (needsExactSizes && state.hasDeferredBatches()) {
+          state.recordDeferredBatches();
+          encodedState = state.encodeState();
+        }
       } catch (RuntimeException e) {
         // The source may have taken the state from a corrupt WAL.
         context.countEvent(LogEvent.WAL_CORRUPT);
@@ -46,7 +56,7 @@ final class HandoffReceiver {
       }
       var tail = WalTail.createIncoming(transferred.key(), state, request.viewVersion());
       newTails.add(tail);
-      snapshots.add(tail.toSnapshot(transferred.state()));
+      snapshots.add(tail.toSnapshot(encodedState));
     }
     var response = new CompletableFuture<PeerResponse>();
     Runnable onDurable =
@@ -55,12 +65,19 @@ final class HandoffReceiver {
           pendingResponses.removeIf(CompletableFuture::isDone);
         };
     long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
+    boolean undecoded = newTails.stream().anyMatch(tail -> tail.state.hasDeferredBatches());
     if (snapshots.isEmpty()
         || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
       newTails.forEach(WalTail::release);
-      return refuseStates(request, "the request is empty or the state ring has no room");
+      // The size of a state with deferred batches is an upper bound.
+      return undecoded
+          ? receiveStates(request, checkpointer, /* needsExactSizes= */ true)
+          : refuseStates(request, "the request is empty or the state ring has no room");
     }
     context.countEvent(LogEvent.HANDOFF_RECEIVED);
+    if (undecoded) {
+      context.countEvent(LogEvent.HANDOFF_RECEIVED_UNDECODED);
+    }
     pendingResponses.add(response);
     newTails.forEach(tails::addTail);
     newTails.forEach(context.effects::addChangedTail);

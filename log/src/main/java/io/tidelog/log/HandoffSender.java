@@ -2,7 +2,9 @@ package io.tidelog.log;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.log.state.PartitionState;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Attempt;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
@@ -157,6 +159,8 @@ final class HandoffSender {
 
   private void sendStates(long targetWalEpoch, List<Move> moves) {
     List<PeerRequest.TransferredState> states = new ArrayList<>();
+    boolean mayDeferBatches =
+        ActiveFeatureLevel.getLevel(context.getView().entries()) >= FeatureLevel.DEFERRED_BATCHES;
     for (Move move : getFrozenMoves(moves)) {
       PartitionState state = move.tail().state;
       checkState(
@@ -165,6 +169,9 @@ final class HandoffSender {
           move.tail().key,
           state.getHighWatermark(),
           state.getEndOffset());
+      if (!mayDeferBatches) {
+        state.recordDeferredBatches();
+      }
       states.add(
           new PeerRequest.TransferredState(
               new TailKey(move.tail().key.partitionId(), move.attemptEpoch()),

@@ -86,6 +86,7 @@ final class TailReplay {
         (key, snapshot) -> {
           skippedPositionsByKey.remove(key);
           var tail = WalTail.createOpen(snapshot.value());
+          tail.state.startReplay();
           int timeOffsetSeconds = tail.state.getTimeSeconds() - snapshot.timeSeconds();
           ReplayedTail previous =
               tails.put(key, new ReplayedTail(tail, snapshot.position(), timeOffsetSeconds));
@@ -176,6 +177,7 @@ final class TailReplay {
       return null;
     }
     var tail = WalTail.createOpen(key, PartitionState.createEmpty(topic));
+    tail.state.startReplay();
     tails.put(key, new ReplayedTail(tail, lastDescriptorsPosition, -timeSeconds));
     return tail;
   }

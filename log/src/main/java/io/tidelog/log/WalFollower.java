@@ -20,13 +20,23 @@ final class WalFollower {
   record FollowedWal(WalStore store, CompletableFuture<WalRecovery> recovery) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(WalFollower.class);
-  private static final long POLL_INTERVAL_MS = 250;
+
+  // A poll costs more than its frames do, and the first read of a recovery takes 512 KiB of them.
+  private static final long FIRST_POLL_INTERVAL_MS = 250;
+  private static final long BUSY_POLL_INTERVAL_MS = 1_000;
+  private static final long IDLE_POLL_INTERVAL_MS = 4_000;
+  private static final int BUSY_POLL_BYTES = 256 << 10;
+
   private static final long VOLUME_RETRY_DELAY_MS = 2_000;
 
   /** After a corrupt record or an excess of memory, which only a later rotation can end. */
   private static final long STATE_RETRY_DELAY_MS = 300_000;
 
+  private static final int MIN_WINDOW_BYTES = 32 << 10;
   private static final int MAX_WINDOW_BYTES = 2 << 20;
+
+  /** A poll that has found more has probably read snapshots, which the next one will not. */
+  private static final int MAX_EXPECTED_BYTES = 512 << 10;
 
   private final LogContext context;
   private final Wal wal;
@@ -34,6 +44,8 @@ final class WalFollower {
   private final LongSupplier getMaxMemoryBytes;
   private @Nullable FollowedWal followed;
   private boolean stopped;
+  private long pollIntervalMs = FIRST_POLL_INTERVAL_MS;
+  private long expectedBytes;
 
   WalFollower(LogContext context, Wal wal, LongSupplier getMaxMemoryBytes) {
     this.context = context;
@@ -78,8 +90,10 @@ final class WalFollower {
     awaitStep(recovery, recovery.followMarkers(context.getView()), _ -> pollFrames(recovery, 0));
   }
 
-  /** The window grows with the frames that this poll finds, so at most half of a read is wasted. */
-  private void pollFrames(WalRecovery recovery, int windowBytes) {
+  /** Reads as much as the last poll found, and then windows that grow with the excess. */
+  private void pollFrames(WalRecovery recovery, long polledBytes) {
+    int windowBytes =
+        Math.clamp(Math.abs(expectedBytes - polledBytes), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     long maxMemoryBytes = getMaxMemoryBytes.getAsLong();
     CompletableFuture<Long> step =
         recovery
@@ -99,11 +113,26 @@ final class WalFollower {
         step,
         foundBytes -> {
           if (foundBytes > 0) {
-            pollFrames(recovery, (int) Math.min(MAX_WINDOW_BYTES, windowBytes + foundBytes));
+            pollFrames(recovery, polledBytes + foundBytes);
           } else {
-            scheduleStep(POLL_INTERVAL_MS, () -> pollMarkers(recovery));
+            scheduleNextPoll(recovery, polledBytes);
           }
         });
+  }
+
+  private void scheduleNextPoll(WalRecovery recovery, long polledBytes) {
+    expectedBytes = Math.min(polledBytes, MAX_EXPECTED_BYTES);
+    if (polledBytes >= BUSY_POLL_BYTES) {
+      pollIntervalMs = Math.min(pollIntervalMs, BUSY_POLL_INTERVAL_MS);
+    }
+    context.scheduler.scheduleTick(
+        pollIntervalMs,
+        () -> {
+          if (!stopped) {
+            pollMarkers(recovery);
+          }
+        });
+    pollIntervalMs = Math.min(2 * pollIntervalMs, IDLE_POLL_INTERVAL_MS);
   }
 
   /** A failed {@code step} replaces {@code recovery} with an empty one. */

@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.log.LogEvent;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.wal.WalLayout;
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +108,27 @@ class WalFollowerTest {
     scenario.runUntil(scenario::isEveryPartitionServed);
 
     assertTrue(scenario.cluster.getBroker(FOLLOWER_ID).getDataRingReadBytes() < 2 * MIB);
+    verifyCluster(scenario);
+  }
+
+  /** Release 0.3.0 would skip the deferred batches, and then accept their retries. */
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.MINIMUM, FeatureLevel.DEFERRED_BATCHES})
+  void transfersUndecodedBatchesOnlyFromTheirFeatureLevel(int level) {
+    var scenario = new Scenario(2, 1, 256 * MIB, Map.of());
+    scenario.cluster.submitCommand(
+        new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(level), List.of()));
+    scenario.cluster.getScheduler().runFor(500);
+    for (int producerId = 100; producerId < 103; producerId++) {
+      scenario.produceBytes(scenario.createProducer(producerId), 1_000, 100);
+    }
+
+    scenario.cluster.getBroker(0).killProcess(false);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+
+    assertEquals(
+        level >= FeatureLevel.DEFERRED_BATCHES ? 1 : 0,
+        getEventCount(scenario, LogEvent.HANDOFF_RECEIVED_UNDECODED));
     verifyCluster(scenario);
   }
 

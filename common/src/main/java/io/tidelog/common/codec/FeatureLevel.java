@@ -61,6 +61,9 @@ public final class FeatureLevel {
   /** The controllers' log may have a compressed result of a maintenance job. */
   public static final int DEFLATED_JOB_RESULTS = 2;
 
+  /** A partition's state may have batches that its producer table has yet to record. */
+  public static final int DEFERRED_BATCHES = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

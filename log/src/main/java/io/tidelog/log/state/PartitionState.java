@@ -64,6 +64,8 @@ public final class PartitionState {
   /** Not stored, so that an owner whose clock is ahead does not affect its successors. */
   private long lastAppendTimeMs;
 
+  private boolean replayed;
+
   private PartitionState(
       long endOffset, ProducerTable producers, @Nullable KeyedRecords keyedRecords) {
     row.setField(TailRow.END_OFFSET, endOffset);
@@ -237,25 +239,40 @@ public final class PartitionState {
       }
     }
     int baseSequence = RecordBatches.getBaseSequence(buffer, index);
-    producers.recordBatch(
-        producerId,
-        RecordBatches.getProducerEpoch(buffer, index),
-        baseSequence,
-        baseOffset,
-        offsetCount);
-    producers.recordDetails(
-        producerId,
-        BatchDigests.isRetained(digest) ? BatchDigests.getHash(digest) : 0,
-        BatchTimestamps.getAppendTimeMs(buffer, index));
-    if (baseSequence == 0) {
-      producers.recordFirstChecksum(producerId, computeContentChecksum(buffer, index, digest));
-    }
+    producers.storeBatch(
+        new HandoffBatches.Batch(
+            producerId,
+            RecordBatches.getProducerEpoch(buffer, index),
+            baseSequence,
+            offsetCount,
+            baseOffset,
+            BatchDigests.isRetained(digest) ? BatchDigests.getHash(digest) : 0,
+            BatchTimestamps.getAppendTimeMs(buffer, index)),
+        baseSequence == 0 ? computeContentChecksum(buffer, index, digest) : 0,
+        replayed);
     if (RecordBatches.isTransactional(buffer, index)) {
       if (transactions == null) {
         transactions = new TransactionIndex();
       }
       transactions.recordBatch(producerId, baseOffset);
     }
+  }
+
+  /**
+   * Declares that the state takes only replayed batches. While its producers are not decoded, it
+   * keeps them as {@link DeferredBatches}, and its sizes are upper bounds.
+   */
+  public void startReplay() {
+    replayed = true;
+  }
+
+  public boolean hasDeferredBatches() {
+    return producers.hasDeferredBatches();
+  }
+
+  /** Makes the sizes exact, and the encoded state valid below feature level 2. */
+  public void recordDeferredBatches() {
+    producers.recordDeferredBatches();
   }
 
   /** Raises the high watermark. */

@@ -77,6 +77,10 @@ public final class ProducerBudget {
     int scanSeconds = expirationSeconds + Math.min(MAX_EXPIRY_DELAY_SECONDS, expirationSeconds / 8);
     for (PartitionState state : states) {
       state.advanceTime(1, retryWindowSeconds);
+      if (state.hasDeferredBatches() && remainingScanBytes > 0) {
+        state.recordDeferredBatches();
+        remainingScanBytes -= state.getProducerSizeBytes();
+      }
       if (state.getMaxProducerIdleSeconds() >= scanSeconds && remainingScanBytes > 0) {
         remainingScanBytes -= state.getProducerSizeBytes();
         state.expireProducers(expirationSeconds);

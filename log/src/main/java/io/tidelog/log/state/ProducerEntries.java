@@ -64,6 +64,11 @@ final class ProducerEntries implements AutoCloseable {
     return buffer;
   }
 
+  /** Returns false while the entries are packed or absent. */
+  boolean hasSlots() {
+    return buffer.capacity() > 0;
+  }
+
   int getMemoryBytes() {
     return packed != null ? packed.length : buffer.capacity();
   }

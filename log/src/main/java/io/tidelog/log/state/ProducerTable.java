@@ -48,7 +48,8 @@ final class ProducerTable {
       int entryCount,
       byte[] entries,
       BatchDetails.@Nullable Snapshot details,
-      List<EvictedProducers.Chunk> evicted) {}
+      List<EvictedProducers.Chunk> evicted,
+      DeferredBatches.@Nullable Snapshot deferred) {}
 
   static final int NEXT_SEQUENCE = 8;
   static final int UPDATE_TIME = 12;
@@ -86,6 +87,9 @@ final class ProducerTable {
   /** Null until the first eviction. */
   private @Nullable EvictedProducers evicted;
 
+  /** Null unless the entries are packed. Every method that reads them first records these. */
+  private @Nullable DeferredBatches deferred;
+
   private int timeSeconds;
 
   /** A producer with a higher id and no entry has never written to this partition's name. */
@@ -116,6 +120,9 @@ final class ProducerTable {
     if (!snapshot.evicted().isEmpty()) {
       table.evicted = new EvictedProducers(snapshot.evicted());
     }
+    if (snapshot.deferred() != null) {
+      table.deferred = DeferredBatches.fromSnapshot(snapshot.deferred());
+    }
     return table;
   }
 
@@ -126,12 +133,16 @@ final class ProducerTable {
         entries.getEntryCount(),
         entries.encodeEntries(),
         details == null ? null : details.toSnapshot(),
-        evicted == null ? List.of() : evicted.listChunks());
+        evicted == null ? List.of() : evicted.listChunks(),
+        deferred == null ? null : deferred.toSnapshot());
   }
 
-  /** Returns the size of the entries without empty slots or packing. */
+  /** Returns the size of the entries without empty slots or packing, or else an upper bound. */
   long getSizeBytes() {
-    return (long) entries.getEntryCount() * ENTRY_SIZE_BYTES + getDetailBytes() + getEvictedBytes();
+    return (long) entries.getEntryCount() * ENTRY_SIZE_BYTES
+        + getDetailBytes()
+        + getEvictedBytes()
+        + (deferred == null ? 0 : deferred.getMaxAddedBytes());
   }
 
   long getDetailBytes() {
@@ -140,6 +151,7 @@ final class ProducerTable {
 
   long getMemoryBytes() {
     return entries.getMemoryBytes()
+        + (deferred == null ? 0 : deferred.getMemoryBytes())
         + ProducerBudget.MAX_MEMORY_FACTOR * getEvictedBytes()
         + (details == null ? 0 : details.getEntries().getMemoryBytes());
   }
@@ -156,6 +168,7 @@ final class ProducerTable {
 
   /** See {@link ProducerEntries#findEntry}. */
   int findEntry(long producerId) {
+    recordDeferredBatches();
     return entries.findEntry(producerId);
   }
 
@@ -324,6 +337,53 @@ final class ProducerTable {
     return copy;
   }
 
+  /**
+   * Records a batch with its details. {@code checksum} is used only for sequence 0.
+   *
+   * @param mayDefer whether a table that is not yet decoded may stay so
+   */
+  void storeBatch(HandoffBatches.Batch batch, int checksum, boolean mayDefer) {
+    // The evicted producers expire without a lookup of the entries.
+    if (mayDefer && evicted == null && !entries.hasSlots()) {
+      if (deferred == null) {
+        deferred = new DeferredBatches();
+      }
+      deferred.addBatch(batch, checksum, timeSeconds);
+      return;
+    }
+    recordBatch(
+        batch.producerId(),
+        batch.epoch(),
+        batch.baseSequence(),
+        batch.baseOffset(),
+        batch.offsetCount());
+    recordDetails(batch.producerId(), batch.hash(), batch.appendTimeMs());
+    if (batch.baseSequence() == 0) {
+      recordFirstChecksum(batch.producerId(), checksum);
+    }
+  }
+
+  boolean hasDeferredBatches() {
+    return deferred != null;
+  }
+
+  void recordDeferredBatches() {
+    if (deferred != null) {
+      recordBatches(deferred);
+    }
+  }
+
+  private void recordBatches(DeferredBatches batches) {
+    deferred = null;
+    int currentTimeSeconds = timeSeconds;
+    batches.visitBatches(
+        (batch, checksum, batchTimeSeconds) -> {
+          timeSeconds = batchTimeSeconds;
+          storeBatch(batch, checksum, false);
+        });
+    timeSeconds = currentTimeSeconds;
+  }
+
   void recordBatch(
       long producerId, short epoch, int baseSequence, long baseOffset, int offsetCount) {
     int entry = updateEntry(producerId, epoch);
@@ -374,6 +434,7 @@ final class ProducerTable {
 
   /** Removes the entries' batches from {@code endOffset}, so that their retries are appended. */
   void truncateBatches(long endOffset) {
+    recordDeferredBatches();
     ByteBuffer buffer = entries.getBuffer();
     entries.forEachEntry(
         entry -> {
@@ -385,6 +446,7 @@ final class ProducerTable {
 
   /** Returns the {@code maxCount} batches with the highest offsets from {@code minOffset}. */
   List<HandoffBatches.Batch> findNewestBatches(long minOffset, int maxCount) {
+    recordDeferredBatches();
     var newest = new PriorityQueue<>(HandoffBatches.OFFSET_ORDER);
     ByteBuffer buffer = entries.getBuffer();
     entries.forEachEntry(
@@ -421,6 +483,7 @@ final class ProducerTable {
    * idleSeconds} when the newest batch's producer was last active.
    */
   long findRecentStartOffset(int idleSeconds) {
+    recordDeferredBatches();
     ByteBuffer buffer = entries.getBuffer();
     var newestEntry = new AtomicInteger(NO_ENTRY);
     entries.forEachEntry(
@@ -461,6 +524,7 @@ final class ProducerTable {
    * #getMaxIdleSeconds} exact.
    */
   void expireProducers(int idleSeconds, LongPredicate hasOpenTransaction) {
+    recordDeferredBatches();
     minUpdateTimeSeconds = timeSeconds;
     entries.removeEntries(
         entry -> {
@@ -484,6 +548,7 @@ final class ProducerTable {
 
   /** As {@link #expireProducers}, but keeps each producer's epoch and sequence. */
   void evictProducers(int idleSeconds, LongPredicate hasOpenTransaction) {
+    recordDeferredBatches();
     LongStream.Builder ids = LongStream.builder();
     entries.forEachEntry(
         entry -> {
@@ -540,6 +605,7 @@ final class ProducerTable {
   /** Returns the producers in the order of their ids. */
   List<ProducerDescription> describeProducers(
       long wallTimeMs, LongUnaryOperator getTransactionStartOffset) {
+    recordDeferredBatches();
     List<ProducerDescription> descriptions = new ArrayList<>(entries.getEntryCount());
     ByteBuffer buffer = entries.getBuffer();
     entries.forEachEntry(
@@ -560,6 +626,7 @@ final class ProducerTable {
   }
 
   void releaseEntries() {
+    deferred = null;
     entries.close();
     if (details != null) {
       details.getEntries().close();

@@ -59,7 +59,8 @@ class ProducerSnapshotTest {
 
   @Test
   void rejectsAnEntryCountBeforeAllocatingForIt() {
-    var snapshot = new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], null, List.of());
+    var snapshot =
+        new ProducerTable.Snapshot(0, -1, 100_000_000, new byte[12], null, List.of(), null);
 
     assertThrows(CorruptWalException.class, () -> ProducerTable.fromSnapshot(snapshot));
   }
