@@ -130,7 +130,12 @@ public final class ControlPlane implements AutoCloseable {
     transactions.registerHandlers(registry, topicCreator, executor);
 
     ListingGuard.guardHandlers(
-        registry, settings.getValue(NodeSettings.NODE_ID), logAccess, rpcServer, rpcClient);
+        registry,
+        settings.getValue(NodeSettings.NODE_ID),
+        logAccess,
+        executor,
+        rpcServer,
+        rpcClient);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, KafkaGoListings::wrapHandler);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, PlatformaticListings::wrapHandler);
   }

@@ -17,10 +17,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -29,7 +31,7 @@ import org.apache.kafka.common.protocol.Errors;
  * client merges the answers of all brokers, and repeats only the requests that failed. After a move
  * or a takeover, it could therefore combine the new owners' earlier answers with the former owner's
  * later one. NOT_COORDINATOR fails the whole listing instead. One instance serves one internal
- * topic. Thread-safe; its maps are confined to the log's thread.
+ * topic. Thread-safe; its maps are confined to its executor.
  */
 public final class ListingGuard implements Log.Listener {
   /** The Java client's default.api.timeout.ms. */
@@ -68,6 +70,7 @@ public final class ListingGuard implements Log.Listener {
   private final int brokerId;
   private final CoordinatorTopic topic;
   private final LogAccess logAccess;
+  private final Executor executor;
   private final BiFunction<Broker, Query, CompletableFuture<Boolean>> queryPeer;
   private final BiConsumer<Broker, Confirmation> notifyPeer;
   private final AtomicIntegerArray requestCountsByBucket =
@@ -79,26 +82,38 @@ public final class ListingGuard implements Log.Listener {
   private final Map<Integer, Map<Integer, Long>> omissionTimesByBucket = new HashMap<>();
 
   private final Map<Integer, Long> departureTimesByIndex = new TreeMap<>();
+  private ClusterView view = ClusterView.EMPTY;
   private List<Integer> leaderIds = List.of();
   private long brokerEpoch;
   private long registrationTimeNs;
 
+  /** Confined to the log's thread. */
+  private ClusterView notifiedView = ClusterView.EMPTY;
+
+  /** {@code executor} must run its tasks in order. */
   public ListingGuard(
       int brokerId,
       CoordinatorTopic topic,
       LogAccess logAccess,
+      Executor executor,
       BiFunction<Broker, Query, CompletableFuture<Boolean>> queryPeer,
       BiConsumer<Broker, Confirmation> notifyPeer) {
     this.brokerId = brokerId;
     this.topic = topic;
     this.logAccess = logAccess;
+    this.executor = executor;
     this.queryPeer = queryPeer;
     this.notifyPeer = notifyPeer;
   }
 
   /** Wraps the handlers of both listings, which {@code registry} must have. */
   public static void guardHandlers(
-      ApiRegistry registry, int brokerId, LogAccess logAccess, RpcServer server, RpcClient client) {
+      ApiRegistry registry,
+      int brokerId,
+      LogAccess logAccess,
+      Executor executor,
+      RpcServer server,
+      RpcClient client) {
     for (CoordinatorTopic topic : CoordinatorTopic.values()) {
       boolean groups = topic == CoordinatorTopic.GROUPS;
       var method =
@@ -116,6 +131,7 @@ public final class ListingGuard implements Log.Listener {
               brokerId,
               topic,
               logAccess,
+              executor,
               (peer, query) -> client.callMethod(peer.rpcAddress(), method, query, RPC_TIMEOUT_MS),
               (peer, confirmation) -> {
                 // A lost confirmation can only cause additional errors.
@@ -144,8 +160,7 @@ public final class ListingGuard implements Log.Listener {
           .handle((_, failure) -> failure != null)
           .thenCompose(
               refused ->
-                  logAccess.callOnLogThread(
-                      () -> checkListing(bucket, requestCount, arrivalNs, refused)))
+                  callOnExecutor(() -> checkListing(bucket, requestCount, arrivalNs, refused)))
           .thenCompose(
               incomplete -> {
                 if (incomplete) {
@@ -158,7 +173,7 @@ public final class ListingGuard implements Log.Listener {
 
   /** Answers another broker's {@link Query}. */
   public CompletableFuture<Boolean> hasStaleListing(Query query) {
-    return logAccess.callOnLogThread(
+    return callOnExecutor(
         () -> {
           Map<Integer, Long> omissionTimes =
               omissionTimesByBucket.getOrDefault(query.clientBucket(), Map.of());
@@ -181,9 +196,9 @@ public final class ListingGuard implements Log.Listener {
 
   /** Applies another broker's {@link Confirmation}, and returns whether it ended a listing. */
   public CompletableFuture<Boolean> confirmListing(Confirmation confirmation) {
-    return logAccess.callOnLogThread(
+    return callOnExecutor(
         () -> {
-          Broker sender = logAccess.getView().brokers().get(confirmation.brokerId());
+          Broker sender = view.brokers().get(confirmation.brokerId());
           var owner = new Owner(confirmation.brokerId(), confirmation.brokerEpoch());
           Map<Owner, Long> deadlines = getOwnerDeadlines(confirmation.clientBucket());
           Long deadlineNs = deadlines.get(owner);
@@ -204,9 +219,34 @@ public final class ListingGuard implements Log.Listener {
   }
 
   @Override
-  public void onViewChanged(ClusterView view) {
+  @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
+  public void onViewChanged(ClusterView newView) {
+    if (newView.brokers() != notifiedView.brokers()
+        || newView.wals() != notifiedView.wals()
+        || newView.topicsByNumber() != notifiedView.topicsByNumber()) {
+      var _ = CompletableFuture.completedFuture(newView).thenAcceptAsync(this::applyView, executor);
+    }
+    notifiedView = newView;
+  }
+
+  /** Runs {@code operation} with a view that is at least as new as any answer of the log. */
+  private <T> CompletableFuture<T> callOnExecutor(Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(logAccess.getView())
+        .thenComposeAsync(
+            newView -> {
+              applyView(newView);
+              return operation.get();
+            },
+            executor);
+  }
+
+  private void applyView(ClusterView newView) {
+    if (newView.version() < view.version()) {
+      return;
+    }
+    view = newView;
     List<Integer> previousIds = leaderIds;
-    leaderIds = listLeaderIds(view);
+    leaderIds = listLeaderIds();
     for (int index = 0; index < Math.min(previousIds.size(), leaderIds.size()); index++) {
       if (previousIds.get(index) == brokerId && leaderIds.get(index) != brokerId) {
         departureTimesByIndex.put(index, getTimeNs());
@@ -231,16 +271,13 @@ public final class ListingGuard implements Log.Listener {
     long maxBrokerEpoch =
         previous != null
             ? previous.maxBrokerEpoch()
-            : logAccess.getView().brokers().values().stream()
-                .mapToLong(Broker::brokerEpoch)
-                .max()
-                .orElse(0);
+            : view.brokers().values().stream().mapToLong(Broker::brokerEpoch).max().orElse(0);
     if (refused) {
       refusalsByBucket.put(bucket, new Refusal(maxBrokerEpoch, startNs, nowNs + RETRY_INTERVAL_NS));
       return CompletableFuture.completedFuture(false);
     }
     List<Broker> owners = listOtherOwners();
-    Broker self = logAccess.getView().brokers().get(brokerId);
+    Broker self = view.brokers().get(brokerId);
     if (self == null
         || self.phase() == Broker.Phase.FENCED
         || owners.stream().anyMatch(owner -> owner.brokerEpoch() > maxBrokerEpoch)) {
@@ -262,7 +299,13 @@ public final class ListingGuard implements Log.Listener {
       logAccess
           .getLog()
           .getScheduler()
-          .scheduleMs(CONFIRMATION_DELAY_MS, () -> sendConfirmation(confirmation, requestCount));
+          .scheduleMs(
+              CONFIRMATION_DELAY_MS,
+              () -> {
+                var _ =
+                    CompletableFuture.completedFuture(confirmation)
+                        .thenAcceptAsync(sent -> sendConfirmation(sent, requestCount), executor);
+              });
     }
     // The client may have reached the other brokers earlier than this one.
     long maxAgeNs = nowNs - startNs + RETRY_INTERVAL_NS;
@@ -274,7 +317,7 @@ public final class ListingGuard implements Log.Listener {
     if (requestCountsByBucket.get(confirmation.clientBucket()) != requestCount) {
       return;
     }
-    for (Broker peer : logAccess.getView().brokers().values()) {
+    for (Broker peer : view.brokers().values()) {
       if (peer.brokerId() != brokerId && peer.phase() != Broker.Phase.FENCED) {
         notifyPeer.accept(peer, confirmation);
       }
@@ -301,12 +344,12 @@ public final class ListingGuard implements Log.Listener {
     return leaderIds.stream()
         .distinct()
         .filter(ownerId -> ownerId != brokerId)
-        .map(logAccess.getView().brokers()::get)
+        .map(view.brokers()::get)
         .filter(Objects::nonNull)
         .toList();
   }
 
-  private List<Integer> listLeaderIds(ClusterView view) {
+  private List<Integer> listLeaderIds() {
     Topic internalTopic = view.topicsByName().get(topic.getTopicName());
     return internalTopic == null
         ? List.of()

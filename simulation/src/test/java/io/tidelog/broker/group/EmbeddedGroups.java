@@ -78,7 +78,8 @@ public final class EmbeddedGroups {
       BiFunction<Broker, ListingGuard.Query, CompletableFuture<Boolean>> queryPeer,
       BiConsumer<Broker, ListingGuard.Confirmation> notifyPeer) {
     var guard =
-        new ListingGuard(brokerId, CoordinatorTopic.GROUPS, logAccess, queryPeer, notifyPeer);
+        new ListingGuard(
+            brokerId, CoordinatorTopic.GROUPS, logAccess, scheduler, queryPeer, notifyPeer);
     guard.onViewChanged(logAccess.getView());
     logAccess.getLog().addListener(guard);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, guard::wrapHandler);
