@@ -24,6 +24,9 @@ final class ConnectionLoops implements Scheduler, AutoCloseable {
   private final EventLoopGroup group = Transport.createGroup("volume-service", LOOP_COUNT);
   private final List<Loop> loops = new ArrayList<>();
 
+  @SuppressWarnings("ThreadLocalUsage") // The loops' threads end with this object.
+  private final ThreadLocal<Loop> loopOfThread = ThreadLocal.withInitial(this::findLoopOfThread);
+
   ConnectionLoops(Object lock) {
     for (EventExecutor executor : group) {
       var eventLoop = (EventLoop) executor;
@@ -67,11 +70,13 @@ final class ConnectionLoops implements Scheduler, AutoCloseable {
   }
 
   private Loop selectLoop() {
-    for (Loop loop : loops) {
-      if (loop.eventLoop().inEventLoop()) {
-        return loop;
-      }
-    }
-    return loops.getFirst();
+    return loopOfThread.get();
+  }
+
+  private Loop findLoopOfThread() {
+    return loops.stream()
+        .filter(loop -> loop.eventLoop().inEventLoop())
+        .findAny()
+        .orElse(loops.getFirst());
   }
 }

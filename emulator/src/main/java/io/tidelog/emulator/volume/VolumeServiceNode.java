@@ -19,7 +19,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -64,11 +65,8 @@ public final class VolumeServiceNode {
             .help("Bytes of requested reads and writes")
             .labelNames("operation")
             .register(registry);
-    BiConsumer<String, Integer> countTransfer =
-        (operation, sizeBytes) -> {
-          operations.labelValues(operation).inc();
-          bytes.labelValues(operation).inc(Math.max(0, sizeBytes));
-        };
+    IntConsumer countWrite = createTransferCounter(operations, bytes, "write");
+    IntConsumer countRead = createTransferCounter(operations, bytes, "read");
     GaugeWithCallback.builder()
         .name("tidelog_volume_service_volumes")
         .help("Existing volumes")
@@ -79,15 +77,15 @@ public final class VolumeServiceNode {
     Function<VolumeRequest, CompletableFuture<VolumeResponse>> handler =
         request -> {
           if (request instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Write write)) {
-            countTransfer.accept("write", write.data().readableBytes());
+            countWrite.accept(write.data().readableBytes());
           } else if (request
               instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Read read)) {
-            countTransfer.accept("read", read.sizeBytes());
+            countRead.accept(read.sizeBytes());
           } else if (request
               instanceof VolumeRequest.SubmitCommand(_, _, _, DeviceCommand.Commit commit)) {
             boolean checksOnlyFence =
                 !commit.data().isReadable() && commit.markerVariants().isEmpty();
-            countTransfer.accept(checksOnlyFence ? "read" : "write", commit.getSizeBytes());
+            (checksOnlyFence ? countRead : countWrite).accept(commit.getSizeBytes());
           }
           return callLocked(() -> service.handleRequest(request));
         };
@@ -124,6 +122,16 @@ public final class VolumeServiceNode {
                   }
                 }));
     server.startListening();
+  }
+
+  private static IntConsumer createTransferCounter(
+      Counter operations, Counter bytes, String operation) {
+    CounterDataPoint operationCount = operations.labelValues(operation);
+    CounterDataPoint byteCount = bytes.labelValues(operation);
+    return sizeBytes -> {
+      operationCount.inc();
+      byteCount.inc(Math.max(0, sizeBytes));
+    };
   }
 
   private <T> T callLocked(Supplier<T> action) {
