@@ -145,7 +145,7 @@ public final class NetworkLoop {
   private void scheduleTimeoutCheck() {
     if (!checkScheduled && !connections.isEmpty()) {
       checkScheduled = true;
-      scheduler.scheduleMs(TIMEOUT_CHECK_INTERVAL_MS, this::checkTimeouts);
+      scheduler.scheduleTick(TIMEOUT_CHECK_INTERVAL_MS, this::checkTimeouts);
     }
   }
 
