@@ -33,6 +33,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Runnable closeListener;
   private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
   private @Nullable Channel channel;
+  private @Nullable FrameWriter writer;
   private Phase phase = Phase.CONNECTING;
 
   /** The size of the requests that wait for the handshake. */
@@ -74,7 +75,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
           eventLoop.schedule(() -> expireCall(call, timeoutMs), timeoutMs, TimeUnit.MILLISECONDS));
     }
     if (authenticated) {
-      call.takeFrame().writeTo(requireNonNull(channel));
+      requireNonNull(writer).writeFrame(call.takeFrame());
     } else {
       unsentBytes += call.getUnsentBytes();
     }
@@ -101,10 +102,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Handshake.Completion && phase == Phase.CONNECTING) {
       phase = Phase.AUTHENTICATED;
-      callsById.values().stream()
-          .map(PendingCall::takeFrame)
-          .toList()
-          .forEach(frame -> frame.writeTo(context.channel()));
+      writer = new FrameWriter(context.channel());
+      callsById.values().stream().map(PendingCall::takeFrame).toList().forEach(writer::writeFrame);
     }
   }
 

@@ -1,8 +1,6 @@
 package io.tidelog.rpc;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +23,8 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
 
   static final MessageCodec<String> ERROR_CODEC = MessageCodec.of(String.class);
 
+  private static final ReusedBuffer HEADS = new ReusedBuffer(512);
+
   private static final int BODY_SIZE_OFFSET = 16;
   private static final int HEADER_SIZE_BYTES = 20;
 
@@ -45,13 +45,7 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
 
   /** Takes over the ByteBuf components of {@code message}. */
   static <T> Frame encodeMessage(long callId, int code, MessageCodec<T> codec, T message) {
-    ByteBuf head =
-        ByteBufAllocator.DEFAULT
-            .directBuffer()
-            .writeInt(0)
-            .writeLong(callId)
-            .writeInt(code)
-            .writeInt(0);
+    ByteBuf head = HEADS.retainBuffer().writeInt(0).writeLong(callId).writeInt(code).writeInt(0);
     var attachments = new ArrayList<ByteBuf>();
     try {
       codec.encodeMessage(message, head, attachments);
@@ -67,21 +61,13 @@ record Frame(ByteBuf head, List<ByteBuf> attachments, long sizeBytes) {
       }
       head.setInt(0, (int) sizeBytes - Integer.BYTES)
           .setInt(BODY_SIZE_OFFSET, head.readableBytes() - HEADER_SIZE_BYTES);
+      HEADS.discardIfGrown(head);
       return new Frame(head, attachments, sizeBytes);
     } catch (RuntimeException e) {
+      HEADS.discardIfGrown(head);
       new Frame(head, attachments, 0).releaseBuffers();
       throw e;
     }
-  }
-
-  /** Sends the frame with one gathering write and releases it. Runs on the channel's loop. */
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-  void writeTo(Channel channel) {
-    channel.write(head, channel.voidPromise());
-    for (ByteBuf attachment : attachments) {
-      channel.write(attachment, channel.voidPromise());
-    }
-    channel.flush();
   }
 
   void releaseBuffers() {

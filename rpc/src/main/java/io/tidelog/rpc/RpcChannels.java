@@ -1,11 +1,15 @@
 package io.tidelog.rpc;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.UncheckedBooleanSupplier;
 import java.util.Map;
 
 /** The socket options and protocol handlers that both ends of a connection share. */
@@ -44,7 +48,7 @@ final class RpcChannels {
                 EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS));
     channel
         .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 1 << 20))
+        .setRecvByteBufAllocator(new ReadBuffers(channel.pipeline().get(SslHandler.class) == null))
         .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
     channel.pipeline().addLast(new FrameDecoder(Handshake.MAX_FRAME_SIZE_BYTES), handshake);
   }
@@ -62,5 +66,45 @@ final class RpcChannels {
                 UPGRADED_KEEPALIVE_IDLE_SECONDS,
                 EpollChannelOption.TCP_USER_TIMEOUT,
                 0));
+  }
+
+  /** Adapts its size to the recent reads. TLS would copy a buffer that it does not own alone. */
+  private static final class ReadBuffers extends AdaptiveRecvByteBufAllocator {
+    private static final int MIN_SIZE_BYTES = 8192;
+    private static final ReusedBuffer SMALL_BUFFERS = new ReusedBuffer(MIN_SIZE_BYTES);
+
+    private final boolean reusesBuffers;
+
+    ReadBuffers(boolean reusesBuffers) {
+      super(MIN_SIZE_BYTES, MIN_SIZE_BYTES, 1 << 20);
+      this.reusesBuffers = reusesBuffers;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The interface returns this type.
+    public Handle newHandle() {
+      return reusesBuffers
+          ? new ReusingHandle((ExtendedHandle) super.newHandle())
+          : super.newHandle();
+    }
+
+    private static final class ReusingHandle extends DelegatingHandle implements ExtendedHandle {
+      private final ExtendedHandle adaptive;
+
+      ReusingHandle(ExtendedHandle adaptive) {
+        super(adaptive);
+        this.adaptive = adaptive;
+      }
+
+      @Override
+      public ByteBuf allocate(ByteBufAllocator allocator) {
+        return guess() == MIN_SIZE_BYTES ? SMALL_BUFFERS.retainBuffer() : super.allocate(allocator);
+      }
+
+      @Override
+      public boolean continueReading(UncheckedBooleanSupplier hasMoreData) {
+        return adaptive.continueReading(hasMoreData);
+      }
+    }
   }
 }

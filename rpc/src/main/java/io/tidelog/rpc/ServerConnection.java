@@ -31,6 +31,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   private static final int MIN_COUNTED_BODY_BYTES = 64 << 10;
 
   private final Channel channel;
+  private final FrameWriter writer;
   private final Map<Integer, Endpoint<?, ?>> endpointsById;
 
   /** See {@link RpcServer#getUnsentBodyBytes}. */
@@ -43,6 +44,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
       Channel channel, Map<Integer, Endpoint<?, ?>> endpointsById, AtomicLong unsentBodyBytes) {
     this.unsentBodyBytes = unsentBodyBytes;
     this.channel = channel;
+    writer = new FrameWriter(channel);
     this.endpointsById = endpointsById;
   }
 
@@ -137,7 +139,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
       response.releaseBuffers();
     } else if (channel.eventLoop().inEventLoop()) {
       unansweredBytes -= chargedBytes;
-      response.writeTo(channel);
+      writer.writeFrame(response);
       updateAutoRead();
     } else {
       channel.eventLoop().execute(() -> writeResponse(response, chargedBytes));

@@ -2,6 +2,7 @@ package io.tidelog.emulator.volume;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -19,9 +20,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** A stand-in for multi-attach cloud disks: a {@link VolumeService} on files, behind RPC. */
