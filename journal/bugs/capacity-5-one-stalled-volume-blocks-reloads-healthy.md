@@ -1,7 +1,7 @@
 # capacity-5: one stalled volume blocks the reloads of healthy WALs
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `StateCapacityTest.reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads`
+**State:** fixed.
+**Test:** `StateCapacityTest.handsOffUnloadedWalsWhileAllTheirVolumesAreStalled`
 
 **Found by** the independent check of the capacity fixes. A survivor had unloaded three WALs. One volume stalled, and the 15,000
 partitions of the other two stayed offline. The fix of [fleet-12](fleet-12-too-few-survivors-do-not-serve.md) caused it.
@@ -30,3 +30,8 @@ hold most of its WAL's state by then, and a volume read cannot be cancelled, so 
 
 **Tests.** `StateCapacityTest.reloadsAWalWhileTheVolumesOfTwoOthersAreStalled` and `reloadsAWalAfterAnotherHasStalledWhileWaitingForAStalledReload`.
 `reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads` shows the remaining case, and is expected to fail.
+
+## The fix of the cause
+
+No WAL is read twice any more. Its offline tails stay in memory as encoded snapshots (`OfflineTails`), so a handoff needs no volume. The reloads,
+their probes and their four tests are deleted. See [the decision](../decisions/takeover-storms.md#offline-tails).

@@ -1,7 +1,7 @@
 # fleet-12: too few survivors do not serve the coordinators first
 
-**State:** open. Fixed as reported. The rest was tried without success.
-**Expected-to-fail test:** `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore`
+**State:** fixed.
+**Test:** `StateCapacityTest.servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore`
 
 **Found by** the independent test of the fleet. One of four brokers survived with memory for a third of the partitions, and 12
 partitions of `__consumer_offsets` stayed offline.
@@ -39,3 +39,8 @@ A timeout would bound that, but each reload would start another flush, and a flu
 
 A fix must drop the offline partitions of a WAL while it serves and uploads the others, which needs a recovery of part of a WAL.
 Without that, it needs the memory for one more WAL.
+
+## The fix of the rest
+
+The recoverer now encodes single offline tails instead of dropping the WAL (`OfflineTails`). It keeps serving and uploading the tails that have
+moved, also in an outage, and uploads the offline ones in groups. See [the decision](../decisions/takeover-storms.md#offline-tails).

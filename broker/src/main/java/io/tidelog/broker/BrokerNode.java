@@ -298,7 +298,8 @@ public final class BrokerNode implements Node {
         stateUsage.computeMeanPartitionBytes(),
         statistics.unloadedHolderEpochs(),
         stateUsage.partitionCount(),
-        listener.getHomeLoad());
+        listener.getHomeLoad(),
+        statistics.recoveredBytes());
   }
 
   private ViewFreshness getViewFreshness() {

@@ -60,7 +60,7 @@ public final class BrokerLog implements Log {
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
   private volatile long maxKeyedSizeBytes;
-  private volatile LogStatistics statistics = new LogStatistics(0, 0, 0, 0, 0, 0, 0, List.of());
+  private volatile LogStatistics statistics = new LogStatistics(0, 0, 0, 0, 0, 0, 0, List.of(), 0);
   private volatile StateUsage stateUsage = StateUsage.EMPTY;
   private volatile List<PartitionLoad> partitionLoads = List.of();
   private volatile long lastTickNs;
@@ -195,7 +195,8 @@ public final class BrokerLog implements Log {
         listRecoveredWals().stream()
             .filter(RecoveredWal::isUnloaded)
             .map(held -> held.getWal().holderEpoch())
-            .toList());
+            .toList(),
+        listRecoveredWals().stream().mapToLong(RecoveredWal::getRecoveredBytes).sum());
   }
 
   /** Any thread may call this. */
@@ -429,9 +430,6 @@ public final class BrokerLog implements Log {
   private void reconcilePartition(long partitionId) {
     Partition partition = view.findPartition(partitionId);
     for (HeldWal held : heldWalsByHolderEpoch.values()) {
-      if (partition != null && held instanceof RecoveredWal recovered) {
-        recovered.recordAttempt(partition);
-      }
       if (held.isReady()) {
         held.reconcilePartition(partitionId, partition);
       }
@@ -490,34 +488,8 @@ public final class BrokerLog implements Log {
           (writerWal != null && writerWal.isStalled())
               || (predecessorWal != null && predecessorWal.isStalled());
       publishStateUsage();
-      limitRecoveredState();
       publishStatistics();
     }
-  }
-
-  /**
-   * A full broker unloads the recovered WALs whose partitions fit nowhere, so that it can recover
-   * one with coordinators. It reloads them one at a time, beside at most one reload that is
-   * overdue.
-   */
-  private void limitRecoveredState() {
-    List<RecoveredWal> wals = listRecoveredWals();
-    Broker broker = view.brokers().get(context.dependencies.brokerId());
-    RecoveredWal requested =
-        wals.stream().filter(RecoveredWal::needsReload).findFirst().orElse(null);
-    if (requested != null
-        || (broker != null && partitions.getPartitionCount() >= broker.getMaxPartitionCount())) {
-      wals.forEach(RecoveredWal::unloadTailsIfIdle);
-    }
-    List<RecoveredWal> reloaded =
-        wals.stream().filter(RecoveredWal::hasReloadedPartitions).toList();
-    if (requested != null
-        && reloaded.size() < 2
-        && reloaded.stream().allMatch(RecoveredWal::isReloadOverdue)) {
-      requested.reloadTails();
-    }
-    // A volume can stall while its WAL waits for another reload.
-    wals.stream().filter(RecoveredWal::needsReload).forEach(RecoveredWal::probeVolume);
   }
 
   /** A successor starts empty, so the predecessor's usage applies until it is retired. */

@@ -9,7 +9,8 @@ import java.util.List;
  * @param walUsedBytes the part of its own WAL's data ring that cannot be overwritten
  * @param walCapacityBytes the size of that ring, or 0 if it writes no WAL
  * @param chargedBytes the memory that readers, flushes and recoveries of WALs hold
- * @param unloadedHolderEpochs of the recovered WALs whose tails it has dropped from memory
+ * @param unloadedHolderEpochs of the recovered WALs whose offline tails it keeps encoded
+ * @param recoveredBytes what the recoveries of its WALs have read, without repetitions
  */
 public record LogStatistics(
     int partitionCount,
@@ -19,4 +20,5 @@ public record LogStatistics(
     long walCapacityBytes,
     long stateBytes,
     long chargedBytes,
-    List<Long> unloadedHolderEpochs) {}
+    List<Long> unloadedHolderEpochs,
+    long recoveredBytes) {}

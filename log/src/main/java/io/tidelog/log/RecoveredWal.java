@@ -5,11 +5,10 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
-import java.util.HashSet;
+import io.tidelog.wal.CorruptWalException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,29 +25,15 @@ import org.slf4j.LoggerFactory;
 final class RecoveredWal extends HeldWal {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredWal.class);
 
-  private static final long UNLOAD_DELAY_TICK_COUNT = 2_000 / TICK_MS;
-  private static final long RELOAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
-
-  /** Whether the tails are in memory. Only an idle WAL leaves the first phase. */
-  private enum LoadPhase {
-    FIRST_LOAD,
-    UNLOADED,
-    RELOAD_REQUESTED,
-    RELOADED
-  }
-
   private final LogContext containedContext;
-  private LoadPhase loadPhase = LoadPhase.FIRST_LOAD;
-
-  /** The partitions of this WAL for which the view shows an attempt. */
-  private final Set<Long> attemptedPartitionIds = new HashSet<>();
-
-  private long idleTickCount;
-  private long reloadStartNs;
+  private final OfflineTails offlineTails;
   private boolean recovering;
 
-  /** Whether the last read of {@link #probeVolume} has yet to succeed. */
-  private boolean probePending;
+  /** The most bytes that one attempt to recover has read. Any thread may access this. */
+  private final AtomicLong recoveredBytes = new AtomicLong();
+
+  /** Whether the controller has confirmed this holder since a read found damage. */
+  private boolean holderConfirmed;
 
   private SegmentSource segments = new LostTails();
 
@@ -64,6 +49,7 @@ final class RecoveredWal extends HeldWal {
     super(context, wal, followed == null ? context.createStore(wal) : followed.store());
     this.followed = followed;
     containedContext = new LogContext(context, this::runContained);
+    offlineTails = new OfflineTails(context, wal, tails);
   }
 
   @Override
@@ -98,12 +84,17 @@ final class RecoveredWal extends HeldWal {
 
   @Override
   long getUnuploadedBytes() {
-    return callContained(tails::getUnuploadedBytes, () -> 0L);
+    return callContained(tails::getUnuploadedBytes, () -> 0L) + offlineTails.getUnuploadedBytes();
   }
 
   @Override
   void reconcilePartition(long partitionId, @Nullable Partition partition) {
-    runContained(() -> getTailManager().reconcilePartition(partitionId, partition));
+    runContained(
+        () -> {
+          if (offlineTails.prepareTail(partitionId, partition)) {
+            getTailManager().reconcilePartition(partitionId, partition);
+          }
+        });
   }
 
   @Override
@@ -113,80 +104,31 @@ final class RecoveredWal extends HeldWal {
 
   @Override
   void runTick() {
-    runContained(getTailManager()::maintainBacklog);
-    attemptedPartitionIds.removeIf(
-        partitionId -> !isAttempted(context.getView().findPartition(partitionId)));
-    idleTickCount = attemptedPartitionIds.isEmpty() ? idleTickCount + 1 : 0;
+    runContained(
+        () -> {
+          if (!wal.isLost()) {
+            offlineTails.runTick(getTailManager());
+          }
+          getTailManager().maintainBacklog();
+        });
   }
 
-  /** Must be called for each changed partition, also while the WAL is not ready. */
-  void recordAttempt(Partition partition) {
-    if (isAttempted(partition)) {
-      attemptedPartitionIds.add(partition.partitionId());
-      idleTickCount = 0;
-      if (loadPhase == LoadPhase.UNLOADED) {
-        loadPhase = LoadPhase.RELOAD_REQUESTED;
-        probeVolume();
-      }
-    }
+  /** Returns whether its partitions have no target, and take little memory. */
+  boolean isUnloaded() {
+    return offlineTails.isEncoded();
   }
 
-  /** Drops the tails if none is being handed off, and no reader or upload needs them. */
-  void unloadTailsIfIdle() {
-    if (isReady()
-        && !wal.isLost()
-        && idleTickCount >= UNLOAD_DELAY_TICK_COUNT
-        && tails.hasOpenTail()
-        && callContained(() -> tails.getUnuploadedSegments().isEmpty(), () -> false)) {
-      LOG.info("Unloading walEpoch={}, whose partitions have no target", wal.walEpoch());
-      loadPhase = LoadPhase.UNLOADED;
-      dropTails();
-    }
+  /** Rises while a recovery makes progress, but not while it repeats a failure. */
+  long getRecoveredBytes() {
+    return recoveredBytes.get();
   }
 
   private void dropTails() {
     tailManager = null;
     readyVersion = Long.MAX_VALUE;
     tails.removeAllTails();
+    offlineTails.removeAllTails();
     segments.releaseSegments(Long.MAX_VALUE);
-  }
-
-  boolean isUnloaded() {
-    return loadPhase == LoadPhase.UNLOADED;
-  }
-
-  /** A reload counts against the broker's memory, so none starts on a volume that fails reads. */
-  boolean needsReload() {
-    return loadPhase == LoadPhase.RELOAD_REQUESTED && !probePending;
-  }
-
-  /** Makes {@link #needsReload} false until a read of the volume succeeds. */
-  void probeVolume() {
-    probePending = true;
-    context.scheduler.onCompletion(
-        store.readMarkers(),
-        _ -> probePending = false,
-        error -> opener.retryStep(this::probeVolume, error));
-  }
-
-  boolean hasReloadedPartitions() {
-    return loadPhase == LoadPhase.RELOADED && (!isReady() || tails.hasOpenTail());
-  }
-
-  boolean isReloadOverdue() {
-    return recovering && context.scheduler.getTimeNs() - reloadStartNs > RELOAD_TIMEOUT_NS;
-  }
-
-  void reloadTails() {
-    reloadStartNs = context.scheduler.getTimeNs();
-    loadPhase = LoadPhase.RELOADED;
-    recoverTails();
-  }
-
-  private boolean isAttempted(@Nullable Partition partition) {
-    return partition != null
-        && partition.walEpoch() == wal.walEpoch()
-        && partition.attempt() != null;
   }
 
   @Override
@@ -215,10 +157,16 @@ final class RecoveredWal extends HeldWal {
       followed = null;
     }
     ClusterView view = context.getView();
-    // A reload uses the end that this holder has committed.
+    // A repetition uses the end that this holder has committed.
     Wal current = view.wals().getOrDefault(wal.walEpoch(), wal);
     context.scheduler.onCompletion(
-        recovery.thenCompose(started -> started.recoverWal(current, view, this::reserveScanMemory)),
+        recovery.thenCompose(
+            started ->
+                started.recoverWal(
+                    current,
+                    view,
+                    this::reserveScanMemory,
+                    readBytes -> recoveredBytes.accumulateAndGet(readBytes, Math::max))),
         result -> {
           releaseScanMemory();
           if (current.endPosition() == Wal.UNKNOWN_END) {
@@ -230,7 +178,29 @@ final class RecoveredWal extends HeldWal {
         },
         error -> {
           releaseScanMemory();
-          opener.retryStep(this::recoverTails, error);
+          retryRecovery(error);
+        });
+  }
+
+  /**
+   * A superseded holder with a stale view may read replicas that are being deleted, which looks
+   * like damage. An empty commit asks the controller first.
+   */
+  private void retryRecovery(Throwable error) {
+    if (holderConfirmed || !(error instanceof CorruptWalException)) {
+      opener.retryStep(this::recoverTails, error);
+      return;
+    }
+    context.submitUntilDecided(
+        new BrokerCommand.CommitHandoffs(wal.walEpoch(), wal.holderEpoch(), List.of()),
+        () -> !isClosed(),
+        result -> {
+          holderConfirmed = true;
+          if (result.status() == CommandResult.Status.STALE_EPOCH) {
+            onSuperseded();
+          } else {
+            opener.retryStep(this::recoverTails, error);
+          }
         });
   }
 

@@ -29,7 +29,7 @@ public record WalInspection(
   public static CompletableFuture<WalInspection> inspectWal(
       WalStore store, Wal wal, ClusterView view, Map<TailKey, Tail> boundsByKey, Executor worker) {
     return new WalRecovery(store, worker)
-        .recoverWal(wal, view, _ -> CompletableFuture.completedFuture(null))
+        .recoverWal(wal, view, _ -> CompletableFuture.completedFuture(null), _ -> {})
         .thenApply(
             result -> {
               List<WalTail> tails = new ArrayList<>();

@@ -14,6 +14,7 @@ import io.tidelog.wal.WalStore;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /**
@@ -61,6 +62,9 @@ final class WalRecovery {
    * acknowledged frame in a marker, which one of format version 1 did not, so short scans suffice.
    */
   private boolean writerObserved;
+
+  private LongConsumer onProgress = _ -> {};
+  private long recoveredBytes;
 
   WalRecovery(WalStore store, Executor worker) {
     this.store = store;
@@ -112,9 +116,14 @@ final class WalRecovery {
    * durable.
    *
    * @param reserveMemory completes once the scan of the data ring may take the given bytes of heap
+   * @param onProgress receives the bytes of all frames that this call has read so far
    */
   CompletableFuture<Result> recoverWal(
-      Wal wal, ClusterView view, LongFunction<CompletableFuture<Void>> reserveMemory) {
+      Wal wal,
+      ClusterView view,
+      LongFunction<CompletableFuture<Void>> reserveMemory,
+      LongConsumer onProgress) {
+    this.onProgress = onProgress;
     long scanBytes =
         store.getReplicaCount()
             * (2L * layout.dataRing().segmentSizeBytes()
@@ -148,6 +157,11 @@ final class WalRecovery {
     replay.removeTailsBefore(Long.MAX_VALUE);
   }
 
+  private void recordProgress(int sizeBytes) {
+    recoveredBytes += sizeBytes;
+    onProgress.accept(recoveredBytes);
+  }
+
   private void moveStart(long startPosition, ClusterView view) {
     // The frames below startPosition may have been overwritten, which would look like the end.
     if (statePosition < startPosition || replay.hasSkippedBatch(view)) {
@@ -165,6 +179,7 @@ final class WalRecovery {
       RingReader stateReader, MarkerSet markers, ClusterView view) {
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) -> {
+          recordProgress(payloadSizeBytes);
           recordReader.visitFrame(position, frame, payloadIndex, payloadSizeBytes);
           if (replay.getQueuedBytes() > MAX_QUEUED_RECORD_BYTES) {
             replay.applyRecords(view);
@@ -218,6 +233,7 @@ final class WalRecovery {
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) -> {
+          recordProgress(payloadSizeBytes);
           markerLossCheck.visitDataFrame(frame, payloadIndex);
           DataEntries.visitEntries(
               frame,

@@ -27,6 +27,7 @@ import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.CoordinatorState;
+import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
 import java.util.List;
@@ -237,7 +238,9 @@ final class SimulatedBroker {
         CoordinatorState.EMPTY,
         stateUsage.computeMeanPartitionBytes(),
         statistics.unloadedHolderEpochs(),
-        stateUsage.partitionCount());
+        stateUsage.partitionCount(),
+        HomeLoad.EMPTY,
+        statistics.recoveredBytes());
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */

@@ -14,7 +14,6 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -48,7 +47,6 @@ class StateCapacityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "fleet-12")
   void servesAllCoordinatorsOnAFullSurvivorDuringAnOutageOfTheStore() {
     var scenario =
         new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
@@ -61,6 +59,15 @@ class StateCapacityTest {
 
     cluster.getScheduler().runFor(15_000);
     assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+    assertTrue(cluster.getBroker(0).getLog().getStatistics().unuploadedBytes() >= 255 * 100);
+
+    cluster.getObjects().setUnavailable(false);
+    cluster.runUntil(
+        "the offline partitions are uploaded too",
+        () -> cluster.getBroker(0).getLog().getStatistics().unuploadedBytes() == 0);
+    List.of(1, 2, 3).forEach(cluster::restartBroker);
+    cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
+    FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
   }
 
   /** A broker whose direct memory is full after a takeover fails in this allocation. */
@@ -77,84 +84,33 @@ class StateCapacityTest {
     assertFalse(broker.getProcess().isKilled(), "The broker has halted");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void reloadsAWalWhileTheVolumeOfAnotherIsStalled(int stalledIndex) {
+  @Test
+  void handsOffUnloadedWalsWhileAllTheirVolumesAreStalled() {
     var scenario =
-        new Scenario(3, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
+        new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
     SimulatedCluster cluster = scenario.cluster;
     createTopic(scenario, "filler", Collections.nCopies(118, 0));
-    createTopic(scenario, "topic-1", Collections.nCopies(10, 1));
-    createTopic(scenario, "topic-2", Collections.nCopies(10, 2));
-    List.of(1, 2).forEach(brokerId -> cluster.getBroker(brokerId).killProcess(false));
+    List<Integer> brokerIds = List.of(1, 2, 3);
+    List<ReferenceLog> partitions = new ArrayList<>();
+    for (int id : brokerIds) {
+      partitions.addAll(createTopic(scenario, "topic-" + id, Collections.nCopies(10, id)));
+    }
+    brokerIds.forEach(id -> cluster.getBroker(id).killProcess(false));
+    var log = cluster.getBroker(0).getLog();
     cluster.runUntil(
-        "both WALs are unloaded",
-        () -> cluster.getBroker(0).getLog().getStatistics().unloadedHolderEpochs().size() == 2);
-    List<Long> holderEpochs = cluster.getBroker(0).getLog().getStatistics().unloadedHolderEpochs();
-    List<Wal> wals =
-        cluster.getState().getFleet().getWals().stream()
-            .filter(wal -> holderEpochs.contains(wal.holderEpoch()))
-            .toList();
-    cluster
-        .getVolumes()
-        .getFaults()
-        .setProbability(VolumeFault.STALL, wals.get(stalledIndex).volumeId(), 1);
+        "all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
+    for (Wal wal : cluster.getState().getFleet().getWals()) {
+      if (!wal.isWritable()) {
+        cluster.getVolumes().getFaults().setProbability(VolumeFault.STALL, wal.volumeId(), 1);
+      }
+    }
 
     cluster.submitCommand(
         new TopicCommand.DeleteTopics(
             List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
 
-    long healthyWalEpoch = wals.get(1 - stalledIndex).walEpoch();
-    cluster.runUntil(
-        "the healthy WAL owns no partition",
-        () -> cluster.getState().getPartitions().getOwnedIds(healthyWalEpoch).isEmpty());
-  }
-
-  @Test
-  void reloadsAWalWhileTheVolumesOfTwoOthersAreStalled() {
-    // The healthy WAL is blocked only if it is the last one to be reloaded.
-    for (int healthyIndex = 0; healthyIndex < 3; healthyIndex++) {
-      var scenario =
-          new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
-      SimulatedCluster cluster = scenario.cluster;
-      createTopic(scenario, "filler", Collections.nCopies(118, 0));
-      List<Integer> brokerIds = List.of(1, 2, 3);
-      brokerIds.forEach(id -> createTopic(scenario, "topic-" + id, Collections.nCopies(10, id)));
-      brokerIds.forEach(id -> cluster.getBroker(id).killProcess(false));
-      var log = cluster.getBroker(0).getLog();
-      cluster.runUntil(
-          "all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
-      List<Wal> wals = new ArrayList<>(cluster.getState().getFleet().getWals());
-      wals.removeIf(wal -> !log.getStatistics().unloadedHolderEpochs().contains(wal.holderEpoch()));
-      long healthyWalEpoch = wals.remove(healthyIndex).walEpoch();
-      wals.forEach(
-          wal ->
-              cluster
-                  .getVolumes()
-                  .getFaults()
-                  .setProbability(VolumeFault.STALL, wal.volumeId(), 1));
-      cluster.submitCommand(
-          new TopicCommand.DeleteTopics(
-              List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
-
-      cluster.getScheduler().runFor(30_000);
-      assertEquals(
-          0,
-          cluster.getState().getPartitions().getOwnedIds(healthyWalEpoch).size(),
-          "offline partitions of the healthy WAL");
-    }
-  }
-
-  @Test
-  void reloadsAWalAfterAnotherHasStalledWhileWaitingForAStalledReload() {
-    assertEquals(0, countOfflinePartitionsAfterTwoStalls(1_000));
-  }
-
-  /** The second reload starts in the first tick after the timeout of the first. */
-  @Test
-  @ExpectedFailure(bug = "capacity-5")
-  void reloadsAWalAfterTwoOthersHaveStalledDuringTheirReloads() {
-    assertEquals(0, countOfflinePartitionsAfterTwoStalls(10_100));
+    cluster.getScheduler().runFor(5_000);
+    assertTrue(areServed(cluster, partitions), "A partition is offline");
   }
 
   @Test
@@ -428,41 +384,6 @@ class StateCapacityTest {
       }
     }
     cluster.getScheduler().runFor(1_000);
-  }
-
-  /**
-   * Stalls the first of three unloaded WALs once its reload has started, and the second in the
-   * first tick after {@code delayMs}. Returns the partitions that the third still owns after 30 s.
-   */
-  private static int countOfflinePartitionsAfterTwoStalls(long delayMs) {
-    var scenario =
-        new Scenario(4, 1, 1 << 20, Map.of(SimulatedBroker.PARTITION_CAPACITY_KEY, "120"));
-    SimulatedCluster cluster = scenario.cluster;
-    createTopic(scenario, "filler", Collections.nCopies(118, 0));
-    List<Integer> brokerIds = List.of(1, 2, 3);
-    brokerIds.forEach(id -> createTopic(scenario, "topic-" + id, Collections.nCopies(10, id)));
-    brokerIds.forEach(id -> cluster.getBroker(id).killProcess(false));
-    var log = cluster.getBroker(0).getLog();
-    cluster.runUntil(
-        "all WALs are unloaded", () -> log.getStatistics().unloadedHolderEpochs().size() == 3);
-    List<Wal> wals =
-        cluster.getState().getFleet().getWals().stream()
-            .filter(wal -> log.getStatistics().unloadedHolderEpochs().contains(wal.holderEpoch()))
-            .sorted(Comparator.comparingLong(Wal::holderEpoch))
-            .toList();
-    cluster.submitCommand(
-        new TopicCommand.DeleteTopics(
-            List.of(cluster.getBroker(0).getView().topicsByName().get("filler").topicId())));
-    scenario.runUntil(() -> log.getStatistics().unloadedHolderEpochs().isEmpty());
-
-    var faults = cluster.getVolumes().getFaults();
-    scenario.runUntil(() -> log.getTickAgeNs() == 0);
-    faults.setProbability(VolumeFault.STALL, wals.get(0).volumeId(), 1);
-    cluster.getScheduler().runFor(delayMs);
-    scenario.runUntil(() -> log.getTickAgeNs() == 0);
-    faults.setProbability(VolumeFault.STALL, wals.get(1).volumeId(), 1);
-    cluster.getScheduler().runFor(30_000);
-    return cluster.getState().getPartitions().getOwnedIds(wals.get(2).walEpoch()).size();
   }
 
   private static void appendGroupRecord(

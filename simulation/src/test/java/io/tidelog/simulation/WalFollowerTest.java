@@ -46,6 +46,26 @@ class WalFollowerTest {
     assertFalse(scenario.isEveryPartitionServed());
   }
 
+  /**
+   * The replicas of a WAL that another recoverer has finished look damaged while they are deleted.
+   */
+  @Test
+  void reportsDamageOnlyOnceTheControllerHasConfirmedTheRecoverer() {
+    Scenario scenario = killWriterAndEraseStateRing(Map.of("wal.follower.memory.bytes", "0"));
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getTrace().tolerateCorruption();
+    String recovererName = SimulatedBroker.getNodeName(FOLLOWER_ID);
+    scenario.runUntil(
+        () -> cluster.getBroker(FOLLOWER_ID).getLog().getStatistics().heldWalCount() == 2);
+
+    cluster.getNetwork().blockLink(SimulatedController.NODE_NAME, recovererName);
+    cluster.getScheduler().runFor(800);
+
+    assertEquals(0, getEventCount(scenario, LogEvent.WAL_CORRUPT));
+    cluster.getNetwork().unblockLink(SimulatedController.NODE_NAME, recovererName);
+    scenario.runUntil(() -> getEventCount(scenario, LogEvent.WAL_CORRUPT) > 0);
+  }
+
   /** A first tail has no snapshot, so its absence from a recovery would look like an empty log. */
   @Test
   void recoversATopicThatItsViewLackedWhileItFollowed() {

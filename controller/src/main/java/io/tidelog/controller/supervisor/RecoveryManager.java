@@ -45,6 +45,7 @@ final class RecoveryManager {
     final Map<Integer, Integer> assignmentCountByBrokerId = new HashMap<>();
     @Nullable Progress progress;
     final ProgressTimer timer;
+    long recoveredBytes;
     int recovererId = Broker.NO_BROKER;
     long timeoutMs = INITIAL_TIMEOUT_MS;
 
@@ -102,6 +103,20 @@ final class RecoveryManager {
         }
       }
     }
+  }
+
+  /** A recoverer that keeps reading is kept, since another would have to start again. */
+  void recordRecoveredBytes(int brokerId, long recoveredBytes) {
+    recoveriesByWalEpoch.forEach(
+        (walEpoch, recovery) -> {
+          Wal wal = context.getFleet().findWal(walEpoch);
+          if (wal != null && wal.awaitsRecovery() && wal.holderBrokerId() == brokerId) {
+            if (recoveredBytes > recovery.recoveredBytes) {
+              recovery.timer.restartTimer();
+            }
+            recovery.recoveredBytes = recoveredBytes;
+          }
+        });
   }
 
   private boolean isStuck(Wal wal, Recovery recovery) {

@@ -187,6 +187,7 @@ public final class Supervisor implements AutoCloseable {
       BrokerLoad load = heartbeat.load();
       if (load != null) {
         loads.recordReport(broker, load, heartbeat.timeMs());
+        recoveries.recordRecoveredBytes(broker.brokerId(), load.recoveredBytes());
         coordinatorStates.addReport(load.coordinatorState());
       }
     }

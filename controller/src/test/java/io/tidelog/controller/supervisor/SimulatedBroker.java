@@ -45,6 +45,9 @@ final class SimulatedBroker {
   /** Whether the controller's updates do not reach it, although its heartbeats are answered. */
   boolean updatesDelayed;
 
+  /** The progress that it reports, also while it is {@link #stuck}. */
+  long recoveredBytesPerSecond;
+
   /** Whether its volume is too slow for it to be the target of a handoff. */
   boolean storesNoState;
 
@@ -95,6 +98,7 @@ final class SimulatedBroker {
   private boolean running = true;
   private long stepCount;
   private long appliedVersion;
+  private long recoveredBytes;
 
   SimulatedBroker(SimulatedFleet fleet, int brokerId) {
     this.fleet = fleet;
@@ -232,7 +236,8 @@ final class SimulatedBroker {
         0,
         List.of(),
         0,
-        homeLoad);
+        homeLoad,
+        recoveredBytes += recoveredBytesPerSecond);
   }
 
   private Map<Integer, Integer> measureClientRoundTrips() {

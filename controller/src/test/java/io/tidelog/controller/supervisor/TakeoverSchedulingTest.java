@@ -129,6 +129,25 @@ class TakeoverSchedulingTest {
   }
 
   @Test
+  void keepsASlowRecovererUntilItStopsReading() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(40);
+    long walEpoch = fleet.getWal(3).walEpoch();
+    fleet.getRunningBrokers().forEach(broker -> broker.stuck = true);
+    fleet.getBroker(3).killProcess();
+    fleet.scheduler.runFor(200);
+    int recovererId = fleet.getHolderId(walEpoch);
+    long holderEpoch = fleet.state.getFleet().findWal(walEpoch).holderEpoch();
+
+    fleet.getBroker(recovererId).recoveredBytesPerSecond = 8 << 20;
+    fleet.scheduler.runFor(20_000);
+
+    assertEquals(holderEpoch, fleet.state.getFleet().findWal(walEpoch).holderEpoch());
+    fleet.getBroker(recovererId).recoveredBytesPerSecond = 0;
+    assertTrue(fleet.runUntil(() -> fleet.getHolderId(walEpoch) != recovererId) <= 3_500);
+  }
+
+  @Test
   void backsOffWhileEveryTargetRefusesAndUsesANewOneAtOnce() {
     var fleet = new SimulatedFleet(1, 2, Map.of());
     fleet.createTopic(200);

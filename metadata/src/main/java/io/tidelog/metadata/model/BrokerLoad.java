@@ -6,8 +6,10 @@ import java.util.List;
  * What a broker reports in a heartbeat. A partition without traffic may be omitted.
  *
  * @param meanStateBytes the state that a handoff transfers, for each partition of its WAL
- * @param unloadedHolderEpochs of the recovered WALs whose state it has dropped from memory
+ * @param unloadedHolderEpochs of the recovered WALs whose partitions have no target, and take
+ *     little memory
  * @param statePartitionCount the partitions over which {@code meanStateBytes} was measured
+ * @param recoveredBytes rises while one of its recoveries makes progress
  */
 public record BrokerLoad(
     List<PartitionLoad> partitions,
@@ -18,7 +20,8 @@ public record BrokerLoad(
     long meanStateBytes,
     List<Long> unloadedHolderEpochs,
     int statePartitionCount,
-    HomeLoad homeLoad) {
+    HomeLoad homeLoad,
+    long recoveredBytes) {
   public BrokerLoad(
       List<PartitionLoad> partitions,
       long unuploadedBytes,
@@ -37,7 +40,8 @@ public record BrokerLoad(
         meanStateBytes,
         unloadedHolderEpochs,
         statePartitionCount,
-        HomeLoad.EMPTY);
+        HomeLoad.EMPTY,
+        0);
   }
 
   public BrokerLoad(
