@@ -13,6 +13,7 @@ import io.tidelog.tools.client.TopicLayout;
 import io.tidelog.tools.harness.ClusterHarness;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Gatherers;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
 
 /** The partitions of {@code --idle-partitions}, to which the load does not write. */
 record IdlePartitions(ScenarioOptions options) {
-  private static final String TOPIC_PREFIX = "idle-";
+  private static final String TOPIC_PREFIX = "idle";
   private static final int TOPIC_PARTITION_COUNT = 1000;
   private static final int TOPICS_PER_WRITE = 50;
 
@@ -30,7 +31,11 @@ record IdlePartitions(ScenarioOptions options) {
       List<Integer> ownerIds = IntStream.range(0, count).map(this::getOwnerId).boxed().toList();
       var topic =
           new TopicCommand.NewTopic(
-              UUID.randomUUID(), TOPIC_PREFIX + index, count, Map.of(), ownerIds);
+              UUID.randomUUID(),
+              String.format(Locale.ROOT, "%s-%04d", TOPIC_PREFIX, index),
+              count,
+              Map.of(),
+              ownerIds);
       harness.getAdmin().submitCommand(new TopicCommand.CreateTopics(List.of(topic)));
     }
     if (options.idleWithData) {
