@@ -55,6 +55,8 @@ final class FetchLoop {
   /** The delay of the sessions whose changes are being read. */
   private int changeDelayCycles;
 
+  private long cycleStartNs;
+
   /** The earliest start of the next cycle. */
   private long nextCycleNs;
 
@@ -69,6 +71,7 @@ final class FetchLoop {
     responseWriter = new FetchResponseWriter(hotReader, plan, new LeaderHints(directory));
     step = scheduler.createStep(CycleStage.FETCH, this::runStep);
     nextCycleNs = scheduler.getTimeNs();
+    cycleStartNs = nextCycleNs;
     turns = new TurnQueue(nextCycleNs);
   }
 
@@ -160,7 +163,11 @@ final class FetchLoop {
     boolean cycleStart = nowNs - nextCycleNs >= (committed ? 0 : cycleNs);
     if (cycleStart) {
       nextCycleNs = nowNs + Math.max(cycleNs / 2, cycleNs - (nowNs - nextCycleNs));
-      turns.advanceCycle(nowNs);
+      turns.advanceCycles(cycleNs == 0 ? 1 : (nowNs - cycleStartNs + cycleNs / 2) / cycleNs, nowNs);
+      cycleStartNs = nowNs;
+    }
+    if (committed) {
+      turns.recordCommit();
     }
     changeDelayCycles = urgent ? 0 : turns.getChangeDelayCycles(cycleStart);
     if ((changeDelayCycles == 0 || turns.isHolding() || hasDueTurns())
@@ -168,7 +175,10 @@ final class FetchLoop {
       subscriptions.markAllSlots();
     }
     if (hasDueTurns()) {
-      prefetchResult += changeDelayCycles == 0 && !urgent ? hotReader.prefetchNewBatches() : 0;
+      prefetchResult +=
+          changeDelayCycles == 0 && !urgent && !turns.isHolding()
+              ? hotReader.prefetchNewBatches()
+              : 0;
       runTailTurns();
       runLaggingTurns();
       hotReader.unpinSegments();

@@ -11,15 +11,16 @@ import org.agrona.collections.IntArrayQueue;
  * session has at most one turn, and the earliest request for it applies. Not thread-safe. See
  * journal/decisions/fetch-path.md.
  *
- * <p>A few consumers share every third cycle, so that only the first reads the new batches from
+ * <p>A few consumers share every fourth cycle, so that only the first reads the new batches from
  * memory. With many, the responses cost more than the records in them. Each is then answered a
  * fixed time after its first new batch, which gives the fewest responses for that maximum delay.
+ * The time by which a stall has delayed that batch counts toward it.
  */
 final class TurnQueue {
   static final int NO_SESSION = -1;
   static final int MAX_DELAY_CYCLES = 50;
 
-  private static final int SHARED_PERIOD_CYCLES = 3;
+  private static final int SHARED_PERIOD_CYCLES = 4;
   private static final int HOLD_CYCLES = 4;
 
   // The consumers that get records within one window. Holding does not halve their number.
@@ -40,6 +41,11 @@ final class TurnQueue {
 
   private long[] cycleBySession = new long[0];
   private long cycleNumber;
+
+  /** Recent cycles without a confirmation. It falls gradually, because their backlog follows. */
+  private int stalledCycleCount;
+
+  private long lastCommitCycle;
   private int delayedCount;
   private long windowStartNs;
   private int windowSessionCount;
@@ -87,7 +93,7 @@ final class TurnQueue {
   /** Returns the delay of a session whose first new batch is found at or after a cycle's start. */
   int getChangeDelayCycles(boolean cycleStart) {
     if (holding) {
-      return HOLD_CYCLES;
+      return HOLD_CYCLES - stalledCycleCount;
     }
     return cycleStart ? getCyclesUntilShared() % SHARED_PERIOD_CYCLES : getCyclesUntilShared();
   }
@@ -125,7 +131,34 @@ final class TurnQueue {
     windowSessionCount += previousResponseNs - windowStartNs < 0 ? 1 : 0;
   }
 
-  void advanceCycle(long nowNs) {
+  /** Precedes {@link #getChangeDelayCycles} for the batches of a new confirmation. */
+  void recordCommit() {
+    if (lastCommitCycle != cycleNumber) {
+      stalledCycleCount =
+          Math.clamp(
+              cycleNumber - lastCommitCycle - 1, Math.max(0, stalledCycleCount - 1), HOLD_CYCLES);
+      lastCommitCycle = cycleNumber;
+    }
+  }
+
+  /**
+   * While holding, it also passes the cycles that a stall has taken, up to {@code elapsedCount}.
+   */
+  void advanceCycles(long elapsedCount, long nowNs) {
+    for (int count = holding ? Math.clamp(elapsedCount, 1, MAX_DELAY_CYCLES) : 1;
+        count > 0;
+        count--) {
+      advanceCycle();
+    }
+    if (nowNs - windowStartNs >= WINDOW_NS) {
+      holding =
+          windowSessionCount >= (holding ? MIN_COUNT_TO_KEEP_HOLDING : MIN_COUNT_TO_START_HOLDING);
+      windowStartNs = nowNs;
+      windowSessionCount = 0;
+    }
+  }
+
+  private void advanceCycle() {
     IntArrayList sessions = getSessions(++cycleNumber);
     for (int index = 0; index < sessions.size(); index++) {
       if (cycleBySession[sessions.getInt(index)] == cycleNumber) {
@@ -133,12 +166,6 @@ final class TurnQueue {
       }
     }
     sessions.clear();
-    if (nowNs - windowStartNs >= WINDOW_NS) {
-      holding =
-          windowSessionCount >= (holding ? MIN_COUNT_TO_KEEP_HOLDING : MIN_COUNT_TO_START_HOLDING);
-      windowStartNs = nowNs;
-      windowSessionCount = 0;
-    }
   }
 
   private int getCyclesUntilShared() {

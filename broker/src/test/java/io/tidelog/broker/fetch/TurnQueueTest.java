@@ -22,8 +22,9 @@ class TurnQueueTest {
   }
 
   @Test
-  void answersAFewConsumersTogetherInEveryThirdCycle() {
-    assertEquals(List.of(0, 0, 12, 0, 0, 12), countResponsesByCycle(12, 1, 306).subList(300, 306));
+  void answersAFewConsumersTogetherInEveryFourthCycle() {
+    assertEquals(
+        List.of(0, 0, 0, 12, 0, 0, 0, 12), countResponsesByCycle(12, 1, 308).subList(300, 308));
   }
 
   @Test
@@ -42,6 +43,21 @@ class TurnQueueTest {
     assertTrue(turns.isHolding());
     var _ = countResponsesByCycle(12, 1, 90);
     assertFalse(turns.isHolding());
+  }
+
+  @Test
+  void countsAStallTowardTheDelay() {
+    var _ = countResponsesByCycle(900, 1, 60);
+    turns.resetSession(7);
+    turns.addTailTurn(7, 3);
+    turns.advanceCycles(3, nowNs);
+    turns.recordCommit();
+    assertTrue(pollTurns(false).contains(7));
+    assertEquals(2, turns.getChangeDelayCycles(true));
+    advanceCycle();
+    assertEquals(3, turns.getChangeDelayCycles(true));
+    advanceCycle();
+    assertEquals(4, turns.getChangeDelayCycles(true));
   }
 
   @Test
@@ -100,7 +116,8 @@ class TurnQueueTest {
 
   private void advanceCycle() {
     nowNs += TimeUnit.MILLISECONDS.toNanos(5);
-    turns.advanceCycle(nowNs);
+    turns.advanceCycles(1, nowNs);
+    turns.recordCommit();
   }
 
   private List<Integer> pollTurns(boolean lagging) {
