@@ -25,7 +25,6 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -110,10 +109,7 @@ public final class ControlPlane implements AutoCloseable {
         ApiKeys.DESCRIBE_QUORUM,
         0,
         2,
-        new DescribeQuorumHandler(
-            settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES),
-            rpcClient,
-            logAccess));
+        new DescribeQuorumHandler(controllerClient::getControllerAddresses, rpcClient, logAccess));
     GroupApis.registerHandlers(registry, groups, logAccess);
     var startOffsets =
         new StartOffsets(

@@ -12,6 +12,7 @@ import io.tidelog.rpc.RpcClient;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
 import org.apache.kafka.common.message.DescribeQuorumResponseData;
@@ -35,13 +36,13 @@ public final class DescribeQuorumHandler implements ApiHandler {
 
   private static final long UNKNOWN_OFFSET = -1;
 
-  private final List<Address> controllerAddresses;
+  private final Supplier<List<Address>> addressSource;
   private final RpcClient rpcClient;
   private final LogAccess logAccess;
 
   public DescribeQuorumHandler(
-      List<Address> controllerAddresses, RpcClient rpcClient, LogAccess logAccess) {
-    this.controllerAddresses = controllerAddresses;
+      Supplier<List<Address>> addressSource, RpcClient rpcClient, LogAccess logAccess) {
+    this.addressSource = addressSource;
     this.rpcClient = rpcClient;
     this.logAccess = logAccess;
   }
@@ -55,17 +56,18 @@ public final class DescribeQuorumHandler implements ApiHandler {
           DescribeQuorumRequest.getPartitionLevelErrorResponse(
               data, Errors.UNKNOWN_TOPIC_OR_PARTITION));
     }
-    return Futures.mapConcurrently(controllerAddresses, this::queryLeaderTerm)
-        .thenCompose(this::describeReportedControllers);
+    List<Address> knownAddresses = addressSource.get();
+    return Futures.mapConcurrently(knownAddresses, this::queryLeaderTerm)
+        .thenCompose(responses -> describeReportedControllers(knownAddresses, responses));
   }
 
-  /** Repeats the query if the controllers report other addresses than the configured ones. */
+  /** Repeats the query if the controllers report other addresses than the known ones. */
   private CompletableFuture<DescribeQuorumResponseData> describeReportedControllers(
-      List<LeaderTerm> responses) {
+      List<Address> knownAddresses, List<LeaderTerm> responses) {
     List<Address> addresses =
         SuccessorAddresses.selectCurrentAddresses(
-            controllerAddresses, responses.stream().map(LeaderTerm::controllerAddresses).toList());
-    return addresses.equals(controllerAddresses)
+            knownAddresses, responses.stream().map(LeaderTerm::controllerAddresses).toList());
+    return addresses.equals(knownAddresses)
         ? CompletableFuture.completedFuture(buildResponse(addresses, responses))
         : Futures.mapConcurrently(addresses, this::queryLeaderTerm)
             .thenApply(newResponses -> buildResponse(addresses, newResponses));

@@ -48,7 +48,7 @@ class DescribeQuorumHandlerTest {
     }
     var handler =
         new DescribeQuorumHandler(
-            List.of(addresses.getFirst()), client, new AdminFixture().logAccess);
+            () -> List.of(addresses.getFirst()), client, new AdminFixture().logAccess);
     var body =
         new DescribeQuorumRequest.Builder(
                 DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION))

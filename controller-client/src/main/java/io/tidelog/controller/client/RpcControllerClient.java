@@ -69,6 +69,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   private long leaderTerm = NOT_LEADER;
   private String clusterId = "";
   private volatile @Nullable String lastError;
+  private volatile List<Address> currentAddresses;
   private volatile long contactDeadlineNs;
 
   /** When a leader was last known, or its absence last logged. */
@@ -80,6 +81,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
   public RpcControllerClient(Settings settings, EventLoop eventLoop) {
     addresses = new ArrayList<>(settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES));
     successors = new SuccessorAddresses(List.copyOf(addresses));
+    currentAddresses = successors.getCurrentAddresses();
     if (addresses.isEmpty()) {
       throw new ConfigurationException("Setting controller.addresses has no address");
     }
@@ -125,6 +127,11 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
                     address, ControllerProtocol.IS_BUCKET_PROBE_MISSING, key, CALL_TIMEOUT_MS),
             Function.identity(),
             false));
+  }
+
+  @Override
+  public List<Address> getControllerAddresses() {
+    return currentAddresses;
   }
 
   @Override
@@ -191,9 +198,19 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
         response -> {
           contactDeadlineNs = scheduler.getTimeNs() + CONTACT_TIMEOUT_NS;
           successors.recordList(response.controllerAddresses());
+          long term = verifyLeader(index, response) ? response.term() : NOT_LEADER;
+          if (term != NOT_LEADER) {
+            successors.recordLeaderList(addresses.get(index), response.controllerAddresses());
+          }
+          currentAddresses = successors.getCurrentAddresses();
           pollAddedControllers();
-          updateLeaderTerm(index, verifyLeader(index, response) ? response.term() : NOT_LEADER);
-          pollLeaderTerm(index, response.term());
+          updateLeaderTerm(index, term);
+          if (hasChangedNodeId(index)) {
+            addresses.set(index, successors.getAddresses().get(index));
+            pollLeaderTerm(index, NOT_LEADER);
+          } else {
+            pollLeaderTerm(index, response.term());
+          }
         },
         error -> {
           recordError(error);
@@ -201,6 +218,16 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
           addresses.set(index, successors.getAddresses().get(index));
           scheduler.scheduleMs(RETRY_DELAY_MS, () -> pollLeaderTerm(index, NOT_LEADER));
         });
+  }
+
+  /** Returns whether the controller at {@code index} is polled under its new node id too. */
+  private boolean hasChangedNodeId(int index) {
+    Address address = addresses.get(index);
+    int nodeId = currentAddresses.indexOf(address);
+    return nodeId >= 0
+        && !successors.getAddresses().get(index).equals(address)
+        && addresses.get(nodeId).equals(address)
+        && leaderTerms[nodeId] == leaderTerms[index];
   }
 
   private void pollAddedControllers() {

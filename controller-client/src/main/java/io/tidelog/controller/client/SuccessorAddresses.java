@@ -55,11 +55,30 @@ public final class SuccessorAddresses {
   public void recordList(List<Address> reportedAddresses) {
     if (matchesMostAddresses(reportedAddresses, addresses.size())
         || matchesMostAddresses(reportedAddresses, controllerCount)) {
-      controllerCount = reportedAddresses.size();
-      addresses =
-          Stream.concat(reportedAddresses.stream(), addresses.stream().skip(controllerCount))
-              .toList();
+      adoptList(reportedAddresses);
     }
+  }
+
+  /**
+   * Adopts the list of this cluster's leader, whatever its node id has become, unless this process
+   * knows the leader by another name.
+   */
+  public void recordLeaderList(Address leaderAddress, List<Address> reportedAddresses) {
+    if (reportedAddresses.contains(leaderAddress)) {
+      adoptList(reportedAddresses);
+    }
+  }
+
+  /** Returns the last adopted list, without the removed controllers. */
+  public List<Address> getCurrentAddresses() {
+    return addresses.subList(0, controllerCount);
+  }
+
+  private void adoptList(List<Address> reportedAddresses) {
+    controllerCount = reportedAddresses.size();
+    addresses =
+        Stream.concat(reportedAddresses.stream(), addresses.stream().skip(controllerCount))
+            .toList();
   }
 
   private boolean matchesMostAddresses(List<Address> reportedAddresses, int knownCount) {

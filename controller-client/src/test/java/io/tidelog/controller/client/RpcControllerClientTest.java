@@ -38,12 +38,12 @@ class RpcControllerClientTest {
     final CompletableFuture<Command> received = new CompletableFuture<>();
     final AtomicInteger remainingFailureCount = new AtomicInteger();
     final Address address;
+    volatile boolean endsLongPolls;
 
     FakeController() {
       var server = new RpcServer(group, new Settings(Map.of()));
       server.addHandler(
-          ControllerProtocol.AWAIT_LEADER_TERM,
-          known -> known == 0 ? leaderTerm : new CompletableFuture<>());
+          ControllerProtocol.AWAIT_LEADER_TERM, known -> known == 0 ? leaderTerm : endLongPoll());
       server.addHandler(
           ControllerProtocol.SUBMIT,
           command -> {
@@ -53,6 +53,13 @@ class RpcControllerClientTest {
                 : result;
           });
       address = server.startListening(0);
+    }
+
+    private CompletableFuture<LeaderTerm> endLongPoll() {
+      return endsLongPolls
+          ? leaderTerm.thenApplyAsync(
+              term -> term, CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS))
+          : new CompletableFuture<>();
     }
   }
 
@@ -93,6 +100,20 @@ class RpcControllerClientTest {
         LeaderTerm.NONE.withAddresses(List.of(first.address, second.address, added.address)));
 
     assertEquals(RESULT, client.submitCommand(COMMAND).get(20, TimeUnit.SECONDS));
+  }
+
+  @Test
+  void reachesAnAddedLeaderAfterTheRemainingControllerHasChangedItsNodeId() throws Exception {
+    var added = new FakeController();
+    List<Address> addresses = List.of(second.address, added.address);
+    first.leaderTerm.completeExceptionally(new IOException("The controller was removed"));
+    second.endsLongPolls = true;
+    second.leaderTerm.complete(new LeaderTerm(1, "cluster").withAddresses(addresses));
+    added.leaderTerm.complete(new LeaderTerm(2, "cluster").withAddresses(addresses));
+    added.result.complete(RESULT);
+
+    assertEquals(RESULT, client.submitCommand(COMMAND).get(30, TimeUnit.SECONDS));
+    assertEquals(addresses, client.getControllerAddresses());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.Address;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,4 +13,9 @@ public interface ControllerClient {
   CompletableFuture<CommandResult> submitCommand(Command command);
 
   <R> CompletableFuture<R> runQuery(Query<R> query);
+
+  /** Returns the controllers' last known addresses by node id, or none if it uses no network. */
+  default List<Address> getControllerAddresses() {
+    return List.of();
+  }
 }
