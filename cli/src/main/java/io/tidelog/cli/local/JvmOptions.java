@@ -10,24 +10,15 @@ import java.util.List;
 /** The JVM options of each role. */
 public final class JvmOptions {
 
-  /**
-   * G1's pauses would delay more than 1% of the acknowledgements. See
-   * journal/decisions/data-path.md.
-   */
-  private static final List<String> BROKER_COLLECTOR_OPTIONS =
-      List.of("-XX:+UseZGC", "-XX:-ZProactive");
-
   private JvmOptions() {}
 
   public static List<String> listOptions(Role role, Settings settings) {
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
-    options.addAll(
-        role == Role.BROKER
-            ? BROKER_COLLECTOR_OPTIONS
-            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
-    options.addAll((role == Role.BROKER ? StartupCache.ZGC : StartupCache.G1).getOptions());
+    options.addAll(StartupCache.listOptions());
     options.addAll(
         List.of(
+            StartupCache.COLLECTOR_OPTION,
+            "-XX:MaxGCPauseMillis=10",
             // Thread counts that follow the core count waste CPU on these small heaps.
             "-XX:ParallelGCThreads=2",
             "-XX:ConcGCThreads=1",
@@ -35,11 +26,14 @@ public final class JvmOptions {
             "-XX:+ExitOnOutOfMemoryError",
             // The statistics file is memory-mapped, so a busy disk would stall safepoints.
             "-XX:+PerfDisableSharedMem",
+            // Otherwise a thread wakes up four times a second, even when the node is idle.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:AsyncDeflationInterval=0",
             "-Dio.netty.leakDetection.level=disabled",
             "-Xms96m"));
     options.addAll(
         switch (role) {
-          case BROKER -> listMemoryOptions(new BrokerMemory(settings));
+          case BROKER -> listBrokerOptions(new BrokerMemory(settings));
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });
@@ -47,8 +41,15 @@ public final class JvmOptions {
     return options;
   }
 
-  private static List<String> listMemoryOptions(BrokerMemory memory) {
+  /** See journal/decisions/broker-collector.md. */
+  private static List<String> listBrokerOptions(BrokerMemory memory) {
     return List.of(
+        // A network thread wakes up with cold caches, so a TLB miss of code or heap is costly.
+        "-XX:+UseTransparentHugePages",
+        // A pause delays every request, so there are few, and they use more threads.
+        "-Xms160m",
+        "-XX:NewSize=64m",
+        "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
         "-Xmx" + (memory.getHeapBytes() >> 20) + "m",
         "-XX:MaxDirectMemorySize=" + memory.getDirectBytes());
   }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-/** Creates each {@link StartupCache} from a {@link TrainingRun} in a second JVM. */
+/** Creates the {@link StartupCache} from a {@link TrainingRun} in a second JVM. */
 @Command(
     name = "optimize",
     description =
@@ -33,16 +33,13 @@ public final class OptimizeCommand implements Callable<Integer> {
       TrainingRun.runCluster(trainingDirectory);
       return ExitCode.OK;
     }
-    for (StartupCache cache : StartupCache.values()) {
-      replaceCache(cache);
-    }
+    replaceCache();
     return ExitCode.OK;
   }
 
-  private static void replaceCache(StartupCache cache) throws IOException, InterruptedException {
+  private static void replaceCache() throws IOException, InterruptedException {
     Path path =
-        cache
-            .findPath()
+        StartupCache.findPath()
             .orElseThrow(() -> new OperationException("The class path must be tidelog.jar alone."));
     Path directory;
     try {
@@ -52,15 +49,14 @@ public final class OptimizeCommand implements Callable<Integer> {
     }
     try {
       // Running JVMs have mapped the previous file, so it is replaced instead of overwritten.
-      Files.move(createCache(cache, directory), path, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(createCache(directory), path, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Utils.delete(directory.toFile());
     }
     System.out.println("Wrote " + path + ".");
   }
 
-  private static Path createCache(StartupCache cache, Path directory)
-      throws IOException, InterruptedException {
+  private static Path createCache(Path directory) throws IOException, InterruptedException {
     Path output = directory.resolve("cache");
     Path log = directory.resolve("training.log");
     List<String> options = new ArrayList<>(StartupCache.SHARED_OPTIONS);
@@ -68,7 +64,7 @@ public final class OptimizeCommand implements Callable<Integer> {
         List.of(
             "-XX:AOTCacheOutput=" + output,
             "-Xlog:aot=error",
-            cache.getCollectorOption(),
+            StartupCache.COLLECTOR_OPTION,
             "-XX:TieredStopAtLevel=1",
             "-XX:+UnlockDiagnosticVMOptions",
             // Cached machine code is specific to this CPU, and an image runs on others.

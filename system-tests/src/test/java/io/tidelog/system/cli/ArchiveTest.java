@@ -83,7 +83,7 @@ class ArchiveTest {
     var builder =
         new ProcessBuilder(
             System.getProperty("java.home") + "/bin/java",
-            StartupCache.G1.getCollectorOption(),
+            StartupCache.COLLECTOR_OPTION,
             "-XX:AOTCache=" + jar.resolveSibling("tidelog.aot"),
             "-Xlog:aot+codecache+init");
     builder.command().addAll(StartupCache.SHARED_OPTIONS);
