@@ -10,6 +10,9 @@ import java.util.List;
 /** The JVM options of each role. */
 public final class JvmOptions {
 
+  /** Half is the smallest young generation, whose survivors a pause may all have to copy. */
+  private static final long MAX_INITIAL_HEAP_MIB = 512;
+
   private JvmOptions() {}
 
   public static List<String> listOptions(Role role, Settings settings) {
@@ -33,7 +36,7 @@ public final class JvmOptions {
             "-Xms96m"));
     options.addAll(
         switch (role) {
-          case BROKER -> listBrokerOptions(new BrokerMemory(settings));
+          case BROKER -> listBrokerOptions(settings);
           case CONTROLLER -> List.of("-Xmx2g");
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });
@@ -42,15 +45,23 @@ public final class JvmOptions {
   }
 
   /** See journal/decisions/broker-collector.md. */
-  private static List<String> listBrokerOptions(BrokerMemory memory) {
-    return List.of(
-        // A network thread wakes up with cold caches, so a TLB miss of code or heap is costly.
-        "-XX:+UseTransparentHugePages",
-        // A pause delays every request, so there are few, and they use more threads.
-        "-Xms160m",
-        "-XX:NewSize=64m",
-        "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
-        "-Xmx" + (memory.getHeapBytes() >> 20) + "m",
-        "-XX:MaxDirectMemorySize=" + memory.getDirectBytes());
+  private static List<String> listBrokerOptions(Settings settings) {
+    var memory = new BrokerMemory(settings);
+    long heapMib = memory.getHeapBytes() >> 20;
+    List<String> options = new ArrayList<>();
+    // A network thread wakes up with cold caches, so a TLB miss of code or heap is costly.
+    options.add("-XX:+UseTransparentHugePages");
+    // A pause delays every request, so there are few, and they use more threads.
+    options.add("-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
+    // The JVM would refuse an initial size above the operator's own limit.
+    if (settings.getValue(ProcessSettings.JVM_OPTIONS).stream()
+        .noneMatch(option -> option.startsWith("-Xmx"))) {
+      long initialMib = Math.min(heapMib / 4, MAX_INITIAL_HEAP_MIB);
+      options.add("-Xms" + initialMib + "m");
+      options.add("-XX:NewSize=" + initialMib / 2 + "m");
+    }
+    options.add("-Xmx" + heapMib + "m");
+    options.add("-XX:MaxDirectMemorySize=" + memory.getDirectBytes());
+    return options;
   }
 }
