@@ -1,5 +1,6 @@
 package io.tidelog.broker.network;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -93,6 +94,24 @@ class CycleLoopTest {
     scheduler.scheduleMs(5, () -> events.add("timer"));
 
     assertEquals("timer", events.take());
+  }
+
+  @Test
+  void countsTheTimeInWhichItsWorkGetsNoCore() throws InterruptedException {
+    var loop = (CycleLoop) loops.getLoops().get(1).getEventLoop();
+    Step next = createStep(CycleStage.SUBMIT, "next round");
+
+    scheduler
+        .createStep(
+            CycleStage.FETCH,
+            () -> {
+              assertDoesNotThrow(() -> Thread.sleep(50));
+              next.requestRun();
+            })
+        .requestRun();
+
+    assertEquals("next round", events.take());
+    assertTrue(loop.getBusyNs() >= TimeUnit.MILLISECONDS.toNanos(50));
   }
 
   private Step createStep(CycleStage stage, String name) {

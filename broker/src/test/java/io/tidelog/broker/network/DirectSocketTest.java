@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.channel.Channel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.common.CycleStage;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.Transport;
 import java.io.DataInputStream;
@@ -103,6 +104,31 @@ class DirectSocketTest implements ConnectionAdmission, RequestProcessor {
     assertEquals(3, readResponse());
 
     assertFalse(testOnLoop(() -> connection.join().areReadsDeferred()));
+  }
+
+  @Test
+  void acceptsConnectionsWhileTheirLoopIsBusy() throws Exception {
+    var release = new CompletableFuture<Void>();
+    var blocked = new CompletableFuture<Void>();
+    loops
+        .getLogScheduler()
+        .createStep(
+            CycleStage.SUBMIT,
+            () -> {
+              blocked.complete(null);
+              release.join();
+            })
+        .requestRun();
+    blocked.join();
+
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      // The accepted connection's registration is a task of the blocked loop.
+      while (((CycleLoop) loops.getLogLoop()).pendingTasks() == 0) {
+        Thread.sleep(1);
+      }
+    } finally {
+      release.complete(null);
+    }
   }
 
   @Override

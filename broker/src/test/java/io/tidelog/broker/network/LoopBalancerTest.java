@@ -4,13 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LoopBalancerTest {
   private static final long SAMPLE_NS = 250_000_000;
 
   private final LoopBalancer balancer = new LoopBalancer(8);
-  private final long[] cpuTimesNs = new long[8];
+  private final long[] busyTimesNs = new long[8];
 
   /** The part of all work that each loop has. */
   private final double[] shares = {1, 0, 0, 0, 0, 0, 0, 0};
@@ -37,13 +38,31 @@ class LoopBalancerTest {
     assertEquals(1, shares[0], 1e-9);
   }
 
+  @Test
+  void endsASampleEarlyOnlyForASaturatedLoop() {
+    applyLoad(0.3, 4);
+    long startNs = busyTimesNs[0];
+
+    busyTimesNs[0] = startNs + 64_000_000;
+    assertEquals(List.of(), balancer.planMoves(busyTimesNs, nowNs + 80_000_000));
+    assertEquals(1, balancer.getActiveCount());
+
+    busyTimesNs[0] = startNs + 80_000_000;
+    assertEquals(
+        List.of(new LoopBalancer.Move(0, 1, 0.5)),
+        balancer.planMoves(busyTimesNs, nowNs + 80_000_000).stream()
+            .filter(move -> move.sourceIndex() == 0)
+            .toList());
+  }
+
   private void applyLoad(double coreCount, int sampleCount) {
     for (int sample = 0; sample < sampleCount; sample++) {
       nowNs += SAMPLE_NS;
       Arrays.setAll(
-          cpuTimesNs,
-          index -> cpuTimesNs[index] + (long) (Math.min(1, coreCount * shares[index]) * SAMPLE_NS));
-      for (LoopBalancer.Move move : balancer.planMoves(cpuTimesNs, nowNs)) {
+          busyTimesNs,
+          index ->
+              busyTimesNs[index] + (long) (Math.min(1, coreCount * shares[index]) * SAMPLE_NS));
+      for (LoopBalancer.Move move : balancer.planMoves(busyTimesNs, nowNs)) {
         double movedShare = shares[move.sourceIndex()] * move.fraction();
         shares[move.sourceIndex()] -= movedShare;
         shares[move.targetIndex()] += movedShare;
