@@ -1,6 +1,6 @@
 # J12: a consumer that discards a prefetched error can cross a lost range silently
 
-**State:** client defect.
+**State:** open. Kafka has no such range, so the evidence does not show a defect of the client.
 **Expected-to-fail test:** `LostRangeTrackerTest.keepsTheRangeUnreadableAfterAnExplicitSeekToTheBeginning`
 
 The application discards the error itself, and gets every surviving record. On Kafka, [a replay across lost records](../reports/client-defects-on-kafka.md) gets no error either.

@@ -1,6 +1,6 @@
 # adapters-1: KafkaJS and Sarama consumers skip the first records of a partition
 
-**State:** client defect. Fixed for moves, resizes and the failures of other brokers than the home.
+**State:** open, because KafkaJS skips more at a join than on Kafka: 41 to 44 of 200 records against 7 to 12. Fixed for moves, resizes and the failures of other brokers than the home.
 **Test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`, `HomeBrokerTest`
 
 A consumer with a [home](../decisions/home-brokers.md) sees no move, and so does not rejoin. It can when its home exits, and does when another member joins.

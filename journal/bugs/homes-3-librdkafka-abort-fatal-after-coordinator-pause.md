@@ -1,6 +1,6 @@
 # homes-3: librdkafka's abort was fatal after its coordinator was paused
 
-**State:** client defect.
+**State:** open. The log points to the client, but it has not been run on Kafka.
 
 **Found by** the [independent test of homes](../reports/homes-and-sequences.md), on `38b32266`, in one of six producers during three pauses. It was not repeated.
 The same run on 0.3.0 did not show it.

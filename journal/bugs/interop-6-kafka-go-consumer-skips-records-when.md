@@ -1,6 +1,6 @@
 # interop-6: a kafka-go consumer skips records when its coordinator moves
 
-**State:** client defect. Fixed for moves, resizes and the failures of other brokers than the home.
+**State:** open. Fixed for moves, resizes and the failures of other brokers than the home.
 **Test:** That of adapters-1; its own script needs Go
 
 A consumer with a [home](../decisions/home-brokers.md) sees no move of its coordinator. It still rejoins when its home exits, as it does after any disconnect. kafka-go was not run on Kafka. The rest of this page describes 0.3.0.
