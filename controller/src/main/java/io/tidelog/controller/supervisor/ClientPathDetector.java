@@ -172,7 +172,7 @@ final class ClientPathDetector {
         && minorityBudget.reserveBroker(brokerId, 1)) {
       long startTimeMs =
           hostOverdue
-              ? reportTimeMs - MissingTrafficDetector.CLIENT_ARRIVAL_TIMEOUT_MS
+              ? reportTimeMs - MissingTrafficDetector.TRIAL_TIMEOUT_MS
               : failureTimeMs + MINORITY_DELAY_MS;
       return new Symptom(Cause.CLIENT_NETWORK, startTimeMs, reportTimeMs, true);
     }
@@ -283,7 +283,7 @@ final class ClientPathDetector {
       awaited.arrivalDeadlineMs =
           Math.min(
               awaited.arrivalDeadlineMs,
-              context.getTimeMs() + MissingTrafficDetector.CLIENT_ARRIVAL_TIMEOUT_MS);
+              context.getTimeMs() + MissingTrafficDetector.TRIAL_TIMEOUT_MS);
     }
     return sample.report().timeMs() > awaited.arrivalDeadlineMs;
   }

@@ -227,7 +227,7 @@ final class DegradationDetector {
       return clientPaths.findSymptom(sample, distanceMs);
     }
     long endTimeMs = sample.report().timeMs();
-    long durationMs = sample.isOnTrial() ? MissingTrafficDetector.CLIENT_ARRIVAL_TIMEOUT_MS : 0;
+    long durationMs = sample.isOnTrial() ? MissingTrafficDetector.TRIAL_TIMEOUT_MS : 0;
     return new Symptom(Cause.CLIENT_NETWORK, endTimeMs - durationMs, endTimeMs, false);
   }
 

@@ -20,7 +20,13 @@ import org.agrona.collections.IntHashSet;
  */
 final class MissingTrafficDetector {
   /** The time in which every client follows a move; kafka-go caches its metadata for 6 s. */
-  static final long CLIENT_ARRIVAL_TIMEOUT_MS = 6_500;
+  private static final long CLIENT_ARRIVAL_TIMEOUT_MS = 6_500;
+
+  /**
+   * The same for a trial, which stalls its partitions if it fails. Homes follow at once, and other
+   * clients within a second. A slower one can fail a trial of a healed broker, which is repeated.
+   */
+  static final long TRIAL_TIMEOUT_MS = 2_500;
 
   /**
    * A producer whose buffer is full resumes after its delivery timeout, by default 2 to 5 minutes.
@@ -101,13 +107,14 @@ final class MissingTrafficDetector {
    */
   private boolean isTrafficExpected(Sample sample, Wal wal) {
     long nowMs = sample.report().timeMs();
+    long timeoutMs = sample.isOnTrial() ? TRIAL_TIMEOUT_MS : CLIENT_ARRIVAL_TIMEOUT_MS;
     List<Estimate> overdue =
         estimates.getEstimates(wal.walEpoch()).stream()
             .filter(
                 estimate ->
                     isComparable(estimate)
                         && estimate.batchesBeforeMove > 0
-                        && nowMs - estimate.moveTimeMs > CLIENT_ARRIVAL_TIMEOUT_MS
+                        && nowMs - estimate.moveTimeMs > timeoutMs
                         && nowMs - estimate.moveTimeMs < MAX_MOVE_AGE_MS)
             .toList();
     if (sample.isOnTrial()) {

@@ -180,11 +180,12 @@ class PartialNetworkFaultTest {
     fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.clear());
     runForSeconds(1);
     fleet.getRunningBrokers().forEach(broker -> broker.idleClientHashes.add(1));
-    runForSeconds(9);
 
-    assertEquals(Set.of(1), evacuatedIds);
+    assertTrue(runUntilEvacuated(1) <= 9_000);
+    assertNull(fleet.getDegradation(0));
+    assertNull(fleet.getDegradation(2));
     // The second evacuation lasts twice as long as the first.
-    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(1) > 0) > 15_000);
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(1) > 0) > 19_000);
   }
 
   /** One of two machines behind an address has lost power, and only broker 1 had its traffic. */
@@ -210,7 +211,6 @@ class PartialNetworkFaultTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "J24")
   void endsAFailedTrialWithinFiveSeconds() {
     startFleet(3);
     fleet.getBroker(1).clientRoundTripMs = BrokerHealth.MAX_ROUND_TRIP_MS;
