@@ -50,7 +50,7 @@ Fleet at 75 MB/s on one broker, with random payloads and a profiler: 15.3 s/GB a
 The rows are from two samplers, and add up to slightly more than the total. The prototype needs one network thread for this
 load and the product two. A second thread raises their sum by a third or more, because partition state and index entries move
 between cores and each hand-over is a wake-up. The next experiment is to keep one partition's hot fields in one flat array,
-instead of in `OwnedPartition`, `WalTail`, `PartitionState` and `BatchIndex.Chain`.
+instead of in `OwnedPartition`, `WalTail`, `PartitionState` and `BatchIndex.Chain`; see [flat-append.md](flat-append.md).
 
 ## Decisions
 
