@@ -1,7 +1,9 @@
 # capacity-2: coordinators stay offline although the state ring has room for them
 
-**State:** open. Fixed as reported. The rest was tried without success.
-**Expected-to-fail test:** `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing`
+**State:** fixed.
+**Test:** `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing`
+
+[A WAL now grows](../decisions/wal-growth.md), so the coordinators are served without an operator (`enlargesTheWalOfASurvivorThatCannotHoldATakeover`). They may have to wait for its creation. The rest describes release 0.3.0.
 
 **Found by** the independent check of the capacity fixes. One of two brokers with nearly full state rings was killed, and its 25
 empty partitions of `__consumer_offsets` stayed offline.

@@ -1,7 +1,9 @@
 # capacity-4: a broker accepts more offsets than it can recover
 
-**State:** open. Fixed as reported. The rest was tried without success.
-**Expected-to-fail test:** `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing`
+**State:** fixed.
+**Test:** `StateCapacityTest.recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing`
+
+[A WAL now grows](../decisions/wal-growth.md) when it cannot take its predecessor's state. The rest describes release 0.3.0.
 
 **Found by** the independent check of the capacity fixes. Offsets raised the state of a WAL of 64 MiB to 7.3 MB, of which a new WAL
 accepts 5.6 MB. 512 partitions stayed offline after a restart.

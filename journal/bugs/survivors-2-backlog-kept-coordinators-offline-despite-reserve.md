@@ -1,7 +1,9 @@
 # survivors-2: a backlog kept coordinators offline despite their reserve
 
-**State:** open. Fixed as reported. The rest was tried without success: see [capacity-2](capacity-2-coordinators-stay-offline-although-state-ring.md).
-**Expected-to-fail test:** `StateCapacityTest.servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing`
+**State:** fixed.
+**Test:** `StateCapacityTest.takesOverOnASurvivorWhoseBacklogHasLongRunLists`, `enlargesTheWalOfASurvivorThatCannotHoldATakeover`
+
+[A WAL now grows](../decisions/wal-growth.md) when it is full without run lists. The rest describes release 0.3.0.
 
 **Found by** the independent check of the fix of [capacity-2](capacity-2-coordinators-stay-offline-although-state-ring.md), with a WAL of 64 MiB. 25 partitions of `__consumer_offsets` stayed offline through an outage after a second takeover.
 

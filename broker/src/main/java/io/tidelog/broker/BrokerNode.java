@@ -299,7 +299,8 @@ public final class BrokerNode implements Node {
         statistics.unloadedHolderEpochs(),
         stateUsage.partitionCount(),
         listener.getHomeLoad(),
-        statistics.recoveredBytes());
+        statistics.recoveredBytes(),
+        log.getFullWalEpoch());
   }
 
   private ViewFreshness getViewFreshness() {

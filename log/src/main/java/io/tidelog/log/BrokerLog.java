@@ -215,6 +215,11 @@ public final class BrokerLog implements Log {
     return timeNs != null && scheduler.getTimeNs() - timeNs < STATE_REFUSAL_WINDOW_NS;
   }
 
+  /** Returns the last WAL whose limit on state has refused a handoff, or 0. Thread-safe. */
+  public long getFullWalEpoch() {
+    return context.fullWalEpoch.get();
+  }
+
   /** Returns the number of existing WALs that this broker cannot read. Any thread may call this. */
   public long countCorruptWals() {
     return context.corruptWalEpochs.stream().filter(getView().wals()::containsKey).count();

@@ -239,7 +239,7 @@ final class Checkpointer {
     }
   }
 
-  private boolean exceedsStateLimit(long addedStateBytes) {
+  boolean exceedsStateLimit(long addedStateBytes) {
     if (stateSizeBytes + addedStateBytes > ringSizeBytes / 4) {
       measureState();
     }

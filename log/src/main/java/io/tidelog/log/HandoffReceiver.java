@@ -70,6 +70,9 @@ final class HandoffReceiver {
         || !checkpointer.storeSnapshots(snapshots, addedStateBytes, onDurable)) {
       newTails.forEach(WalTail::release);
       // The size of a state with deferred batches is an upper bound.
+      if (!undecoded && checkpointer.exceedsStateLimit(addedStateBytes)) {
+        context.fullWalEpoch.set(request.walEpoch());
+      }
       return undecoded
           ? receiveStates(request, checkpointer, /* needsExactSizes= */ true)
           : refuseStates(request, "the request is empty or the state ring has no room");

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -54,6 +55,9 @@ final class LogContext {
 
   /** The WALs that have had damage since their last flush. Any thread may read this. */
   final Set<Long> corruptWalEpochs;
+
+  /** The last WAL whose limit on state has refused a handoff, or 0. */
+  final AtomicLong fullWalEpoch;
 
   /** When a limit on state last refused a client. Any thread may access this. */
   volatile @Nullable Long stateRefusalTimeNs;
@@ -98,6 +102,7 @@ final class LogContext {
                     });
     eventCounts = new AtomicLongArray(LogEvent.values().length);
     corruptWalEpochs = ConcurrentHashMap.newKeySet();
+    fullWalEpoch = new AtomicLong();
   }
 
   /** Creates the context of a recovered WAL, which has no hot cache. */
@@ -118,6 +123,7 @@ final class LogContext {
     largeCopyWorker = parent.largeCopyWorker;
     eventCounts = parent.eventCounts;
     corruptWalEpochs = parent.corruptWalEpochs;
+    fullWalEpoch = parent.fullWalEpoch;
   }
 
   long getSegmentBytes() {

@@ -2,8 +2,6 @@ package io.tidelog.log;
 
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.metadata.model.Wal;
-import io.tidelog.metadata.protocol.ClusterQuery;
-import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.WalOpenException;
 import io.tidelog.wal.WalStore;
 import java.util.concurrent.CompletableFuture;
@@ -77,10 +75,6 @@ final class WalOpener {
           wal.walEpoch(),
           wal.getVolumeIds(),
           error.getMessage());
-    } else if (error instanceof CorruptWalException
-        && !context.corruptWalEpochs.contains(wal.walEpoch())) {
-      reportUnlessUploaded(error, () -> scheduleRetry(step));
-      return;
     } else {
       reportCorruption(error);
     }
@@ -88,26 +82,6 @@ final class WalOpener {
         || hasReason(error, WalOpenException.Reason.UNWRITABLE)) {
       listener.onVolumeMissing();
     }
-    scheduleRetry(step);
-  }
-
-  /** With an outdated view, this broker may read a WAL whose volumes are being deleted. */
-  private void reportUnlessUploaded(Throwable error, Runnable nextStep) {
-    context.scheduler.onCompletion(
-        context
-            .dependencies
-            .controller()
-            .runQuery(new ClusterQuery.ListWalPartitions(wal.walEpoch())),
-        remaining -> {
-          if (!remaining.partitions().isEmpty()) {
-            reportCorruption(error);
-          }
-          nextStep.run();
-        },
-        _ -> nextStep.run());
-  }
-
-  private void scheduleRetry(Runnable step) {
     context.scheduler.scheduleMs(
         retryDelayMs,
         () -> {

@@ -11,6 +11,7 @@ import io.tidelog.controller.client.BrokerProbes;
 import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.controller.client.SynchronizedClock;
 import io.tidelog.controller.client.ViewFreshness;
+import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;
@@ -240,7 +241,8 @@ final class SimulatedBroker {
         statistics.unloadedHolderEpochs(),
         stateUsage.partitionCount(),
         HomeLoad.EMPTY,
-        statistics.recoveredBytes());
+        statistics.recoveredBytes(),
+        log.getFullWalEpoch());
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */
@@ -266,10 +268,12 @@ final class SimulatedBroker {
   }
 
   private Wal resizeWal(Wal wal) {
+    long growthFactor =
+        wal.capacityBytes() / cluster.getSettings().getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
     return new Wal(
         wal.walEpoch(),
         wal.volumeId(),
-        cluster.getConfiguration().walCapacityBytes(),
+        cluster.getConfiguration().walCapacityBytes() * Math.max(1, growthFactor),
         wal.phase(),
         wal.holderBrokerId(),
         wal.holderEpoch(),

@@ -14,6 +14,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -128,9 +129,35 @@ class StateCapacityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "capacity-2")
   void servesTheCoordinatorsAfterAnEarlierTakeoverHasFilledTheStateRing() {
     var scenario = new Scenario(3, 1, 4 << 20, Map.of());
+    List<ReferenceLog> coordinators = overfillLastSurvivor(scenario);
+
+    scenario.cluster.getScheduler().runFor(2_000);
+    assertTrue(areServed(scenario.cluster, coordinators), "A coordinator is offline");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void enlargesTheWalOfASurvivorThatCannotHoldATakeover(boolean replicated) {
+    Map<String, String> settings =
+        new HashMap<>(replicated ? ClusterConfiguration.REPLICATED_WAL_SETTINGS : Map.of());
+    settings.put(SimulatedBroker.PARTITION_CAPACITY_KEY, "20000");
+    var scenario = new Scenario(3, 1, 4 << 20, settings);
+    SimulatedCluster cluster = scenario.cluster;
+    long initialBytes = scenario.getOwningWal().capacityBytes();
+    List<ReferenceLog> coordinators = overfillLastSurvivor(scenario);
+
+    cluster.getScheduler().runUntil(() -> areServed(cluster, coordinators), 20_000);
+
+    cluster.runUntil(
+        "one WAL owns every partition", () -> cluster.getState().getFleet().getWals().size() == 1);
+    assertTrue(scenario.getOwningWal().capacityBytes() > initialBytes);
+    assertTrue(scenario.isEveryPartitionServed());
+  }
+
+  /** Fails two of three brokers, and returns the coordinators of the second. */
+  private List<ReferenceLog> overfillLastSurvivor(Scenario scenario) {
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> coordinators =
         createTopic(scenario, Topic.CONSUMER_OFFSETS, Collections.nCopies(50, 2));
@@ -145,14 +172,11 @@ class StateCapacityTest {
     cluster.getBroker(1).killProcess(false);
     cluster.getScheduler().runFor(3_000);
     cluster.getBroker(2).killProcess(false);
-
-    cluster.getScheduler().runFor(2_000);
-    assertTrue(areServed(cluster, coordinators), "A coordinator is offline");
+    return coordinators;
   }
 
   /** GroupStateLimit admits members up to a sixth of the ring, whatever the other state takes. */
   @Test
-  @ExpectedFailure(bug = "capacity-4")
   void recoversItsOwnWalAfterMembersHaveJoinedBesideANearlyFullStateRing() {
     var scenario = new Scenario(1, 1, 4 << 20, Map.of());
     SimulatedCluster cluster = scenario.cluster;

@@ -38,7 +38,8 @@ final class LoadTracker {
       Load load,
       BrokerHealth health,
       List<Long> unloadedHolderEpochs,
-      HomeLoad homeLoad) {}
+      HomeLoad homeLoad,
+      long fullWalEpoch) {}
 
   /** The mean size of the state of the {@code partitionCount} partitions that a WAL had. */
   record StateReport(long meanBytes, int partitionCount) {}
@@ -85,7 +86,8 @@ final class LoadTracker {
             total,
             report.health(),
             report.unloadedHolderEpochs(),
-            report.homeLoad()));
+            report.homeLoad(),
+            report.fullWalEpoch()));
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         estimates.addReport(wal.walEpoch(), report.partitions(), timeMs);

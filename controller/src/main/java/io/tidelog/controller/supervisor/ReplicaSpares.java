@@ -24,16 +24,17 @@ final class ReplicaSpares {
   private final LeaderContext context;
   private final ReplicaPlacement placement;
   private final VolumeDriver driver;
-  private final long capacityBytes;
+  private final WalSizing sizing;
 
   /** Includes the requests of the current reconciliation, so that they spread over the services. */
   private final Map<String, Integer> volumeCountByServiceId = new HashMap<>();
 
-  ReplicaSpares(LeaderContext context, ReplicaPlacement placement, VolumeDriver driver) {
+  ReplicaSpares(
+      LeaderContext context, ReplicaPlacement placement, VolumeDriver driver, WalSizing sizing) {
     this.context = context;
     this.placement = placement;
     this.driver = driver;
-    capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+    this.sizing = sizing;
   }
 
   /**
@@ -109,7 +110,8 @@ final class ReplicaSpares {
   }
 
   private Command createRequest(String hostId, String serviceId) {
-    return new SupervisorCommand.RequestReplicaVolume(hostId, capacityBytes, serviceId);
+    return new SupervisorCommand.RequestReplicaVolume(
+        hostId, sizing.selectCapacityBytes(hostId), serviceId);
   }
 
   private Map<String, Volume> getSparesByServiceId(String hostId) {
@@ -124,7 +126,7 @@ final class ReplicaSpares {
 
   private boolean isUsable(Volume spare) {
     return spare.location() != null
-        && spare.capacityBytes() == capacityBytes
+        && spare.capacityBytes() == sizing.selectCapacityBytes(spare.writerHostId())
         && !driver.isCreationFailing(spare);
   }
 }

@@ -120,12 +120,12 @@ final class StateRingCapacity {
     };
   }
 
-  private long computeTotalBytes() {
+  long computeTotalBytes() {
     return context.getFleet().getWals().stream().mapToLong(this::estimateStateBytes).sum();
   }
 
   /** Partitions that the WAL has gained since its last report count as empty. */
-  private long estimateStateBytes(Wal wal) {
+  long estimateStateBytes(Wal wal) {
     LoadTracker.StateReport report = loads.getStateReport(wal.walEpoch());
     long ownedCount = context.getOwnedCount(wal);
     long reportedCount = Math.min(ownedCount, report.partitionCount());
@@ -140,13 +140,17 @@ final class StateRingCapacity {
     return brokers.stream().mapToLong(this::getCapacityBytes).sum();
   }
 
-  /** The state ring is a quarter of the volume, in whole segments. */
   private long getCapacityBytes(Broker broker) {
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
     long volumeBytes =
         wal == null
             ? context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES)
             : wal.capacityBytes();
+    return getStateLimitBytes(volumeBytes);
+  }
+
+  /** The state ring is a quarter of the volume, in whole segments. */
+  static long getStateLimitBytes(long volumeBytes) {
     return volumeBytes / 4 / MAX_STATE_SEGMENT_BYTES * MAX_STATE_SEGMENT_BYTES / 3;
   }
 }

@@ -52,6 +52,7 @@ public final class Supervisor implements AutoCloseable {
   private final WalManager wals;
   private final SlowVolumeServices slowServices;
   private final ReplicaPlacement replicas;
+  private final WalSizing sizing;
   private final WalReplacer replacer;
   private final FollowerPlanner followers;
   private final VolumePlanner volumePlanner;
@@ -128,16 +129,34 @@ public final class Supervisor implements AutoCloseable {
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     replicas = new ReplicaPlacement(context, volumeManager, slowServices);
-    replacer = new WalReplacer(context, replicas, moveQueue, stalls, loads);
+    sizing = new WalSizing(context, loads, stateRings);
+    replacer = new WalReplacer(context, replicas, sizing, moveQueue, stalls, loads);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices, replacer);
-    var spares = new ReplicaSpares(context, replicas, volumeDriver);
+    var spares = new ReplicaSpares(context, replicas, volumeDriver, sizing);
     wals =
         new WalManager(
-            context, detector, loads, takeovers, slowServices, stalls, replicas, spares, replacer);
+            context,
+            detector,
+            loads,
+            takeovers,
+            slowServices,
+            stalls,
+            replicas,
+            spares,
+            replacer,
+            sizing);
     var zones = new StandbyZones(context, volumeManager.isZonal());
     volumePlanner =
         new VolumePlanner(
-            context, detector, volumeDriver, zones, slowServices, replicas, spares, replacer);
+            context,
+            detector,
+            volumeDriver,
+            zones,
+            slowServices,
+            replicas,
+            spares,
+            replacer,
+            sizing);
     balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
@@ -388,6 +407,7 @@ public final class Supervisor implements AutoCloseable {
 
   /** Takes three steps, so that a takeover waits for one of them at most. */
   private void reconcileFleet() {
+    sizing.trackTakeovers();
     wals.reconcileWals();
     followers.reconcileFollowers();
     context.scheduleMs(

@@ -14,7 +14,7 @@ public final class SupervisorSettings {
           4L << 30,
           64L << 20,
           1L << 40,
-          "The size of each new WAL and of its volume. It bounds a broker's backlog. It also bounds a batch, to about 3/16 of it and at most 64 MiB, even if max.message.bytes is higher.");
+          "The size of each new WAL and of its volume. A WAL grows to up to four times as much if a takeover needs the room. It bounds a broker's backlog. It also bounds a batch, to about 3/16 of it and at most 64 MiB, even if max.message.bytes is higher.");
   public static final Setting<Integer> WAL_REPLICAS =
       Setting.ofInt(
           "wal.replicas",

@@ -71,7 +71,7 @@ final class VolumePlanner {
   private final ReplicaPlacement placement;
   private final ReplicaSpares replicaSpares;
   private final WalReplacer replacer;
-  private final long capacityBytes;
+  private final WalSizing sizing;
   private final int standbyCount;
   private final int maxStandbyCount;
   private final int spareCount;
@@ -93,7 +93,8 @@ final class VolumePlanner {
       SlowVolumeServices services,
       ReplicaPlacement placement,
       ReplicaSpares replicaSpares,
-      WalReplacer replacer) {
+      WalReplacer replacer,
+      WalSizing sizing) {
     this.zones = zones;
     this.services = services;
     this.placement = placement;
@@ -102,7 +103,7 @@ final class VolumePlanner {
     this.context = context;
     this.detector = detector;
     this.driver = driver;
-    capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+    this.sizing = sizing;
     standbyCount = context.settings.getValue(SupervisorSettings.STANDBY_COUNT);
     maxStandbyCount = context.settings.getValue(SupervisorSettings.MAX_STANDBY_COUNT);
     spareCount = context.settings.getValue(SupervisorSettings.SPARE_COUNT);
@@ -236,14 +237,15 @@ final class VolumePlanner {
       }
       if (detector.isResponsive(broker) && (spare == null || needsSecondSpare(spare))) {
         context.submitCommand(
-            new SupervisorCommand.RequestVolume(broker.hostId(), capacityBytes, spare != null));
+            new SupervisorCommand.RequestVolume(
+                broker.hostId(), sizing.selectCapacityBytes(broker.hostId()), spare != null));
       }
     }
     for (Volume volume : fleet.getVolumes()) {
       Volume spare = spareByHostId.get(volume.writerHostId());
       if (volume.phase() == Volume.Phase.SPARE
           && (spare == null
-              || volume.capacityBytes() != capacityBytes
+              || volume.capacityBytes() != sizing.selectCapacityBytes(volume.writerHostId())
               || (!volume.equals(spare)
                   && (spare.isAttached(spare.writerHostId())
                       || driver.isCreationFailing(volume))))) {

@@ -33,7 +33,7 @@ final class WalManager {
   private final ReplicaPlacement placement;
   private final ReplicaSpares replicaSpares;
   private final WalReplacer replacer;
-  private final long capacityBytes;
+  private final WalSizing sizing;
   private final Map<Long, Long> attachTimeMsByVolumeNumber = new HashMap<>();
   private final Map<Long, Long> assignmentTimeMsByWalEpoch = new HashMap<>();
 
@@ -46,7 +46,8 @@ final class WalManager {
       StallReports stalls,
       ReplicaPlacement placement,
       ReplicaSpares replicaSpares,
-      WalReplacer replacer) {
+      WalReplacer replacer,
+      WalSizing sizing) {
     this.placement = placement;
     this.replicaSpares = replicaSpares;
     this.replacer = replacer;
@@ -56,7 +57,7 @@ final class WalManager {
     this.slowServices = slowServices;
     this.context = context;
     this.detector = detector;
-    capacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+    this.sizing = sizing;
   }
 
   /**
@@ -95,7 +96,7 @@ final class WalManager {
           Volume spare = fleet.findSpareVolume(broker.hostId());
           if (spare != null
               && spare.isAttached(broker.hostId())
-              && spare.capacityBytes() == capacityBytes
+              && spare.capacityBytes() == sizing.selectCapacityBytes(broker.hostId())
               && !releasedVolumeNumbers.contains(spare.volumeNumber())) {
             assignWal(broker, List.of(spare), predecessor);
           }

@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores redundancy. A replica is never repaired: the broker gets a successor WAL on better
- * volumes, and both stay writable while the partitions move in rounds. Confined to the supervisor's
- * scheduler.
+ * Restores redundancy, and enlarges WALs. A replica is never repaired: the broker gets a successor
+ * WAL on better volumes, and both stay writable while the partitions move in rounds. Confined to
+ * the supervisor's scheduler.
  */
 final class WalReplacer {
   /**
@@ -38,6 +38,7 @@ final class WalReplacer {
 
   private final LeaderContext context;
   private final ReplicaPlacement placement;
+  private final WalSizing sizing;
   private final MoveQueue moveQueue;
   private final StallReports stalls;
   private final Comparator<Long> leastLoadedFirst;
@@ -48,6 +49,7 @@ final class WalReplacer {
   WalReplacer(
       LeaderContext context,
       ReplicaPlacement placement,
+      WalSizing sizing,
       MoveQueue moveQueue,
       StallReports stalls,
       LoadTracker loads) {
@@ -55,6 +57,7 @@ final class WalReplacer {
         Comparator.comparingDouble(partitionId -> loads.getPartitionLoad(partitionId).bytesIn());
     this.context = context;
     this.placement = placement;
+    this.sizing = sizing;
     this.moveQueue = moveQueue;
     this.stalls = stalls;
   }
@@ -69,7 +72,8 @@ final class WalReplacer {
     return wals.size() == 1
             && wals.getFirst().phase() == Wal.Phase.OPEN
             && (backoff == null || context.getTimeMs() - backoff.startTimeMs() >= backoff.delayMs())
-            && placement.hasBetterPlacement(wals.getFirst())
+            && (placement.hasBetterPlacement(wals.getFirst())
+                || sizing.needsGrowth(wals.getFirst()))
         ? wals.getFirst()
         : null;
   }

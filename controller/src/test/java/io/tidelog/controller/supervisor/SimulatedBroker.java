@@ -237,7 +237,8 @@ final class SimulatedBroker {
         List.of(),
         0,
         homeLoad,
-        recoveredBytes += recoveredBytesPerSecond);
+        recoveredBytes += recoveredBytesPerSecond,
+        0);
   }
 
   private Map<Integer, Integer> measureClientRoundTrips() {

@@ -10,6 +10,7 @@ import java.util.List;
  *     little memory
  * @param statePartitionCount the partitions over which {@code meanStateBytes} was measured
  * @param recoveredBytes rises while one of its recoveries makes progress
+ * @param fullWalEpoch the last WAL whose limit on state has refused a handoff, or 0
  */
 public record BrokerLoad(
     List<PartitionLoad> partitions,
@@ -21,7 +22,8 @@ public record BrokerLoad(
     List<Long> unloadedHolderEpochs,
     int statePartitionCount,
     HomeLoad homeLoad,
-    long recoveredBytes) {
+    long recoveredBytes,
+    long fullWalEpoch) {
   public BrokerLoad(
       List<PartitionLoad> partitions,
       long unuploadedBytes,
@@ -41,6 +43,7 @@ public record BrokerLoad(
         unloadedHolderEpochs,
         statePartitionCount,
         HomeLoad.EMPTY,
+        0,
         0);
   }
 
