@@ -21,6 +21,10 @@ final class ClientLibraries {
       Pattern.compile(
           "(?:.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?(\\d{1,4})\\.(\\d{1,4})(?!.*rdkafka).*");
 
+  /** The default ids of Java's producers and admin clients, and those of Streams and Connect. */
+  private static final Pattern JAVA_NON_CONSUMER_ID =
+      Pattern.compile("(connector-)?(producer|adminclient)-.*|.*-producer");
+
   private static final short KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final short KAFKAJS_FIND_COORDINATOR_VERSION = 2;
   private static final short KAFKAJS_METADATA_VERSION = 6;
@@ -34,9 +38,6 @@ final class ClientLibraries {
   private static final short BROD_BEFORE_4_4_FETCH_VERSION = 7;
   private static final short PLATFORMATIC_LIST_GROUPS_VERSION = 5;
 
-  /** 2.2 is the first release that compares racks (KIP-881). */
-  private static final short LIBRDKAFKA_2_2_METADATA_VERSION = 9;
-
   private static final short LIBRDKAFKA_2_10_METADATA_VERSION = 13;
 
   private static final Set<ClientTrait> JAVA_TRAITS =
@@ -44,6 +45,7 @@ final class ClientLibraries {
           ClientTrait.ROUTES_TO_OWNER,
           ClientTrait.RETRIES_WITHOUT_LEADER,
           ClientTrait.REBOOTSTRAPS,
+          ClientTrait.REJOINS_AFTER_RACK_CHANGE,
           ClientTrait.KEEPS_REMOVED_LEADER,
           ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH,
           ClientTrait.RESETS_TO_LOG_START,
@@ -55,6 +57,7 @@ final class ClientLibraries {
           ClientTrait.ROUTES_TO_OWNER,
           ClientTrait.RETRIES_WITHOUT_LEADER,
           ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH,
+          ClientTrait.REJOINS_AFTER_RACK_CHANGE,
           ClientTrait.STOPS_AFTER_SEQUENCE_ERROR,
           ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS,
           ClientTrait.RECOVERS_WITHOUT_LEADER_HINT,
@@ -145,8 +148,7 @@ final class ClientLibraries {
               && (client.nonIdempotentProduceVersion() == KAFKAJS_PRODUCE_VERSION
                   || (!hasHandshake(client)
                       && header.correlationId() <= KAFKAJS_MAX_SASL_REQUEST_COUNT));
-      case REJOINS_AFTER_RACK_CHANGE ->
-          metadata && version >= LIBRDKAFKA_2_2_METADATA_VERSION && isLibrdkafka(client);
+      case NEVER_JOINS_GROUP -> isJava(client) && JAVA_NON_CONSUMER_ID.matcher(clientId).matches();
       case KEEPS_UNLISTED_BROKERS ->
           metadata && version < LIBRDKAFKA_2_10_METADATA_VERSION && isLibrdkafka(client);
       // kafka-go names no software, and its client id is empty by default.

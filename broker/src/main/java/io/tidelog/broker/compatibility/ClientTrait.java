@@ -21,8 +21,11 @@ public enum ClientTrait {
   REBOOTSTRAPS,
   /** Refreshes as soon as a connection closes, and then waits long before the next refresh. */
   REFRESHES_ONCE_AFTER_DISCONNECT,
-  /** Rejoins its group when the racks of a partition's replicas change. Depends on the request. */
+  /** As a consumer, rejoins its classic group when the racks of a partition's replicas change. */
   REJOINS_AFTER_RACK_CHANGE,
+
+  /** Has the client id of a Java producer or admin client. Depends on the request. */
+  NEVER_JOINS_GROUP,
   /** Keeps its requests in flight to a broker that Metadata omits. Depends on the request. */
   KEEPS_UNLISTED_BROKERS,
   /** Retries a send without the records whose new leader has already answered that send. */

@@ -214,7 +214,6 @@ public final class MetadataHandler implements EncodingHandler {
             version,
             client.hasTrait(ClientTrait.REBOOTSTRAPS)
                 && takeoverWindow.isOpen(view, System.nanoTime()),
-            client.getProfile().hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE, context.header),
             homeId,
             homeId != Broker.NO_BROKER
                 && (request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
@@ -227,7 +226,10 @@ public final class MetadataHandler implements EncodingHandler {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
-    KafkaJsRacks.NodeFormat nodeFormat = KafkaJsRacks.selectFormat(client, context, body, view);
+    KafkaJsRacks.NodeFormat nodeFormat =
+        RackOmission.omitsRacks(client.getProfile(), context.header, body)
+            ? new KafkaJsRacks.NodeFormat(host -> host, _ -> null)
+            : KafkaJsRacks.selectFormat(client, context, body, view);
     List<Broker> frozenBrokers =
         FrozenBrokerListing.listBrokers(client, context.header, body, view, detector);
     boolean rebootstrap =

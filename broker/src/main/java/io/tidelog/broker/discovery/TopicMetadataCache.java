@@ -42,20 +42,11 @@ final class TopicMetadataCache {
    * epoch, but not if a response lacks one. {@code omitsOfflineEpochs} therefore makes it find a
    * new leader within 100 ms. See journal/decisions/takeover-time.md.
    *
-   * <p>A librdkafka consumer with {@code client.rack} rejoins its group, and loses its uncommitted
-   * positions, when the racks of a partition's replicas change. {@code spansZones} prevents that if
-   * the replication factor is at least the number of zones. See
-   * journal/bugs/drivers-1-librdkafka-group-client-rack-skips-records.md.
-   *
    * @param homeId replaces every leader, unless it is {@link Broker#NO_BROKER}
    * @param hidesOfflinePartitions whether the home also leads the partitions without an owner
    */
   record Format(
-      short version,
-      boolean omitsOfflineEpochs,
-      boolean spansZones,
-      int homeId,
-      boolean hidesOfflinePartitions) {
+      short version, boolean omitsOfflineEpochs, int homeId, boolean hidesOfflinePartitions) {
     int getLeaderId(int ownerId) {
       return homeId != Broker.NO_BROKER && (ownerId != Broker.NO_BROKER || hidesOfflinePartitions)
           ? homeId
@@ -139,7 +130,7 @@ final class TopicMetadataCache {
     if (view.wals() != latest.view.wals() || view.brokers() != latest.view.brokers()) {
       Fleet newFleet = Fleet.fromView(view);
       fleet = newFleet.equals(fleet) ? fleet : newFleet;
-      replicas = new ReportedReplicas(view, format.spansZones());
+      replicas = new ReportedReplicas(view);
     }
     var snapshot = new Snapshot(view, fleet, replicas);
     if (view.version() < latest.view.version()) {

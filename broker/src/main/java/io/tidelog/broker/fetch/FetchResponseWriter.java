@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.LeaderHints;
 import io.tidelog.broker.partition.WireTopic;
@@ -66,7 +67,9 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     }
     try {
       writeTopics(request, entries);
-      hints.writeResponseTags(writer, request.connection.getClient().getListenerName());
+      ClientState client = request.connection.getClient();
+      hints.writeResponseTags(
+          writer, client.getListenerName(), client.hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE));
       writer.endResponse(startIndex);
       if (!insertions.isEmpty()) {
         buffer.setInt(startIndex, buffer.getInt(startIndex) + insertedBytes);

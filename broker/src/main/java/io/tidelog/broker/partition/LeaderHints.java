@@ -53,15 +53,21 @@ public final class LeaderHints {
 
   /**
    * Writes a response's tagged fields, with the addresses of the hinted leaders, and forgets those.
+   * A Java consumer adds the racks to its metadata, where they would start a rebalance.
    */
-  public void writeResponseTags(WireWriter writer, String listenerName) {
+  public void writeResponseTags(WireWriter writer, String listenerName, boolean omitsRacks) {
     if (leaders.isEmpty()) {
       writer.writeTaggedFieldCount(0);
       return;
     }
     var endpoints = new WireWriter();
     endpoints.wrapBuffer(Unpooled.buffer(), true);
-    ClusterNodes.writeNodes(endpoints, leaders, listenerName, (_, host) -> host, Broker::getRack);
+    ClusterNodes.writeNodes(
+        endpoints,
+        leaders,
+        listenerName,
+        (_, host) -> host,
+        broker -> omitsRacks ? null : broker.getRack());
     writer.writeTaggedFieldCount(1);
     writer.writeUnsignedVarint(0);
     writer.writeUnsignedVarint(endpoints.getBuffer().readableBytes());

@@ -5,7 +5,6 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -24,20 +23,10 @@ public final class ReportedReplicas {
   private record Key(int leaderId, int replicationFactor) {}
 
   private final ClusterView view;
-  private final boolean spansZones;
   private final Map<Key, Replicas> replicasByKey = new HashMap<>();
 
   public ReportedReplicas(ClusterView view) {
-    this(view, /* spansZones= */ false);
-  }
-
-  /**
-   * With {@code spansZones}, the replicas include a listed broker of every zone if the replication
-   * factor allows it. Their set of racks then does not depend on the leader.
-   */
-  public ReportedReplicas(ClusterView view, boolean spansZones) {
     this.view = view;
-    this.spansZones = spansZones;
   }
 
   /** {@code leaderId} may be {@link Broker#NO_BROKER}. */
@@ -61,14 +50,7 @@ public final class ReportedReplicas {
                     .thenComparing(broker -> broker.brokerId() < key.leaderId)
                     .thenComparingInt(Broker::brokerId))
             .toList();
-    List<Broker> zoneBrokers =
-        spansZones ? selectBrokerPerZone(candidates, key.leaderId) : List.of();
-    Stream<Integer> registeredIds =
-        Stream.concat(
-                zoneBrokers.size() <= key.replicationFactor ? zoneBrokers.stream() : Stream.empty(),
-                candidates.stream())
-            .map(Broker::brokerId)
-            .distinct();
+    Stream<Integer> registeredIds = candidates.stream().map(Broker::brokerId);
     Stream<Integer> unusedIds =
         IntStream.range(0, key.replicationFactor)
             .boxed()
@@ -83,13 +65,5 @@ public final class ReportedReplicas {
         all,
         leader == null ? List.of() : running,
         all.stream().filter(id -> !running.contains(id)).toList());
-  }
-
-  private static List<Broker> selectBrokerPerZone(List<Broker> candidates, int leaderId) {
-    Map<String, Broker> brokersByZone = new LinkedHashMap<>();
-    candidates.stream()
-        .filter(broker -> broker.brokerId() == leaderId || ClusterNodes.isListed(broker))
-        .forEachOrdered(broker -> brokersByZone.putIfAbsent(broker.zone(), broker));
-    return List.copyOf(brokersByZone.values());
   }
 }

@@ -43,7 +43,6 @@ class TakeoverMetadataTest {
             new TopicMetadataCache.Format(
                 VERSION,
                 omitsOfflineEpochs,
-                /* spansZones= */ false,
                 Broker.NO_BROKER,
                 /* hidesOfflinePartitions= */ false));
     TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(createView(7));

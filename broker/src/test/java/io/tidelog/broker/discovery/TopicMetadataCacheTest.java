@@ -66,7 +66,7 @@ class TopicMetadataCacheTest {
 
   private static TopicMetadataCache createCache(short version) {
     return new TopicMetadataCache(
-        new TopicMetadataCache.Format(version, false, false, Broker.NO_BROKER, false));
+        new TopicMetadataCache.Format(version, false, Broker.NO_BROKER, false));
   }
 
   private static byte[] encodeExpectedTopic(ClusterView view, short version) {
