@@ -49,6 +49,11 @@ final class BatchIndex {
   private static final int PAGE_ENTRY_COUNT = 1 << 12;
   private static final int OVERWRITE_STEP_COUNT = 64;
 
+  /**
+   * A tail consumer needs only a few steps, and a skip entry is too old to be in the CPU's cache.
+   */
+  private static final int UNSKIPPED_STEP_COUNT = 8;
+
   /** Each page is allocated when the ring first reaches it, and is the first page until then. */
   private final LongBuffer[] pages;
 
@@ -122,8 +127,11 @@ final class BatchIndex {
   long findEntry(long lastEntryId, int field, long value) {
     long minEntryId = firstIntactEntryId;
     long entryId = lastEntryId;
-    while (getField(entryId, field) > value) {
-      long nextId = followLink(entryId, (int) getField(entryId, LINKS));
+    for (int stepCount = 0; getField(entryId, field) > value; stepCount++) {
+      long nextId =
+          stepCount < UNSKIPPED_STEP_COUNT
+              ? NO_ENTRY
+              : followLink(entryId, (int) getField(entryId, LINKS));
       if (nextId < minEntryId || getField(nextId, field) <= value || !isIntact(nextId)) {
         nextId = getPreviousEntryId(entryId);
       }

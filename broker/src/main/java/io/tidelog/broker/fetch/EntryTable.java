@@ -4,7 +4,6 @@ import static io.tidelog.broker.fetch.Subscriptions.GROUP_SIZE;
 
 import io.tidelog.log.api.ReadablePartition;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * the slot of its partition, as the bit at its index. Confined to the connection's network loop.
  */
 final class EntryTable {
+  interface ChangeListener {
+    void onEntryChanged(FetchEntry entry);
+  }
+
   /** A search of this many ids touches less memory than a lookup in a hash table does. */
   private static final int MAX_SEARCHED_COUNT = 8;
 
@@ -48,6 +51,11 @@ final class EntryTable {
     return entries[index];
   }
 
+  /** Loads what {@link #findEntry} and {@link #takeChanges} need for the first entries. */
+  long prefetchArrays() {
+    return partitionIds[0] + entries.length + subscriptions.peekChanges(session);
+  }
+
   @Nullable FetchEntry findEntry(long partitionId) {
     int index = searchStartIndex;
     for (int remaining = Math.min(count, MAX_SEARCHED_COUNT); remaining > 0; remaining--) {
@@ -63,10 +71,10 @@ final class EntryTable {
   }
 
   /** Passes the entries whose partitions changed since the previous call. */
-  void takeChanges(Consumer<FetchEntry> consumer) {
+  void takeChanges(ChangeListener listener) {
     for (int start = 0; start < count; start += GROUP_SIZE) {
       for (long bits = subscriptions.takeChanges(getGroup(start)); bits != 0; bits &= bits - 1) {
-        consumer.accept(entries[start + Long.numberOfTrailingZeros(bits)]);
+        listener.onEntryChanged(entries[start + Long.numberOfTrailingZeros(bits)]);
       }
     }
   }

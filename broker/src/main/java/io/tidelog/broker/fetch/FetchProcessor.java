@@ -221,8 +221,12 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     return switch (level) {
       case 0 -> startNs + sessionIndex + (coldReads == null ? 0 : 1);
       case 1 -> prefetchState() + (connection.isClosed() ? 1 : 0);
-      case 2 -> connection.prefetchState() + session.getCandidates().size();
-      default -> session.entries.getCount() == 0 ? 0 : prefetchEntry(session.entries.getEntry(0));
+      case 2 ->
+          connection.prefetchState()
+              + session.entries.prefetchArrays()
+              + session.getCandidates().size();
+      default ->
+          session.getCandidates().isEmpty() ? 0 : prefetchEntry(session.getCandidates().getFirst());
     };
   }
 

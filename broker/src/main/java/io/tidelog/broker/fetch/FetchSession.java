@@ -7,7 +7,6 @@ import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.history.api.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -16,7 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
  * which are the entries that the client or the log changed. Confined to the connection's network
  * loop.
  */
-final class FetchSession {
+final class FetchSession implements EntryTable.ChangeListener {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
   private static final int NO_LEADER_EPOCH = -1;
 
@@ -24,7 +23,6 @@ final class FetchSession {
   private final FetchService service;
   private final FetchRequest request;
   private final ArrayList<FetchEntry> candidates = new ArrayList<>(2);
-  private final Consumer<FetchEntry> candidateAdder = this::addCandidate;
   private int sessionId;
   private int nextEpoch;
   private int fullRequestNumber;
@@ -69,7 +67,12 @@ final class FetchSession {
 
   /** Makes the entries whose partitions changed since the previous call candidates. */
   void collectChanges() {
-    entries.takeChanges(candidateAdder);
+    entries.takeChanges(this);
+  }
+
+  @Override
+  public void onEntryChanged(FetchEntry entry) {
+    addCandidate(entry);
   }
 
   void addAllCandidates() {

@@ -110,6 +110,10 @@ final class Subscriptions {
     }
   }
 
+  long peekChanges(int group) {
+    return changedBitsByGroup[group];
+  }
+
   /** Returns and clears the bits of the group's changed subscribers. */
   long takeChanges(int group) {
     long bits = changedBitsByGroup[group];
