@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.CodecException;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.controller.backup.BackupSource;
@@ -66,6 +67,8 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private record BrokerConnection(RpcConnection connection, long brokerEpoch) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
+
+  private static final long MAX_CLOCK_CONFIRMATION_AGE_MS = 1_000;
 
   private final MirroredLog log;
   private final BackupStore backups;
@@ -301,14 +304,18 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   /** A query changes nothing, so one that fails is reported to its sender only. */
   private CompletableFuture<QueryResponse> answerQuery(
       RaftMember raftMember, QueryRequest request) {
-    return raftMember
-        .confirmLeadership()
+    Query<?> query;
+    try {
+      query = RecordCodec.of(Query.class).decodeValue(request.query());
+    } catch (CodecException e) {
+      return describeQueryFailure(e);
+    }
+    // Every node reports its clock, and tolerates an answer that is older than this confirmation.
+    boolean confirmed =
+        query instanceof ClockQuery && raftMember.wasConfirmedWithin(MAX_CLOCK_CONFIRMATION_AGE_MS);
+    return (confirmed ? CompletableFuture.completedFuture(null) : raftMember.confirmLeadership())
         .thenCompose(
-            _ ->
-                CompletableFuture.completedFuture(request.query())
-                    .thenApply(RecordCodec.of(Query.class)::decodeValue)
-                    .thenCompose(query -> runQuery((Query<?>) query))
-                    .exceptionallyCompose(ControllerService::describeQueryFailure));
+            _ -> runQuery(query).exceptionallyCompose(ControllerService::describeQueryFailure));
   }
 
   private <R> CompletableFuture<QueryResponse> runQuery(Query<R> query) {

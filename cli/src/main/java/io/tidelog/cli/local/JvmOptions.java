@@ -13,6 +13,22 @@ public final class JvmOptions {
   /** Half is the smallest young generation, whose survivors a pause may all have to copy. */
   private static final long MAX_INITIAL_HEAP_MIB = 512;
 
+  /** See journal/decisions/controller-idle-cost.md. */
+  private static final List<String> CONTROLLER_OPTIONS =
+      List.of(
+          "-Xmx2g",
+          // Its thread wakes up 20 times a second, and a controller modifies few old objects.
+          "-XX:-G1UseConcRefinement",
+          // Periodic code would be interpreted for minutes, and then optimized for more CPU
+          // time than that saves. Loops over partitions reach the optimizing compiler as before.
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:Tier3InvocationThreshold=16",
+          "-XX:Tier3MinInvocationThreshold=8",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=20000",
+          "-XX:Tier4CompileThreshold=300000");
+
   private JvmOptions() {}
 
   public static List<String> listOptions(Role role, Settings settings) {
@@ -37,7 +53,7 @@ public final class JvmOptions {
     options.addAll(
         switch (role) {
           case BROKER -> listBrokerOptions(settings);
-          case CONTROLLER -> List.of("-Xmx2g");
+          case CONTROLLER -> CONTROLLER_OPTIONS;
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });
     options.addAll(settings.getValue(ProcessSettings.JVM_OPTIONS));

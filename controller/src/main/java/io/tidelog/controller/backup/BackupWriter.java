@@ -69,8 +69,8 @@ public final class BackupWriter implements AutoCloseable {
     this.onBackupCurrent = onBackupCurrent;
     dueTimeNs = scheduler.getTimeNs();
     storedTimeNs = dueTimeNs;
-    scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
-    scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
+    scheduler.scheduleTick(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+    scheduler.scheduleTick(CHECK_INTERVAL_MS, this::writeBackupIfDue);
   }
 
   /** Answers the query, and adds the versions by which an erasure waits for a backup. */
@@ -157,18 +157,18 @@ public final class BackupWriter implements AutoCloseable {
         || failureCount > 0
         || index <= Math.max(storedIndex, storedVersion)
         || state.getFeatureLevel() < FeatureLevel.PROTECTED_BACKUPS) {
-      scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+      scheduler.scheduleTick(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
       return;
     }
     scheduler.onCompletion(
         store.storeLastIndex(state.getFleet().getClusterId(), index),
         _ -> {
           storedIndex = index;
-          scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+          scheduler.scheduleTick(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
         },
         error -> {
           LOG.debug("Cannot store index={}: {}", index, error.toString());
-          scheduler.scheduleMs(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
+          scheduler.scheduleTick(CHECK_INTERVAL_MS, this::storeIndexIfChanged);
         });
   }
 
@@ -194,7 +194,7 @@ public final class BackupWriter implements AutoCloseable {
             || !storedLostWalEpochs.containsAll(lostWalEpochs)
             || storedVersion < requiredVersion
             || source.isBackupRequired())) {
-      scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
+      scheduler.scheduleTick(CHECK_INTERVAL_MS, this::writeBackupIfDue);
       return;
     }
     Set<ObjectId> unlinkedObjectIds = state.getUnlinkedObjectIds();
@@ -210,7 +210,7 @@ public final class BackupWriter implements AutoCloseable {
           source.onBackupStored(version);
           dueTimeNs = scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
           onBackupCurrent.accept(timeMs);
-          scheduler.scheduleMs(CHECK_INTERVAL_MS, this::writeBackupIfDue);
+          scheduler.scheduleTick(CHECK_INTERVAL_MS, this::writeBackupIfDue);
         },
         error -> {
           failureCount++;

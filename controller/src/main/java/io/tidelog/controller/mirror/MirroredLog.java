@@ -33,7 +33,7 @@ public final class MirroredLog implements AutoCloseable {
 
   /** Starts to attach the current set, send heartbeats and publish the status. */
   public void startMonitoring() {
-    scope.scheduleMs(
+    scope.scheduleTick(
         CHECK_INTERVAL_MS,
         () -> {
           if (leader != null) {

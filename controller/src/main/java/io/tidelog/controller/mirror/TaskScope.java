@@ -80,6 +80,11 @@ final class TaskScope implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public void scheduleTick(long intervalMs, Runnable task) {
+    scheduler.scheduleTick(intervalMs, () -> runUnlessClosed(task));
+  }
+
+  @Override
   public void close() {
     closed = true;
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -35,6 +36,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * into it that may block go through two executors, so the event loop never waits for the disk.
  */
 public final class RaftMember implements ConsensusLog, AutoCloseable {
+  private record Confirmation(long leaderTerm, long startTimeNs) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final long STEP_DOWN_TIMEOUT_MS = 1000;
   private static final long BUCKET_PROBE_TIMEOUT_MS = 5000;
@@ -67,6 +71,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private final ClientId clientId = ClientId.randomId();
   private final ExecutorService peerExecutor = createExecutor("raft-peer-requests");
   private final ExecutorService commandExecutor = createExecutor("raft-commands");
+  private volatile @Nullable Confirmation lastConfirmation;
 
   /**
    * Loads the log and adds the Raft handlers to {@code rpcServer}.
@@ -378,7 +383,21 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
     if (leaderTerm == NOT_LEADER) {
       return CompletableFuture.failedFuture(new IOException("This controller is not the leader"));
     }
-    return peers.askMajority(RaftProtocol.CONFIRM_TERM, leaderTerm, true);
+    var confirmation = new Confirmation(leaderTerm, System.nanoTime());
+    return peers
+        .askMajority(RaftProtocol.CONFIRM_TERM, leaderTerm, true)
+        .thenRun(() -> lastConfirmation = confirmation);
+  }
+
+  /**
+   * Returns whether a {@link #confirmLeadership} of the current term that began within {@code
+   * durationMs} has succeeded. Another member may have been elected since.
+   */
+  public boolean wasConfirmedWithin(long durationMs) {
+    Confirmation last = lastConfirmation;
+    return last != null
+        && last.leaderTerm() == getLeaderTerm()
+        && System.nanoTime() - last.startTimeNs() < TimeUnit.MILLISECONDS.toNanos(durationMs);
   }
 
   @Override
