@@ -1,5 +1,6 @@
 package io.tidelog.history.format;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
@@ -46,7 +47,17 @@ public interface BlockPayload {
   }
 
   static BlockPayload wrapBytes(byte[] bytes) {
-    return concatenateBuffers(List.of(Unpooled.wrappedBuffer(bytes)));
+    return new BlockPayload() {
+      @Override
+      public int getSizeBytes() {
+        return bytes.length;
+      }
+
+      @Override
+      public Cursor openCursor() {
+        return ByteBuffer.wrap(bytes)::get;
+      }
+    };
   }
 
   /** Returns the readable bytes of {@code buffers}, which the caller keeps and releases. */
