@@ -124,8 +124,10 @@ final class Flusher {
     }
     long delayNs =
         active ? intervalNs : tails.hasOpenTail() ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0;
+    // The hot cache holds two flushes, so one that the next tick would find overfull starts now.
+    long tickSegmentCount = flushSegmentCount * HeldWal.TICK_MS / Math.max(4 * HeldWal.TICK_MS, fillTimeMs);
     boolean full =
-        active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() >= flushSegmentCount;
+        active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() + tickSegmentCount >= flushSegmentCount;
     if (mayPinSegments() && (full || nowNs - lastFlushTimeNs >= delayNs)) {
       planFlush(backlog, active, full);
     } else {
@@ -199,16 +201,21 @@ final class Flusher {
   /** Returns the end of the flush's segments, each of which is then in memory or reserved. */
   private long selectSegments(UnuploadedSegments backlog, List<SegmentRun> runs) {
     long firstNumber = backlog.firstSegmentNumber();
+    long fullEndNumber =
+        firstNumber
+            + Math.clamp(
+                backlog.lastSegmentNumber() - firstNumber, flushSegmentCount, maxSegmentCount);
     if (segments.isInMemory(firstNumber)) {
-      return firstNumber
-          + Math.clamp(
-              backlog.lastSegmentNumber() - firstNumber, flushSegmentCount, maxSegmentCount);
+      return fullEndNumber;
     }
     // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
     long segmentCount = Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
+    long readEndNumber = firstNumber + 2 * segmentCount;
+    // Small flushes are slower than a fast writer, whose cached segments would be evicted too.
+    boolean reachesCache = segments.isInMemory(readEndNumber);
     return segments.reserveSegments(
-        runs.stream().filter(run -> run.segmentNumber() < firstNumber + 2 * segmentCount).toList(),
-        firstNumber + segmentCount);
+        runs.stream().filter(run -> run.segmentNumber() < readEndNumber).toList(),
+        reachesCache ? fullEndNumber : firstNumber + segmentCount);
   }
 
   /** A fast writer fills several segments within one tick, which does not make its flush late. */
