@@ -125,9 +125,12 @@ final class Flusher {
     long delayNs =
         active ? intervalNs : tails.hasOpenTail() ? Math.min(intervalNs, INACTIVE_DELAY_NS) : 0;
     // The hot cache holds two flushes, so one that the next tick would find overfull starts now.
-    long tickSegmentCount = flushSegmentCount * HeldWal.TICK_MS / Math.max(4 * HeldWal.TICK_MS, fillTimeMs);
+    long tickSegmentCount =
+        flushSegmentCount * HeldWal.TICK_MS / Math.max(4 * HeldWal.TICK_MS, fillTimeMs);
     boolean full =
-        active && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() + tickSegmentCount >= flushSegmentCount;
+        active
+            && backlog.lastSegmentNumber() - backlog.firstSegmentNumber() + tickSegmentCount
+                >= flushSegmentCount;
     if (mayPinSegments() && (full || nowNs - lastFlushTimeNs >= delayNs)) {
       planFlush(backlog, active, full);
     } else {

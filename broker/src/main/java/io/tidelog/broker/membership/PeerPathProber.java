@@ -36,6 +36,7 @@ final class PeerPathProber {
       new RpcMethod<>("broker.echo.v1", Integer.class, Integer.class);
   private static final int PEER_COUNT = 3;
   private static final int ROTATING_PEER_COUNT = 2;
+  private static final int MAX_GROUP_TICK_COUNT = 5;
   private static final int UNREACHABLE_FAILURE_COUNT = 2;
   private static final long INTERVAL_MS = 200;
 
@@ -64,6 +65,7 @@ final class PeerPathProber {
   private List<Broker> peers = List.of();
 
   private long tickCount;
+  private long rotationIndex;
 
   PeerPathProber(
       Settings settings, EventLoop rpcLoop, RpcServer server, Supplier<ClusterView> viewSupplier) {
@@ -138,9 +140,14 @@ final class PeerPathProber {
 
   private void probeInRotation(List<Broker> others) {
     Map<Integer, Broker> selected = new HashMap<>();
-    for (int index = 0; index < ROTATING_PEER_COUNT && !others.isEmpty(); index++) {
-      Broker peer =
-          others.get(Math.floorMod(tickCount * ROTATING_PEER_COUNT + index, others.size()));
+    // The probes of several ticks cost less together, and take as long for one rotation.
+    int groupTickCount = Math.clamp(others.size() / ROTATING_PEER_COUNT, 1, MAX_GROUP_TICK_COUNT);
+    int probeCount =
+        tickCount % groupTickCount == 0
+            ? Math.min(others.size(), groupTickCount * ROTATING_PEER_COUNT)
+            : 0;
+    for (int index = 0; index < probeCount; index++) {
+      Broker peer = others.get(Math.floorMod(rotationIndex++, others.size()));
       selected.put(peer.brokerId(), peer);
     }
     if (!failureCountByPeerId.isEmpty()) {

@@ -1,8 +1,7 @@
 package io.tidelog.history.format;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
