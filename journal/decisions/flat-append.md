@@ -41,6 +41,8 @@ About 0.35 of the remaining append is the copy into cold memory, including the s
 |---|---|---|---|
 | Gateway, 25 MB/s, one thread | 5.49 | 5.27 | A request has one batch. Its validation follows a system call and runs with cold caches: 1.4 µs, against 0.2 µs in a request of 60 batches. Many batches were also their producer's first on the partition |
 | The same after 75 s, default threads, `45d93780` against `03fd23fd` | 5.39 | 4.86 | Includes packing, and fewer objects for each request |
+| Fleet, 25 MB/s, 1,333 partitions with 1,000 idle producers each | 4.56 | 3.21 | 0.60 of the gain is the new rule for rotations |
+| Fleet, 12 MB/s, Java clients with lz4 | 4.48 | 4.03 | Inconclusive: the clients lacked CPU, and the whole network thread rose from 20.1 to 22.1 |
 | Fleet with `LogAppendTime`, so no batch is regular | 2.63 | 2.72 | The same objects as before. Confirmation has since moved to the row |
 
 ## Packing alone
@@ -51,11 +53,12 @@ About 0.35 of the remaining append is the copy into cold memory, including the s
 | Gateway, 25 MB/s, 99 s | 1.24 | 1.21, with the new rule for rotations |
 
 Kafka's batch headers, keys and the partition id are about 1.09 of fleet's figure. Gateway's first batches have sequence 0 and stay unpacked.
-The network threads allocate about 9 MB/s at 75 MB/s, before the reused encoding buffer. Release 0.3.0 allocated 17 MB/s at 25 MB/s.
+The network threads allocate about 9 MB/s at 75 MB/s, before the reused encoding buffer. Release 0.3.0 allocated 17 MB/s at 25 MB/s, on another machine.
 
 A record still ends after 128 KiB of *unpacked* descriptors, because recovery scans the data ring from the last record. By packed size, it would scan 8 MB instead of 2.
 A small state rotates after 8 MiB of unpacked descriptors for the same reason. A large one rotates after half its size in packed descriptors, so recovery
 reads as many bytes as before and up to five times as many descriptors. The first version counted unpacked sizes there too, and snapshots stayed most of the state ring's traffic.
+With 1.3 million entries at 25 MB/s, the new rule alone lowered the WAL from 1.37 to 1.25 bytes for each byte, and state records from 0.96 to 0.36 s/GB, in one pair.
 
 ## Options that were not kept
 
