@@ -1,0 +1,78 @@
+# Takeovers in storms and under overload
+
+## Problem
+
+A lone kill took 0.3 s, but a stress test of 0.3.0 found four worse cases. Each is one run on a shared machine with 32 cores.
+
+| Case | Result | Cause |
+|---|---|---|
+| 400,000 partitions on a saturated machine | No partition was writable after 210 s | Assignments took 7 to 22 s to reach a recoverer, which the controller replaced for lack of progress after 3 s |
+| Every target's state ring is full | 310,000 aborted handoffs in 21 s | A refused transfer was repeated every 100 ms |
+| The controller leader dies too | 3.9 s | 0.9 s of election, and 1.1 s until the new leader fenced a broker whose port refused connections |
+| A third of the brokers die | 4.8 s | Five WALs had lost both standbys, and waited for an attachment |
+
+Followers also cost 1.5 of the main benchmark's 23 CPU s/GB.
+
+## Timeouts
+
+| Option | Outcome |
+|---|---|
+| Longer timeouts | Not built. They delay the replacement of a recoverer that is really stuck, and any constant is too short on some machine |
+| Start a timeout once the broker's update poll shows that it has the assignment | Chosen. It needs no new message. A broker that polls nothing for 60 s counts as stuck |
+| Count the leader's ticks instead of its clock | Chosen. A tick that waits behind other work counts as 100 ms |
+| The recoverer reports the bytes that it has read | Chosen. It reports the most that one attempt has read, so a repeated failure is no progress |
+| A transfer gets twice the time of the last one | Chosen, from 3 to 24 s. The controller's timeout grows with the time since the last commit |
+| A refusing target gets no capacity for a while | Rejected by reading. The partitions would count as waiting for a target, which suspends the timeout of a recoverer that is cut off from all targets |
+| A WAL's plans back off while they only repeat failed attempts | Chosen. In the simulation of the controller, 100 refused partitions get at most 1,500 attempts in 21 s, where an interval of 100 ms allows 21,000 |
+
+## A new leader
+
+It asks the standbys at once about each broker that has not contacted it. Until half of the suspicion timeout, only a failure within 250 ms counts.
+A standby waits 300 ms for an answer, so such a failure is a refused connection. A probe that reports its error would have needed a new message.
+With the leader killed too, the fence followed the election by 78 and 87 ms.
+
+## Standbys
+
+A WAL survives the loss of any third of N brokers only with N/3 standbys. EBS attaches a volume to 16 hosts and a host to 27 volumes, at 5 calls a second.
+
+| Option | Outcome |
+|---|---|
+| Attach all standbys at once | Not built. A scale-out from 30 to 120 would need 810 attachments instead of 270, and the cloud's burst would go to standbys instead of writers |
+| Two at once, and up to eight at 4 a second while nothing is throttled | Chosen. It covers any third of 24 brokers, and a random third of more |
+| A draining broker stays a standby while it holds a WAL | Chosen. In the storm, 20 of 24 brokers drain, and their attachments were removed just before the failure |
+
+A scale-in now detaches three times as many attachments, so its volumes are deleted later. The 70 s that 120 simulated brokers need for full redundancy after a zone's return are unchanged. They are 360 attachments on each service at the cloud's rate.
+
+The further attachments draw from the random generator of the controller's simulation. That showed that `BalancerTest.separatesHotPartitionsThatTogetherExceedTheMean`
+passed by its seed: without further standbys, 7 of 20 seeds needed over 60 s.
+
+## Undecoded state
+
+The follower decoded a producer table at the first descriptor after each snapshot, and the recoverer encoded it again on its log thread. With 1,000 producers on each
+of 1,500 partitions, followers also exceeded their memory.
+
+| Option | Outcome |
+|---|---|
+| The follower keeps whole descriptor records, and reads them only in a takeover | Not built. It is the cheapest, since a rotation discards most records unread. But a takeover would replay over 100,000 descriptors with code that has never run, which took 186 to 253 ms in an earlier measurement |
+| The target decodes snapshot and descriptors on a worker, and encodes a new snapshot | Not built. It moves the same work to other threads, still before the commit |
+| A table keeps replayed batches beside its packed entries (`DeferredBatches`). The target stores both as they are, and records the batches at first use | Chosen. Nobody decodes or encodes a table before the commit, and the handoff's messages are unchanged. The first use is on the log thread, where the table was unpacked before too |
+
+The size of such a table is known only as an upper bound, 64 or 128 bytes more for each batch. A target that has no room for the bound decodes the tables and tries again.
+At feature level 1 the recoverer records the batches before it sends a state, because 0.3.0 would skip the new field.
+
+Followers also poll once a second instead of four times, and every 4 s while a WAL is nearly idle. Both changes were measured together, once, with two brokers at 25 MB/s
+each on 16 cores at a load average of 47. The samples with a follower's frames fell from 880 and 983 ms in 20 s to 454 and 467 ms, which is 1.9 and 0.9 s/GB.
+Over half of the rest walks the descriptors.
+
+In one profiled takeover of 550 partitions with 1,000 producers each, the recoverer's log thread spent 36 ms on sending states. The larger target spent 140 ms on first uses, mostly on unpacking entries.
+
+## Offline tails
+
+The guess was that undecoded state would make it unnecessary to unload WALs. It does not: a recovered tail takes about 2 KiB of heap without any producer, and a sole survivor may have to recover 25 WALs.
+
+| Option | Outcome |
+|---|---|
+| Drop a whole WAL, and read it again | The earlier design. It needs the volume again ([capacity-5](../bugs/capacity-5-one-stalled-volume-blocks-reloads-healthy.md)), and cannot drop a WAL with a backlog ([fleet-12](../bugs/fleet-12-too-few-survivors-do-not-serve.md)) |
+| Keep each offline tail as its encoded snapshot (`OfflineTails`) | Chosen. By estimate that is 120 bytes and the packed producers, about what the partition takes in the broker's view |
+
+The cost is that packed producers now stay on the heap. An offline backlog on more than 1/32 of the broker's capacity is uploaded in several passes over the WAL.
