@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Trades latency for CPU when the broker is busy. A wake-up, a group commit and a response cost
  * about the same for one batch as for a hundred, so the broker works in cycles: it reads its
- * clients, commits, acknowledges, and answers tail consumers in every third cycle. At light load
+ * clients, commits, acknowledges, and answers tail consumers every few cycles. At light load
  * nothing is delayed. Any thread may read the times.
  */
 public final class Pacer {

@@ -90,6 +90,19 @@ class DirectSocketTest implements ConnectionAdmission, RequestProcessor {
   }
 
   @Test
+  void endsADeferralWhenInputFollowsAnUnreadRequest() throws IOException {
+    boolean started = false;
+    // Requests that one poll finds together are one event. Each task follows a further poll.
+    for (int correlationId = 2; correlationId < 200 && !started; correlationId++) {
+      sendRequest(ApiKeys.FETCH, correlationId);
+      started = testOnLoop(() -> startedCount.get() > 1);
+    }
+
+    assertTrue(started);
+    assertEquals(2, readResponse());
+  }
+
+  @Test
   void noticesACloseWhileReadsAreDeferred() throws IOException {
     client.close();
 
