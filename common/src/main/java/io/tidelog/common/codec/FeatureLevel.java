@@ -25,6 +25,9 @@ public final class FeatureLevel {
   /** The placement of new partitions does not count those of the internal topics. */
   public static final int USER_PARTITION_COUNTS = 2;
 
+  /** In a large fleet, each broker gets a range of a new topic's partitions. */
+  public static final int PARTITION_RANGES = 2;
+
   /** A broker may forward a client's requests to another broker. */
   public static final int REQUEST_FORWARDING = 2;
 

@@ -2,6 +2,8 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.PartitionTable;
 import io.tidelog.metadata.state.Placement;
@@ -14,8 +16,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the moves that empty the draining WALs and minimize the sum of the targets' squared
@@ -31,7 +35,23 @@ import java.util.SplittableRandom;
 final class BalancePlanner {
   private static final int HOT_PASS_INDEX = -1;
   private static final int PASS_COUNT = 5;
-  private static final int STEP_PARTITION_COUNT = 2_000;
+
+  /** The work of one step, in comparisons of a partition with a target. */
+  private static final int STEP_WORK = 200_000;
+
+  private static final int READ_WORK = 100;
+  private static final int VISIT_WORK = 10;
+
+  /** The most moves from a WAL that does not drain. The next plan uses new measurements. */
+  private static final int MAX_SOURCE_MOVE_COUNT = 4_096;
+
+  /**
+   * Evening out a rate with sparse partitions takes a move of up to half of them. From this count
+   * for each broker, that needs a fleet with {@link #MIN_EXCHANGE_UTILIZATION}.
+   */
+  private static final int MAX_FREE_EXCHANGE_COUNT = 1_000;
+
+  private static final double MIN_EXCHANGE_UTILIZATION = 0.2;
 
   /** The normalized difference between source and target that must remain after a move. */
   private static final double MIN_MARGIN = 0.01;
@@ -51,7 +71,7 @@ final class BalancePlanner {
   private static final double MIN_CORRECTED_DEVIATION = 0.02;
 
   /**
-   * In a correction, the margin is the size of the partition up to this, or noise would move a
+   * In a correction, the margin is the rate of the partition up to this, or noise would move a
    * large one back and forth.
    */
   private static final double MAX_CORRECTION_MARGIN = 0.06;
@@ -62,22 +82,24 @@ final class BalancePlanner {
     /** Only as many as bring the outliers near their share. */
     CORRECTION,
     /**
-     * Those that a full plan gives to the WALs without partitions. A target with a negative
-     * walEpoch reserves the share of a broker that has no WAL yet.
+     * Those that a full plan gives to the targets that are {@link WalLoad#unfilled}. A target with
+     * a negative walEpoch reserves the share of a broker that has no WAL yet.
      */
-    EMPTY_TARGETS,
+    UNFILLED_TARGETS,
     FULL
   }
 
   private static final class Item {
     final long partitionId;
+    final double rangePosition;
     final Load load;
-
+    final boolean sparse;
     final WalLoad origin;
     WalLoad owner;
-    int indexInOrigin;
 
-    Item(long partitionId, Load load, WalLoad origin) {
+    Item(long partitionId, double rangePosition, Load load, boolean sparse, WalLoad origin) {
+      this.rangePosition = rangePosition;
+      this.sparse = sparse;
       this.partitionId = partitionId;
       this.load = load;
       this.origin = origin;
@@ -95,8 +117,18 @@ final class BalancePlanner {
   private final List<Item> items = new ArrayList<>();
   private final List<Move> moves = new ArrayList<>();
 
+  /** The items by the index of their half share in their origin, counted from its end. */
+  private final NavigableMap<Integer, List<Item>> itemsByChunkIndex = new TreeMap<>();
+
   private final Scope scope;
+  private final boolean exchangesSparseItems;
+  private int remainingWork;
+  private boolean truncated;
   private Load mean = Load.ZERO;
+
+  /** The lowest load per weight of any target in each component, at the start of this step. */
+  private Load minTargetLoad = Load.ZERO;
+
   private WalLoad fillingTarget;
   private int passIndex = HOT_PASS_INDEX;
   private int itemIndex;
@@ -114,6 +146,11 @@ final class BalancePlanner {
     this.targets = targets;
     this.drainingWalEpochs = new HashSet<>(drainingWalEpochs);
     unit = loads.computeUnit(targets.size());
+    Load meanLoad = loads.getTotalLoad().multiplyByFactor(1.0 / targets.size());
+    exchangesSparseItems =
+        meanLoad.partitions() < MAX_FREE_EXCHANGE_COUNT
+            || meanLoad.divideByUnit(loads.getBrokerCapacity()).computeMaxRate()
+                >= MIN_EXCHANGE_UTILIZATION;
 
     fillingTarget = targets.getFirst();
     drainingWalEpochs.forEach(walEpoch -> unreadWals.add(new WalLoad(walEpoch, 1, 0)));
@@ -122,14 +159,19 @@ final class BalancePlanner {
 
   /** Does a bounded amount of work, and returns whether the plan is complete. */
   boolean runStep() {
-    int remainingCount = STEP_PARTITION_COUNT;
-    while (remainingCount > 0 && !unreadWals.isEmpty()) {
-      remainingCount -= readWal(unreadWals.removeFirst());
-      if (unreadWals.isEmpty() && scope == Scope.EMPTY_TARGETS) {
-        interleaveSources();
+    remainingWork = STEP_WORK;
+    while (remainingWork > 0 && !unreadWals.isEmpty()) {
+      addItems(readWal(unreadWals.removeFirst()));
+      if (unreadWals.isEmpty()) {
+        itemsByChunkIndex.descendingMap().values().forEach(items::addAll);
       }
     }
-    for (; remainingCount > 0 && itemIndex < items.size(); remainingCount--) {
+    minTargetLoad =
+        targets.stream()
+            .map(target -> target.load.multiplyByFactor(1 / target.weight))
+            .reduce(Load::lowerTo)
+            .orElseThrow();
+    for (; remainingWork > 0 && itemIndex < items.size(); remainingWork -= VISIT_WORK) {
       Item item = items.get(itemIndex++);
       if (passIndex == HOT_PASS_INDEX) {
         separateHotItem(item);
@@ -138,7 +180,7 @@ final class BalancePlanner {
       } else if (passIndex < PASS_COUNT) {
         improvePlacement(item);
       } else if (item.owner != item.origin && isInScope(item.owner)) {
-        moves.add(new Move(item.partitionId, item.origin.walEpoch, item.owner.walEpoch));
+        addMove(item);
       }
     }
     if (unreadWals.isEmpty() && itemIndex == items.size()) {
@@ -156,6 +198,11 @@ final class BalancePlanner {
     return moves;
   }
 
+  /** Returns whether the plan omits moves because of its size. */
+  boolean isTruncated() {
+    return truncated;
+  }
+
   /** Returns the largest change that the plan makes to any target, as a fraction of the mean. */
   double computeMaxLoadChange() {
     return targets.stream()
@@ -169,53 +216,86 @@ final class BalancePlanner {
         .orElse(0);
   }
 
+  private void addMove(Item item) {
+    if (drainingWalEpochs.contains(item.origin.walEpoch)
+        || item.origin.moveCount++ < MAX_SOURCE_MOVE_COUNT) {
+      moves.add(new Move(item.partitionId, item.origin.walEpoch, item.owner.walEpoch));
+    } else {
+      truncated = true;
+    }
+  }
+
   /**
-   * Takes half a share at a time from the fullest source. Otherwise the last brokers to join would
-   * all wait for the few sources that still have a surplus.
+   * A fill takes half a share at a time from the fullest source. Otherwise the last brokers to join
+   * would all wait for the few sources that still have a surplus.
    */
-  private void interleaveSources() {
-    int chunkSize = Math.max(1, items.size() / targets.size() / 2);
-    items.sort(Comparator.comparingInt(item -> -(item.indexInOrigin / chunkSize)));
+  private void addItems(List<Item> walItems) {
+    int chunkSize =
+        scope == Scope.UNFILLED_TARGETS
+            ? Math.max(1, (int) unit.partitions() / 2)
+            : Integer.MAX_VALUE;
+    for (int index = 0; index < walItems.size(); index++) {
+      itemsByChunkIndex
+          .computeIfAbsent((walItems.size() - 1 - index) / chunkSize, _ -> new ArrayList<>())
+          .add(walItems.get(index));
+    }
   }
 
   private boolean isInScope(WalLoad target) {
-    return scope != Scope.EMPTY_TARGETS
-        || (target.walEpoch > 0
-            && requireNonNull(initialLoadsByWalEpoch.get(target.walEpoch)).partitions() == 0);
+    return scope != Scope.UNFILLED_TARGETS || target.unfilled;
   }
 
-  /** Adds the WAL's movable partitions in a pseudo-random order, and returns their count. */
-  private int readWal(WalLoad wal) {
+  /** Returns the WAL's movable partitions, with those first that should leave first. */
+  private List<Item> readWal(WalLoad wal) {
     PartitionTable partitions = context.getPartitions();
     boolean draining = drainingWalEpochs.contains(wal.walEpoch);
-    int firstIndex = items.size();
-
+    List<Item> walItems = new ArrayList<>();
     Load meanSparseLoad = computeMeanSparseLoad(wal);
     for (Long partitionId : partitions.getOwnedIds(wal.walEpoch)) {
+      remainingWork -= READ_WORK;
       Load estimate = loads.getPartitionLoad(partitionId);
       if (context.isInternalPartition(partitionId)) {
         wal.load = wal.load.addLoad(estimate.withPartitions(0).divideByUnit(unit));
         continue;
       }
-      Load load = (isSparse(estimate) ? meanSparseLoad : estimate).divideByUnit(unit);
+      boolean sparse = isSparse(estimate);
+      Load load = (sparse ? meanSparseLoad : estimate).divideByUnit(unit);
       wal.load = wal.load.addLoad(load);
       wal.hotLoad += getHotRate(load);
-
       if (draining
           || (scope != Scope.DRAIN_ONLY
               && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
-        items.add(new Item(partitionId, load, wal));
+        Topic topic = requireNonNull(context.findTopic(PartitionIds.getTopicNumber(partitionId)));
+        double rangePosition =
+            topic.computeRangePosition(PartitionIds.getPartitionIndex(partitionId));
+        walItems.add(new Item(partitionId, rangePosition, load, sparse, wal));
       }
-    }
-    // A sample in id order would move whole topics, and with them a skewed share of the traffic.
-    Collections.shuffle(
-        items.subList(firstIndex, items.size()), new SplittableRandom(wal.walEpoch));
-    for (int index = firstIndex; index < items.size(); index++) {
-      items.get(index).indexInOrigin = index - firstIndex;
     }
     initialLoadsByWalEpoch.put(wal.walEpoch, wal.load);
     mean = mean.addLoad(wal.load.multiplyByFactor(1.0 / targets.size()));
-    return items.size() - firstIndex;
+    orderForConsumers(walItems, (int) (unit.partitions() * wal.weight));
+    return walItems;
+  }
+
+  /**
+   * Sorts by range position, and rotates the narrowest interval of {@code keptCount} items to the
+   * end. The partitions of one consumer then stay or move together, and those that a takeover has
+   * scattered leave first.
+   */
+  private static void orderForConsumers(List<Item> walItems, int keptCount) {
+    walItems.sort(Comparator.comparingDouble(item -> item.rangePosition));
+    int bestEndIndex = walItems.size();
+    double minWidth = Double.POSITIVE_INFINITY;
+    for (int endIndex = Math.max(1, keptCount); endIndex <= walItems.size(); endIndex++) {
+      double width =
+          walItems.get(endIndex - 1).rangePosition
+              - walItems.get(endIndex - Math.max(1, keptCount)).rangePosition;
+      if (width < minWidth) {
+        minWidth = width;
+        bestEndIndex = endIndex;
+      }
+    }
+    Collections.rotate(walItems, -bestEndIndex);
   }
 
   /**
@@ -244,6 +324,7 @@ final class BalancePlanner {
   private void separateHotItem(Item item) {
     double rate = getHotRate(item.load);
     if (rate > 0 && item.owner.hotLoad > MAX_HOT_LOAD * item.owner.weight) {
+      remainingWork -= targets.size();
       WalLoad target = Placement.chooseTarget(targets, false, wal -> wal.hotLoad + rate);
       if (target != null
           && item.owner.hotLoad / item.owner.weight - (target.hotLoad + rate) / target.weight
@@ -264,10 +345,11 @@ final class BalancePlanner {
     if (!draining && item.owner != item.origin) {
       return; // A separated hot partition stays, and other partitions leave its target.
     }
-    if (draining || getExcess(item.owner).computeProduct(item.load) > halfSquare) {
+    if (draining
+        || (isMovable(item) && getExcess(item.owner).computeProduct(item.load) > halfSquare)) {
       if (-getExcess(fillingTarget).computeProduct(item.load) <= halfSquare
           || !fillingTarget.canTakePartition(false)) {
-        WalLoad target = WalLoad.chooseBestFit(targets, item.load);
+        WalLoad target = chooseBestFit(targets, item);
         if (target == null) {
           return;
         }
@@ -281,13 +363,32 @@ final class BalancePlanner {
 
   /** Prefers a target that the source has already, because each pair needs its own transfer. */
   private void improvePlacement(Item item) {
+    if (!isMovable(item) || !mayHaveGain(item)) {
+      return;
+    }
     for (List<WalLoad> candidates : List.of(item.origin.receivers, targets)) {
-      WalLoad target = WalLoad.chooseBestFit(candidates, item.load);
+      WalLoad target = chooseBestFit(candidates, item);
       if (target != null && hasClearGain(item, target)) {
         moveItem(item, target);
         return;
       }
     }
+  }
+
+  private @Nullable WalLoad chooseBestFit(List<WalLoad> candidates, Item item) {
+    remainingWork -= candidates.size();
+    return WalLoad.chooseBestFit(candidates, item.load);
+  }
+
+  private boolean isMovable(Item item) {
+    return exchangesSparseItems || !item.sparse || getExcess(item.owner).partitions() > 0;
+  }
+
+  /** Avoids the comparison with every target for most partitions of a balanced fleet. */
+  private boolean mayHaveGain(Item item) {
+    return item.owner.load.computeProduct(item.load) / item.owner.weight
+            - minTargetLoad.computeProduct(item.load)
+        > MIN_MARGIN * Math.sqrt(item.load.computeProduct(item.load));
   }
 
   private Load getExcess(WalLoad wal) {
@@ -302,6 +403,9 @@ final class BalancePlanner {
             > Math.max(MAX_HOT_LOAD, source.hotLoad / source.weight)) {
       return false;
     }
+    if (!exchangesSparseItems && item.sparse && getExcess(target).partitions() >= 0) {
+      return false;
+    }
     if (scope == Scope.CORRECTION
         && getExcess(source).computeMaxMagnitude() < MIN_CORRECTED_DEVIATION
         && getExcess(target).computeMaxMagnitude() < MIN_CORRECTED_DEVIATION) {
@@ -313,7 +417,7 @@ final class BalancePlanner {
     double size = Math.sqrt(square);
     double margin =
         scope == Scope.CORRECTION
-            ? Math.clamp(size, MIN_MARGIN, MAX_CORRECTION_MARGIN)
+            ? Math.clamp(item.load.computeMaxRate(), MIN_MARGIN, MAX_CORRECTION_MARGIN)
             : MIN_MARGIN;
     return savedCost - addedCost > margin * size;
   }

@@ -8,8 +8,10 @@ import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to plan moves: at once for a drain, soon after the targets or their degradations
- * change, and otherwise only for an imbalance that persists and that a plan clearly reduces.
- * Confined to the supervisor's scheduler.
+ * change, and otherwise only for an imbalance that persists and that a plan clearly reduces. A
+ * change of the targets ends the current plan. Confined to the supervisor's scheduler.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -44,11 +46,17 @@ final class Balancer {
   /** The time after the last registration from which empty targets get their final share. */
   private static final long FILL_DELAY_MS = 2_000;
 
+  /** The part of the mean partition count from which a new target needs no further fill. */
+  private static final double FILLED_FRACTION = 0.9;
+
   private static final long FILL_INTERVAL_MS = 1_000;
   private static final long COORDINATOR_PLAN_INTERVAL_MS = 5_000;
 
   /** The wait ends earlier if the targets have not changed for this time. */
   private static final long JOIN_TIMEOUT_MS = 5_000;
+
+  /** The time for which a resize's plan runs, beyond twice its computation, despite changes. */
+  private static final long MIN_RESIZE_PLAN_MS = 1_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -62,7 +70,17 @@ final class Balancer {
   private final HomePlanner homes;
   private final boolean enabled;
   private Map<Long, Double> knownWeightsByWalEpoch = Map.of();
-  private boolean planning;
+  private @Nullable BalancePlanner runningPlanner;
+
+  /** Whether the targets have changed since the current plan began. */
+  private boolean planOutdated;
+
+  /** Until when an outdated plan continues. Otherwise a series of joins or drains would starve. */
+  private long planProtectionEndMs;
+
+  /** The WALs that a fill found empty, and that have yet to get their share. */
+  private final Set<Long> unfilledWalEpochs = new HashSet<>();
+
   private final long balancingStartMs;
 
   /** Until when an imbalance needs no confirmation, because it is the remainder of a resize. */
@@ -115,10 +133,15 @@ final class Balancer {
     boolean balancing = enabled && nowMs >= balancingStartMs;
     ImbalanceDetector.Imbalance imbalance = balancing ? imbalances.updateImbalance(targets) : null;
     // A silent broker soon sends a heartbeat or is fenced, and either would invalidate the plan.
-    if (planning
-        || targets.isEmpty()
-        || !queue.isIdle()
-        || !targetWals.stream().allMatch(detector::isHolderResponsive)) {
+    if (targets.isEmpty() || !targetWals.stream().allMatch(detector::isHolderResponsive)) {
+      return;
+    }
+    if (planOutdated && nowMs >= planProtectionEndMs && !queue.hasSuccessorMoves()) {
+      planOutdated = false;
+      runningPlanner = null;
+      queue.replacePlannedMoves(List.of());
+    }
+    if (runningPlanner != null || !queue.isIdle()) {
       return;
     }
     if (draining.isEmpty() && !isPlanDue(imbalance, nowMs)) {
@@ -135,12 +158,12 @@ final class Balancer {
     followUpEndMs = resizing ? nowMs + FOLLOW_UP_MS : followUpEndMs;
     targetChangeTimeMs = NEVER;
     imbalanceDeadlineMs = NEVER;
-    planning = true;
+    unfilledWalEpochs.clear();
     BalancePlanner.Scope balancingScope =
         resizing || requireNonNull(imbalance).isDominatedByCount()
             ? BalancePlanner.Scope.FULL
             : BalancePlanner.Scope.CORRECTION;
-    runPlanner(
+    startPlanner(
         new BalancePlanner(
             context,
             loads,
@@ -180,15 +203,23 @@ final class Balancer {
     boolean takingOver =
         context.getFleet().getWals().stream()
             .anyMatch(wal -> !wal.isWritable() && context.getOwnedCount(wal) > 0);
-    if (!takingOver && wals.stream().anyMatch(wal -> context.getOwnedCount(wal) == 0)) {
+    wals.stream()
+        .filter(wal -> context.getOwnedCount(wal) == 0)
+        .forEach(wal -> unfilledWalEpochs.add(wal.walEpoch()));
+    double filledCount = FILLED_FRACTION * loads.getTotalLoad().partitions() / activeBrokerCount;
+    unfilledWalEpochs.removeIf(
+        walEpoch ->
+            context.getFleet().findWal(walEpoch) == null
+                || context.getUserPartitionCount(walEpoch) > filledCount);
+    if (!takingOver && !unfilledWalEpochs.isEmpty()) {
       List<WalLoad> targets = new ArrayList<>(capacities.createTargets(wals));
+      targets.forEach(target -> target.unfilled = unfilledWalEpochs.contains(target.walEpoch));
       for (int index = targetWals.size(); index < activeBrokerCount; index++) {
         targets.add(new WalLoad(-index, 1, Long.MAX_VALUE));
       }
-      planning = true;
-      runPlanner(
+      startPlanner(
           new BalancePlanner(
-              context, loads, targets, List.of(), BalancePlanner.Scope.EMPTY_TARGETS),
+              context, loads, targets, List.of(), BalancePlanner.Scope.UNFILLED_TARGETS),
           List.of(),
           List.of(),
           null);
@@ -208,6 +239,7 @@ final class Balancer {
                     Wal::walEpoch, wal -> context.getFleet().getHolder(wal).getWeight()));
     if (!weights.equals(knownWeightsByWalEpoch)) {
       knownWeightsByWalEpoch = weights;
+      planOutdated = true;
       lastTargetChangeTimeMs = nowMs;
       targetChangeTimeMs = Math.min(targetChangeTimeMs, nowMs);
     }
@@ -256,17 +288,47 @@ final class Balancer {
         && (imbalance.sustained() || imbalance.isDominatedByCount() || nowMs < followUpEndMs);
   }
 
-  private void runPlanner(
+  /** {@code imbalance} is null in a fill. */
+  private void startPlanner(
       BalancePlanner planner,
       List<Move> coordinatorMoves,
       List<Long> draining,
       ImbalanceDetector.@Nullable Imbalance imbalance) {
-    if (!planner.runStep()) {
-      // The delay lets the event loop poll its sockets between steps.
-      context.scheduleMs(1, () -> runPlanner(planner, coordinatorMoves, draining, imbalance));
+    long startTimeMs = context.getTimeMs();
+    boolean urgent = !draining.isEmpty() || imbalance == null;
+    runningPlanner = planner;
+    planOutdated = false;
+    planProtectionEndMs = urgent ? NEVER : startTimeMs;
+    runPlanner(
+        planner,
+        () -> {
+          long nowMs = context.getTimeMs();
+          if (urgent) {
+            planProtectionEndMs = nowMs + MIN_RESIZE_PLAN_MS + 2 * (nowMs - startTimeMs);
+          }
+          queueMoves(planner, coordinatorMoves, draining, imbalance);
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Another instance has replaced an outdated planner.
+  private void runPlanner(BalancePlanner planner, Runnable onCompletion) {
+    if (planner != runningPlanner) {
       return;
     }
-    planning = false;
+    if (planner.runStep()) {
+      runningPlanner = null;
+      onCompletion.run();
+    } else {
+      // The delay lets the event loop poll its sockets between steps.
+      context.scheduleMs(1, () -> runPlanner(planner, onCompletion));
+    }
+  }
+
+  private void queueMoves(
+      BalancePlanner planner,
+      List<Move> coordinatorMoves,
+      List<Long> draining,
+      ImbalanceDetector.@Nullable Imbalance imbalance) {
     List<Move> moves =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions())
             .fitMoves(
@@ -280,6 +342,9 @@ final class Balancer {
           draining.size(),
           imbalance);
       queue.replacePlannedMoves(moves);
+      if (planner.isTruncated()) {
+        targetChangeTimeMs = Math.min(targetChangeTimeMs, context.getTimeMs());
+      }
     } else {
       imbalanceDeadlineMs = context.getTimeMs() + REJECTED_PLAN_DELAY_MS;
     }

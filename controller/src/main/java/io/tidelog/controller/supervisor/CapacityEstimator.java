@@ -23,6 +23,9 @@ final class CapacityEstimator {
   /** Below this mean utilization, fixed costs dominate and the speeds are left unchanged. */
   private static final double MIN_MEAN_CPU_PERCENT = 30;
 
+  /** Below this mean traffic, partitions or collections cause the utilization, and not traffic. */
+  private static final double MIN_MEAN_TRAFFIC = 0.1;
+
   /** A speed follows its estimate only when they differ by this fraction. */
   private static final double MIN_SPEED_CHANGE = 0.15;
 
@@ -75,7 +78,9 @@ final class CapacityEstimator {
             .filter(estimate -> estimate.reportCount >= MIN_REPORT_COUNT && estimate.traffic > 0)
             .toList();
     if (estimates.stream().mapToDouble(estimate -> estimate.cpuPercent).average().orElse(0)
-        < MIN_MEAN_CPU_PERCENT) {
+            < MIN_MEAN_CPU_PERCENT
+        || estimates.stream().mapToDouble(estimate -> estimate.traffic).average().orElse(0)
+            < MIN_MEAN_TRAFFIC) {
       return;
     }
     double meanEfficiency =

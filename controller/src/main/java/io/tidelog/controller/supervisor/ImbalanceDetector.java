@@ -1,8 +1,11 @@
 package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the target that is farthest from its share, and whether that deviation is sustained. A
- * burst stays in the smoothed load long after its end, so the unsmoothed reports must confirm a
+ * burst stays in the smoothed load long after its end, so the latest reports must confirm a
  * deviation. Confined to the supervisor's scheduler.
  */
 final class ImbalanceDetector {
@@ -20,6 +23,9 @@ final class ImbalanceDetector {
   /** By how much the time with confirming reports must exceed the time without. */
   private static final long SUSTAINED_MS = 25_000;
 
+  /** The time constant of the latest reports' mean. One report of a hot partition is too noisy. */
+  private static final double RECENT_MS = 3_000;
+
   /** {@code deviation} is the normalized difference between the WAL's load and its share. */
   record Imbalance(long walEpoch, Load deviation, boolean sustained) {
     /** A partition count is exact, so its deviation needs no confirmation. */
@@ -28,9 +34,30 @@ final class ImbalanceDetector {
     }
   }
 
+  /** How well the latest reports of one WAL agree with its smoothed deviation. */
+  private static final class Evidence {
+    Load recentDeviation = Load.ZERO;
+    long confirmedMs;
+
+    void addObservation(Load deviation, Load reportedDeviation, long elapsedMs) {
+      recentDeviation =
+          recentDeviation.addLoad(
+              reportedDeviation
+                  .subtractLoad(recentDeviation)
+                  .multiplyByFactor(-Math.expm1(-elapsedMs / RECENT_MS)));
+      double ratio =
+          recentDeviation.computeProduct(deviation) / deviation.computeProduct(deviation);
+      long changeMs = ratio > 0.5 && ratio < 2 ? elapsedMs : -elapsedMs;
+      confirmedMs =
+          deviation.computeMaxMagnitude() > TOLERANCE
+              ? Math.clamp(confirmedMs + changeMs, 0, SUSTAINED_MS)
+              : 0;
+    }
+  }
+
   private final LeaderContext context;
   private final LoadTracker loads;
-  private Map<Long, Long> confirmedMsByWalEpoch = Map.of();
+  private Map<Long, Evidence> evidenceByWalEpoch = Map.of();
   private long lastTimeMs;
 
   ImbalanceDetector(LeaderContext context, LoadTracker loads) {
@@ -39,7 +66,10 @@ final class ImbalanceDetector {
     lastTimeMs = context.getTimeMs();
   }
 
-  /** Returns the largest imbalance, or null. Must be called on every tick. */
+  /**
+   * Returns the largest imbalance, preferring those that need no further confirmation, or null.
+   * Must be called on every tick.
+   */
   @Nullable Imbalance updateImbalance(List<WalLoad> targets) {
     long elapsedMs = context.getTimeMs() - lastTimeMs;
     lastTimeMs += elapsedMs;
@@ -51,9 +81,9 @@ final class ImbalanceDetector {
             .reduce(Load.ZERO, Load::addLoad);
     Load reportedTotal =
         targets.stream().map(this::getReportedLoad).reduce(Load.ZERO, Load::addLoad);
-    Map<Long, Long> previousConfirmedMs = confirmedMsByWalEpoch;
-    confirmedMsByWalEpoch = new HashMap<>();
-    Imbalance largest = null;
+    Map<Long, Evidence> previousEvidence = evidenceByWalEpoch;
+    evidenceByWalEpoch = new HashMap<>();
+    List<Imbalance> imbalances = new ArrayList<>();
     for (WalLoad target : targets) {
       double share = target.weight / targetCount;
       Load deviation =
@@ -61,29 +91,26 @@ final class ImbalanceDetector {
               .getWalLoad(target.walEpoch)
               .subtractLoad(total.multiplyByFactor(share))
               .divideByUnit(unit);
-      double magnitude = deviation.computeMaxMagnitude();
-      if (magnitude <= TOLERANCE) {
-        continue;
-      }
-      Load reportedDeviation =
+      Evidence evidence =
+          requireNonNullElseGet(previousEvidence.get(target.walEpoch), Evidence::new);
+      evidenceByWalEpoch.put(target.walEpoch, evidence);
+      evidence.addObservation(
+          deviation,
           getReportedLoad(target)
               .subtractLoad(reportedTotal.multiplyByFactor(share))
-              .divideByUnit(unit);
-      double ratio =
-          reportedDeviation.computeProduct(deviation) / deviation.computeProduct(deviation);
-      long confirmedMs =
-          Math.clamp(
-              previousConfirmedMs.getOrDefault(target.walEpoch, 0L)
-                  + (ratio > 0.5 && ratio < 2 ? elapsedMs : -elapsedMs),
-              0,
-              SUSTAINED_MS);
-      confirmedMsByWalEpoch.put(target.walEpoch, confirmedMs);
-      if (largest == null || magnitude > largest.deviation().computeMaxMagnitude()) {
-
-        largest = new Imbalance(target.walEpoch, deviation, confirmedMs == SUSTAINED_MS);
+              .divideByUnit(unit),
+          elapsedMs);
+      if (deviation.computeMaxMagnitude() > TOLERANCE) {
+        imbalances.add(
+            new Imbalance(target.walEpoch, deviation, evidence.confirmedMs == SUSTAINED_MS));
       }
     }
-    return largest;
+    return imbalances.stream()
+        .max(
+            Comparator.comparing(
+                    (Imbalance found) -> found.sustained() || found.isDominatedByCount())
+                .thenComparingDouble(found -> found.deviation().computeMaxMagnitude()))
+        .orElse(null);
   }
 
   private Load getReportedLoad(WalLoad target) {

@@ -43,6 +43,11 @@ record Load(double bytesIn, double bytesOut, double batches, double partitions) 
         Math.max(partitions, minimum.partitions));
   }
 
+  /** Lowers each component to at most that of {@code maximum}. */
+  Load lowerTo(Load maximum) {
+    return multiplyByFactor(-1).raiseTo(maximum.multiplyByFactor(-1)).multiplyByFactor(-1);
+  }
+
   Load withPartitions(double partitionCount) {
     return new Load(bytesIn, bytesOut, batches, partitionCount);
   }

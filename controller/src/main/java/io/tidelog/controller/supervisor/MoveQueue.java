@@ -13,8 +13,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -45,6 +47,8 @@ final class MoveQueue {
   /** A round may move 1/64 of its source's partitions, which bounds the rounds of a drain. */
   private static final int ROUND_SHARE_DIVISOR = 64;
 
+  private static final int MAX_EXAMINED_TARGET_COUNT = 16;
+
   private static final long MIN_RETRY_DELAY_MS = 2_000;
   private static final long MAX_RETRY_DELAY_MS = 30_000;
 
@@ -53,14 +57,23 @@ final class MoveQueue {
    */
   private record Retry(int leaderEpoch, long timeMs, long delayMs) {}
 
+  /** The moves from one WAL. A busy target costs a round one test, however many moves it has. */
+  private static final class SourceQueue {
+    final SequencedMap<Long, Deque<Move>> movesByTarget = new LinkedHashMap<>();
+
+    void addMove(Move move) {
+      movesByTarget.computeIfAbsent(move.targetWalEpoch(), _ -> new ArrayDeque<>()).add(move);
+    }
+  }
+
   private final LeaderContext context;
   private final FailureDetector detector;
   private final DegradationDetector symptoms;
   private final AttemptMonitor attempts;
   private final int movesPerBroker;
-  private final Map<Long, Deque<Move>> manualMovesBySource = new TreeMap<>();
-  private final Map<Long, Deque<Move>> plannedMovesBySource = new TreeMap<>();
-  private final Map<Long, Deque<Move>> successorMovesBySource = new TreeMap<>();
+  private final Map<Long, SourceQueue> manualMovesBySource = new TreeMap<>();
+  private final Map<Long, SourceQueue> plannedMovesBySource = new TreeMap<>();
+  private final Map<Long, SourceQueue> successorMovesBySource = new TreeMap<>();
   private final Map<Move, Retry> retriesByManualMove = new HashMap<>();
 
   MoveQueue(
@@ -87,15 +100,22 @@ final class MoveQueue {
     replaceMoves(plannedMovesBySource, moves);
   }
 
+  boolean hasSuccessorMoves() {
+    return !successorMovesBySource.isEmpty();
+  }
+
   /** Queues a move for each partition of a WAL that is being replaced, unless some are queued. */
   void queueSuccessorMoves(long walEpoch, long successorWalEpoch, Comparator<Long> partitionOrder) {
     successorMovesBySource.computeIfAbsent(
         walEpoch,
-        _ ->
-            context.getPartitions().getOwnedIds(walEpoch).stream()
-                .sorted(partitionOrder)
-                .map(partitionId -> new Move(partitionId, walEpoch, successorWalEpoch))
-                .collect(Collectors.toCollection(ArrayDeque::new)));
+        _ -> {
+          var queue = new SourceQueue();
+          context.getPartitions().getOwnedIds(walEpoch).stream()
+              .sorted(partitionOrder)
+              .forEachOrdered(
+                  partitionId -> queue.addMove(new Move(partitionId, walEpoch, successorWalEpoch)));
+          return queue;
+        });
   }
 
   /** Queues a move for each reassigned partition that is not yet on its broker. */
@@ -176,10 +196,11 @@ final class MoveQueue {
     return context.getPartitions().getPartition(move.partitionId()).leaderEpoch();
   }
 
-  private void replaceMoves(Map<Long, Deque<Move>> queues, List<Move> moves) {
+  private void replaceMoves(Map<Long, SourceQueue> queues, List<Move> moves) {
     queues.clear();
     moves.forEach(
-        move -> queues.computeIfAbsent(move.sourceWalEpoch(), _ -> new ArrayDeque<>()).add(move));
+        move ->
+            queues.computeIfAbsent(move.sourceWalEpoch(), _ -> new SourceQueue()).addMove(move));
     if (!moves.isEmpty()) {
       context.requestReconciliation();
     }
@@ -193,72 +214,90 @@ final class MoveQueue {
     private final Map<Long, Integer> incomingCounts = new HashMap<>();
     private final Map<Long, Integer> stalledCounts = attempts.countStalledAttemptsByTarget();
 
-    void takeMoves(Map<Long, Deque<Move>> queues, boolean planned) {
+    void takeMoves(Map<Long, SourceQueue> queues, boolean planned) {
       queues.forEach(
           (source, queue) -> {
             if (!isUsable(source)) {
-              queue.clear();
+              queue.movesByTarget.clear();
             } else if (attempts.getAttemptCount(source) == 0
                 && !attempts.isSourceBackedOff(source)
                 && attemptCount + moves.size() < MAX_FLEET_MOVE_COUNT
                 && usedSources.add(source)) {
-              takeSourceMoves(queue, computeMoveLimit(source), planned);
+              takeSourceMoves(source, queue, planned);
             }
           });
-      queues.values().removeIf(Deque::isEmpty);
+      queues.values().removeIf(queue -> queue.movesByTarget.isEmpty());
     }
 
-    /** Examines a bounded number of moves, and rotates those whose target is busy to the end. */
-    private void takeSourceMoves(Deque<Move> queue, int moveLimit, boolean planned) {
+    /** Takes moves for the first targets that are not busy, and rotates those to the end. */
+    private void takeSourceMoves(long source, SourceQueue queue, boolean planned) {
+      int moveLimit = computeMoveLimit(source);
       int maxMoveCount = moves.size() + moveLimit;
-      Set<Long> targets = new HashSet<>();
-      for (int count = Math.min(queue.size(), 4 * movesPerBroker);
-          count > 0 && moves.size() < maxMoveCount;
+      boolean balancing =
+          planned
+              && !context
+                  .getFleet()
+                  .isHolderInPhase(
+                      requireNonNull(context.getFleet().findWal(source)), Broker.Phase.DRAINING);
+      int targetCount = 0;
+      for (int count = Math.min(queue.movesByTarget.size(), MAX_EXAMINED_TARGET_COUNT);
+          count > 0 && moves.size() < maxMoveCount && targetCount < MAX_ROUND_TARGET_COUNT;
           count--) {
-        Move move = queue.removeFirst();
-        long target = move.targetWalEpoch();
-        if (isCurrent(move, planned)) {
-          int incomingCount =
-              incomingCounts.computeIfAbsent(
-                  target,
-                  walEpoch ->
-                      context.getPartitions().getIncomingIds(walEpoch).size()
-                          - stalledCounts.getOrDefault(walEpoch, 0));
-          if (incomingCount < moveLimit
-              && !attempts.isTargetBackedOff(target)
-              && (targets.size() < MAX_ROUND_TARGET_COUNT || targets.contains(target))) {
-            targets.add(target);
-            incomingCounts.put(target, incomingCount + 1);
-            moves.add(move);
-          } else {
-            queue.addLast(move);
+        Map.Entry<Long, Deque<Move>> entry = requireNonNull(queue.movesByTarget.pollFirstEntry());
+        long target = entry.getKey();
+        if (acceptsMoves(target, planned, balancing)) {
+          int takenCount =
+              takeTargetMoves(
+                  entry.getValue(),
+                  Math.min(maxMoveCount - moves.size(), moveLimit - getIncomingCount(target)),
+                  balancing);
+          incomingCounts.merge(target, takenCount, Integer::sum);
+          targetCount += Integer.signum(takenCount);
+          if (!entry.getValue().isEmpty()) {
+            queue.movesByTarget.putLast(target, entry.getValue());
           }
         }
       }
     }
 
-    private boolean isCurrent(Move move, boolean planned) {
-      Partition partition = context.getPartitions().findPartition(move.partitionId());
-      Wal target = context.getFleet().findWal(move.targetWalEpoch());
-      if (partition == null
-          || partition.walEpoch() != move.sourceWalEpoch()
-          || target == null
-          || !isUsable(target.walEpoch())
-          || context.getFleet().findSuccessor(target) != null
-          || (planned
-              && attempts.isTargetBackedOff(target.walEpoch())
-              && attempts.hasTargetFailedRepeatedly(target.walEpoch()))
-          || !context.getFleet().isHolderInPhase(target, Broker.Phase.ACTIVE)) {
-        return false;
+    /** Drops the stale moves that it meets, and returns how many it has taken. */
+    private int takeTargetMoves(Deque<Move> queue, int maxCount, boolean skipsPinned) {
+      int takenCount = 0;
+      while (takenCount < maxCount && !queue.isEmpty()) {
+        Move move = queue.removeFirst();
+        Partition partition = context.getPartitions().findPartition(move.partitionId());
+        if (partition != null
+            && partition.walEpoch() == move.sourceWalEpoch()
+            && !(skipsPinned
+                && context.getPartitions().getPinnedBrokerIds().containsKey(move.partitionId()))) {
+          moves.add(move);
+          takenCount++;
+        }
       }
-      return !planned
-          || (!context.getPartitions().getPinnedBrokerIds().containsKey(move.partitionId())
-              && symptoms.findSymptom(target.holderBrokerId()) == null)
-          || context
-              .getFleet()
-              .isHolderInPhase(
-                  requireNonNull(context.getFleet().findWal(move.sourceWalEpoch())),
-                  Broker.Phase.DRAINING);
+      return takenCount;
+    }
+
+    /** A target that is backed off counts as fully occupied. */
+    private int getIncomingCount(long target) {
+      return incomingCounts.computeIfAbsent(
+          target,
+          _ ->
+              attempts.isTargetBackedOff(target)
+                  ? movesPerBroker
+                  : context.getPartitions().getIncomingIds(target).size()
+                      - stalledCounts.getOrDefault(target, 0));
+    }
+
+    private boolean acceptsMoves(long walEpoch, boolean planned, boolean avoidsSymptoms) {
+      Wal target = context.getFleet().findWal(walEpoch);
+      return target != null
+          && isUsable(walEpoch)
+          && context.getFleet().findSuccessor(target) == null
+          && context.getFleet().isHolderInPhase(target, Broker.Phase.ACTIVE)
+          && !(planned
+              && attempts.isTargetBackedOff(walEpoch)
+              && attempts.hasTargetFailedRepeatedly(walEpoch))
+          && !(avoidsSymptoms && symptoms.findSymptom(target.holderBrokerId()) != null);
     }
 
     private boolean isUsable(long walEpoch) {

@@ -12,6 +12,12 @@ final class WalLoad extends Placement.Target {
   /** The sum of the normalized rates of its hot partitions. */
   double hotLoad;
 
+  /** Whether it has joined and has yet to receive its share. */
+  boolean unfilled;
+
+  /** The number of the plan's moves from this WAL. */
+  int moveCount;
+
   /** The WALs to which the plan moves partitions of this WAL. */
   final List<WalLoad> receivers = new ArrayList<>();
 

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned moves. Reported rates have noise, and durations are simulated time. */
 class BalancerTest {
@@ -52,9 +55,10 @@ class BalancerTest {
     assertEquals(moveCount, fleet.committedMoveCount);
   }
 
-  @Test
-  void separatesHotPartitionsThatTogetherExceedTheMean() {
-    var fleet = new SimulatedFleet(1, 8, Map.of("volume.standby.max.count", "2"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void separatesHotPartitionsThatTogetherExceedTheMean(int seed) {
+    var fleet = new SimulatedFleet(seed, 8, Map.of("volume.standby.max.count", "2"));
     List<Long> hotIds = fleet.createTopic(2, 0);
     List<Long> warmIds = fleet.createTopic(700, 1, 2, 3, 4, 5, 6, 7);
     fleet.createTopic(98, 0);
@@ -316,6 +320,80 @@ class BalancerTest {
     assertTrue(fleet.runUntil(fleet::isAvailable) <= 100);
     fleet.runUntil(() -> fleet.getPartitionCount(8) > 42_000);
     assertTrue(isBalanced(fleet, 9));
+  }
+
+  @Test
+  void makesFewMovesAfterATakeoverUnderLowAndSparseTraffic() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(10_000, 0, 1);
+    fleet.createTopic(10_000, 2, 3);
+    fleet.bytesPerSecondByPartitionId = id -> PartitionIds.getTopicNumber(id) == 1 ? 50 : 25;
+    fleet.loadSampler = id -> sampleLingeringProducers(fleet, id);
+    fleet.scheduler.runFor(15_000);
+    fleet.getBroker(3).killProcess();
+    fleet.runUntil(() -> fleet.fencedCount == 1 && fleet.isAvailable());
+    fleet.committedMoveCount = 0;
+
+    fleet.scheduler.runFor(40_000);
+    assertTrue(fleet.committedMoveCount < 500, () -> "moveCount=" + fleet.committedMoveCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startsADrainOrAFillWithoutFinishingTheCurrentPlan(boolean drains) {
+    var fleet = new SimulatedFleet(1, 4, Map.of("balancer.moves.per.broker", "1"));
+    fleet.createTopic(8_000, 0);
+    fleet.createTopic(10, 3);
+    fleet.runUntil(() -> fleet.committedMoveCount > 0);
+
+    if (drains) {
+      fleet.drainBrokers(List.of(3));
+      fleet.runUntil(() -> fleet.getPartitionCount(3) == 0);
+    } else {
+      fleet.startBroker(4);
+      fleet.runUntil(() -> fleet.getPartitionCount(4) > 0);
+    }
+    assertTrue(fleet.committedMoveCount < 2_000, () -> "moveCount=" + fleet.committedMoveCount);
+  }
+
+  @Test
+  void keepsTheRangesOfAllTopicsOnFewBrokersThroughResizesAndATakeover() {
+    var fleet = new SimulatedFleet(1, 12, Map.of());
+    fleet.applyCommand(
+        new TopicCommand.UpdateEntries(
+            ActiveFeatureLevel.createEntry(FeatureLevel.PARTITION_RANGES), List.of()));
+    List<List<Long>> topics = IntStream.range(0, 50).mapToObj(_ -> fleet.createTopic(80)).toList();
+    fleet.bytesPerSecondByPartitionId = id -> 3e5 / PartitionIds.getTopicNumber(id);
+    assertRangesHaveFewBrokers(fleet, topics, 12, 2);
+
+    IntStream.range(12, 36).forEach(fleet::startBroker);
+    assertRangesHaveFewBrokers(fleet, topics, 36, 8);
+    fleet.drainBrokers(IntStream.range(12, 36).boxed().toList());
+    assertRangesHaveFewBrokers(fleet, topics, 12, 6);
+    fleet.getBroker(5).killProcess();
+    fleet.runUntil(() -> fleet.fencedCount == 1 && fleet.isAvailable());
+    fleet.startBroker(5);
+    assertRangesHaveFewBrokers(fleet, topics, 12, 7);
+  }
+
+  /** Checks the mean over the 40 consumers of a range assignor, once the fleet is balanced. */
+  private static void assertRangesHaveFewBrokers(
+      SimulatedFleet fleet, List<List<Long>> topics, int brokerCount, double maxMeanCount) {
+    fleet.runUntil(() -> isBalanced(fleet, brokerCount));
+    fleet.scheduler.runFor(10_000);
+    double meanCount =
+        IntStream.range(0, 40)
+            .mapToLong(
+                consumerIndex ->
+                    topics.stream()
+                        .flatMap(
+                            ids -> ids.subList(2 * consumerIndex, 2 * consumerIndex + 2).stream())
+                        .map(fleet::getOwnerId)
+                        .distinct()
+                        .count())
+            .average()
+            .orElseThrow();
+    assertTrue(meanCount <= maxMeanCount, "meanCount=" + meanCount);
   }
 
   /** Returns one second of Poisson arrivals of 1 KiB records, in at most 20 batches. */

@@ -55,6 +55,15 @@ public record Topic(
         false);
   }
 
+  /**
+   * Returns a value from 0 to 1 that rises with {@code partitionIndex}. A range assignor gives each
+   * consumer an interval of these values, in all its topics. The offset of each topic differs, so
+   * that an interval is an even sample of the topics.
+   */
+  public double computeRangePosition(int partitionIndex) {
+    return (partitionIndex + GoldenRatio.scatterNumber(topicNumber)) / partitionCount;
+  }
+
   public Topic withFirstOffset(long offset) {
     return new Topic(
         topicNumber,

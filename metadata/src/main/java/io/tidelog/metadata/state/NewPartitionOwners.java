@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.GoldenRatio;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -16,6 +17,9 @@ import java.util.Map;
 
 /** Chooses the WALs of new partitions. */
 final class NewPartitionOwners {
+  /** In a smaller fleet, a consumer has few brokers with any placement. */
+  private static final int MIN_RANGE_BROKER_COUNT = 8;
+
   private static final class Candidate extends Placement.Target {
     int turnCount;
 
@@ -32,22 +36,33 @@ final class NewPartitionOwners {
   /**
    * Returns a walEpoch for each of {@code count} partitions, or refuses the command. A partition
    * goes to its broker in {@code preferredBrokerIds} if that can take it. The others are assigned
-   * in a weighted round robin that starts at the WAL with the fewest partitions.
+   * in a weighted round robin that starts at the WAL with the fewest partitions. In a large fleet,
+   * each broker's part is a range of indexes, in the order of the brokers' ids. The same range of
+   * every topic, which a range assignor gives to one consumer, is then on few brokers.
    */
   static List<Long> chooseOwners(
       Tables tables, int count, List<Integer> preferredBrokerIds, boolean internal) {
     Map<Integer, Candidate> candidatesByBrokerId = new LinkedHashMap<>();
+    int featureLevel = ActiveFeatureLevel.getLevel(tables.topics.getEntries());
     Map<Long, List<Long>> ignoredIds =
-        ActiveFeatureLevel.getLevel(tables.topics.getEntries())
-                >= FeatureLevel.USER_PARTITION_COUNTS
+        featureLevel >= FeatureLevel.USER_PARTITION_COUNTS
             ? tables.groupInternalIdsByWalEpoch()
             : Map.of();
-    tables.fleet.getTargetWals().stream()
+    List<Wal> wals = tables.fleet.getTargetWals();
+    boolean formsRanges =
+        featureLevel >= FeatureLevel.PARTITION_RANGES
+            && wals.size() >= MIN_RANGE_BROKER_COUNT
+            && preferredBrokerIds.isEmpty()
+            && !internal;
+    wals.stream()
         .sorted(
             Comparator.comparingInt(
-                wal ->
-                    tables.partitions.getOwnedIds(wal.walEpoch()).size()
-                        - ignoredIds.getOrDefault(wal.walEpoch(), List.of()).size()))
+                    (Wal wal) ->
+                        tables.partitions.getOwnedIds(wal.walEpoch()).size()
+                            - ignoredIds.getOrDefault(wal.walEpoch(), List.of()).size())
+                // The brokers of a small topic then cover the whole range of ids.
+                .thenComparingDouble(
+                    wal -> formsRanges ? GoldenRatio.scatterNumber(wal.holderBrokerId()) : 0))
         .forEach(wal -> candidatesByBrokerId.put(wal.holderBrokerId(), new Candidate(tables, wal)));
     List<Candidate> candidates = List.copyOf(candidatesByBrokerId.values());
     requireCondition(!candidates.isEmpty(), Status.UNAVAILABLE, "No ACTIVE broker has an OPEN WAL");
@@ -68,6 +83,11 @@ final class NewPartitionOwners {
           preferred != null && preferred.canTakePartition(internal) ? preferred : next;
       owner.freeCount--;
       owners.add(owner.walEpoch);
+    }
+    if (formsRanges) {
+      owners.sort(
+          Comparator.comparingInt(
+              walEpoch -> requireNonNull(tables.fleet.findWal(walEpoch)).holderBrokerId()));
     }
     return owners;
   }
