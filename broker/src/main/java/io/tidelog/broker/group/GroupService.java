@@ -120,7 +120,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             CompletableFuture.supplyAsync(
                 () ->
                     threads.startCoordinator(
-                        settings.withRetentionMargin(time::getRetentionMarginMs),
+                        settings.withClusterState(time::getRetentionMarginMs, logAccess::getView),
                         offsetsLog,
                         time,
                         stateLimit),

@@ -6,6 +6,7 @@ import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -79,19 +81,28 @@ public final class GroupSettings {
                     key, ConfigDef.convertToString(parsed.values().get(key), definition.type));
               }
             });
+    values.compute(
+        GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNORS_CONFIG,
+        (_, names) -> LocalityAssignor.NAME + "," + names);
   }
 
-  private GroupSettings(GroupSettings original, LongSupplier retentionMarginMs) {
+  private GroupSettings(
+      GroupSettings original, LongSupplier retentionMarginMs, Supplier<ClusterView> viewSupplier) {
     values.putAll(original.values);
     maxStateBytes = original.maxStateBytes;
     startOffsetMode = original.startOffsetMode;
     parsed = original.parsed;
-    coordinatorConfig = new RetentionMarginConfig(parsed, retentionMarginMs);
+    coordinatorConfig =
+        new RetentionMarginConfig(parsed, retentionMarginMs, new LocalityAssignor(viewSupplier));
   }
 
-  /** Returns a copy that adds the supplied margin to the offsets' retention in each check. */
-  public GroupSettings withRetentionMargin(LongSupplier retentionMarginMs) {
-    return new GroupSettings(this, retentionMarginMs);
+  /**
+   * Returns a copy that adds the supplied margin to the offsets' retention in each check, and
+   * assigns partitions by their leaders in the supplied view.
+   */
+  public GroupSettings withClusterState(
+      LongSupplier retentionMarginMs, Supplier<ClusterView> viewSupplier) {
+    return new GroupSettings(this, retentionMarginMs, viewSupplier);
   }
 
   /** Returns the effective settings under Kafka's broker config names. */

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.KeyedRecord;
+import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ class CoordinatorTimeTest implements ClusterClock {
   private final CoordinatorTime time = new CoordinatorTime(this);
   private final GroupCoordinatorConfig config =
       new GroupSettings(new Settings(Map.of()))
-          .withRetentionMargin(time::getRetentionMarginMs)
+          .withClusterState(time::getRetentionMarginMs, () -> ClusterView.EMPTY)
           .getCoordinatorConfig();
   private long upperBoundMs;
   private long lowerBoundMs;

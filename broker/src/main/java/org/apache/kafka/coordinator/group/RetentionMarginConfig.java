@@ -2,17 +2,24 @@ package org.apache.kafka.coordinator.group;
 
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.coordinator.group.api.assignor.ConsumerGroupPartitionAssignor;
 
 /**
- * Adds a varying margin to the retention by which offsets expire, and the {@link AssignmentLimit}.
+ * Adds a varying margin to the retention by which offsets expire, a default assignor, and the
+ * {@link AssignmentLimit}.
  */
 public final class RetentionMarginConfig extends GroupCoordinatorConfig {
   private final LongSupplier marginMs;
+  private final ConsumerGroupPartitionAssignor defaultAssignor;
 
-  public RetentionMarginConfig(AbstractConfig config, LongSupplier marginMs) {
+  public RetentionMarginConfig(
+      AbstractConfig config,
+      LongSupplier marginMs,
+      ConsumerGroupPartitionAssignor defaultAssignor) {
     super(config);
+    this.defaultAssignor = defaultAssignor;
     this.marginMs = marginMs;
   }
 
@@ -25,7 +32,7 @@ public final class RetentionMarginConfig extends GroupCoordinatorConfig {
 
   @Override
   public List<ConsumerGroupPartitionAssignor> consumerGroupAssignors() {
-    return super.consumerGroupAssignors().stream()
+    return Stream.concat(Stream.of(defaultAssignor), super.consumerGroupAssignors().stream())
         .<ConsumerGroupPartitionAssignor>map(AssignmentLimit.LimitedConsumerAssignor::new)
         .toList();
   }

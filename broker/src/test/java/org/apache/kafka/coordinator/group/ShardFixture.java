@@ -4,6 +4,7 @@ import com.yammer.metrics.core.MetricsRegistry;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterView;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -208,7 +209,9 @@ public final class ShardFixture {
     snapshots = new SnapshotRegistry(new LogContext());
     var settings = new GroupSettings(new Settings(Map.of("offsets.retention.minutes", "1")));
     GroupCoordinatorConfig config =
-        settings.withRetentionMargin(() -> retentionMarginMs).getCoordinatorConfig();
+        settings
+            .withClusterState(() -> retentionMarginMs, () -> ClusterView.EMPTY)
+            .getCoordinatorConfig();
     return new CorrectedShardBuilder(
             config,
             new GroupConfigManager(config, settings.getShareGroupConfig()),
