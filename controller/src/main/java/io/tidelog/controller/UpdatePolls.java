@@ -8,7 +8,9 @@ import io.tidelog.metadata.state.PreparedUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +37,10 @@ final class UpdatePolls implements AutoCloseable {
   private final DeferredTasks deferredTasks;
   private final Workers workers;
   private final List<PendingPoll> polls = new ArrayList<>();
+
+  /** The polls that wait for the scanner, which removes them. */
+  private final Map<Integer, PendingPoll> fullPollsByBrokerId = new ConcurrentHashMap<>();
+
   private boolean pollCheckScheduled;
   private boolean routeCheckScheduled;
   private boolean closed;
@@ -146,11 +152,19 @@ final class UpdatePolls implements AutoCloseable {
         state.prepareUpdate(poll.request().brokerId(), poll.request().knownVersion());
     if (update.countItems() <= MAX_INLINE_ITEM_COUNT) {
       poll.response().complete(update.buildUpdate());
-    } else {
+    } else if (update.isFull()) {
+      int brokerId = poll.request().brokerId();
+      PendingPoll previous = fullPollsByBrokerId.put(brokerId, poll);
+      if (previous != null) {
+        // Its sender has timed out. Building it would make the repeated polls time out too.
+        previous.response().completeExceptionally(new IOException("A later poll has replaced it"));
+      }
       var _ =
           poll.response()
-              .completeAsync(
-                  update::buildUpdate, update.isFull() ? workers.scanner() : workers.encoder());
+              .completeAsync(update::buildUpdate, workers.scanner())
+              .whenComplete((_, _) -> fullPollsByBrokerId.remove(brokerId, poll));
+    } else {
+      var _ = poll.response().completeAsync(update::buildUpdate, workers.encoder());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidelog.history;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.Address;
@@ -298,9 +299,17 @@ final class FakeController implements ControllerClient, HistoryHost {
   }
 
   private CommandResult applyCommand(byte[] encoded) {
+    HistoryState image = faultProbability > 0 && version % 4 == 0 ? state.createImage(this) : null;
+    byte[] imageSnapshot = image == null ? null : encodeSnapshot();
     CommandResult result =
         state.applyCommand((HistoryCommand) COMMANDS.decodeValue(encoded), ++version);
     assertNotEquals(CommandResult.Status.INVALID, result.status(), result.message());
+    if (image != null) {
+      assertArrayEquals(
+          imageSnapshot,
+          SNAPSHOTS.encodeValue(image.createSnapshot()),
+          "The command has changed an image");
+    }
     if (drawFault()) {
       state = new HistoryState(this, SNAPSHOTS.decodeValue(encodeSnapshot()));
     }

@@ -35,6 +35,10 @@ final class FailureDetector {
   private static final long FIRST_CONTACT_MS = 50;
 
   private static final int PROBER_COUNT = 2;
+
+  /** A new leader may probe every broker at once, so no probe lists all others. */
+  private static final int MAX_CANDIDATE_COUNT = 32;
+
   private static final long MAX_RECONCILIATION_GAP_MS = 500;
 
   /** How long a FENCED or DRAINED broker stays listed after its last heartbeat. */
@@ -203,6 +207,7 @@ final class FailureDetector {
                 fleet.getBrokers().stream())
             .distinct()
             .filter(this::isResponsive)
+            .limit(MAX_CANDIDATE_COUNT)
             .toList();
     // An evacuated broker may fail to reach a healthy one, so it is asked only if no other
     // responds.

@@ -22,7 +22,7 @@ final class HeartbeatInbox {
   private static final int ENTRY_WEIGHT = 10;
 
   /** Bounds the memory, and the time of one {@link #takeEntries}, to a few milliseconds. */
-  private static final int MAX_WEIGHT = 30_000;
+  private static final int MAX_WEIGHT = 10_000;
 
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger weight = new AtomicInteger();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the partitions of RETIRED and REVOKED WALs over all targets at once. They are not
@@ -40,6 +41,8 @@ final class TakeoverPlanner {
 
   /** How long a WAL's partitions wait for those brokers before only capacity limits the targets. */
   private static final long STARTUP_TIMEOUT_MS = 60_000;
+
+  private static final int MAX_COMPARED_TARGET_COUNT = 64;
 
   private record SourceKey(long walEpoch) {}
 
@@ -254,7 +257,7 @@ final class TakeoverPlanner {
     }
     for (Candidate candidate : candidates) {
       for (List<WalLoad> rankTargets : targetsByRank) {
-        WalLoad target = WalLoad.chooseBestFit(rankTargets, candidate.load());
+        WalLoad target = chooseTarget(rankTargets, candidate.load(), moves.size());
         if (target != null) {
           target.addPartition(candidate.load());
           moves.add(new Move(candidate.partitionId(), source.walEpoch(), target.walEpoch));
@@ -271,6 +274,18 @@ final class TakeoverPlanner {
       unplacedTimeMsByWalEpoch.remove(source.walEpoch());
     }
     return moves;
+  }
+
+  /** In a large fleet, successive moves compare successive ranges of {@code targets}. */
+  private static @Nullable WalLoad chooseTarget(List<WalLoad> targets, Load load, int moveIndex) {
+    int rangeCount = Math.ceilDiv(targets.size(), MAX_COMPARED_TARGET_COUNT);
+    int range = moveIndex % rangeCount;
+    WalLoad target =
+        WalLoad.chooseBestFit(
+            targets.subList(
+                range * targets.size() / rangeCount, (range + 1) * targets.size() / rangeCount),
+            load);
+    return target == null && rangeCount > 1 ? WalLoad.chooseBestFit(targets, load) : target;
   }
 
   private boolean hasNoAttempt(long partitionId) {

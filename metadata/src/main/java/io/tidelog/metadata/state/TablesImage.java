@@ -11,10 +11,17 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of what the history's queries read from the {@link Tables}. */
 final class TablesImage implements HistoryHost {
+  private record PolicyKey(Map<String, String> configs, boolean internal) {}
+
+  /** Most topics have equal configs, which a scan then parses once. */
+  private final Map<PolicyKey, RetentionPolicy> policies = new ConcurrentHashMap<>();
+
   private final SortedLongMap<PartitionTable.Row> rows;
   private final SortedLongMap<Topic> topics;
   private final DefaultCandidates defaults;
@@ -44,7 +51,11 @@ final class TablesImage implements HistoryHost {
 
   @Override
   public RetentionPolicy getRetentionPolicy(int topicNumber) {
-    return defaults.resolvePolicy(findTopic(topicNumber));
+    Topic topic = findTopic(topicNumber);
+    return topic == null
+        ? defaults.resolvePolicy(null)
+        : policies.computeIfAbsent(
+            new PolicyKey(topic.configs(), topic.isInternal()), _ -> defaults.resolvePolicy(topic));
   }
 
   @Override

@@ -56,9 +56,13 @@ class ClusterStateTest {
       fixture.startBroker(brokerId);
     }
     long handoffCount = 0;
+    SnapshotImage image = null;
+    byte[] snapshot = null;
     for (int index = 0; index < COMMAND_COUNT; index++) {
       if (index % 100 == 0) {
-        replica.loadSnapshot(new ByteArrayInputStream(state.encodeSnapshot()));
+        image = state.captureSnapshot();
+        snapshot = image.encodeSnapshot();
+        replica.loadSnapshot(new ByteArrayInputStream(snapshot));
       }
       Command command = generator.generateCommand();
       List<Object> before = describeState();
@@ -73,6 +77,7 @@ class ClusterStateTest {
               result.version(), COMMAND_CODEC.decodeValue(COMMAND_CODEC.encodeValue(command))));
       if (index % 100 == 99) {
         assertArrayEquals(state.encodeSnapshot(), replica.encodeSnapshot());
+        assertArrayEquals(snapshot, image.encodeSnapshot(), "Later commands have changed an image");
       }
       verifyInvariants();
       int brokerId = random.nextInt(views.length);

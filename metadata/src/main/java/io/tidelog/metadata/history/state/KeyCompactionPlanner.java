@@ -48,10 +48,11 @@ final class KeyCompactionPlanner {
         shards.stream()
             .filter(shard -> !jobs.isIndexUpdateRunning(shard))
             .flatMap(shard -> indexes.getHistories(shard).stream())
+            .filter(candidate -> policies.getPolicy(candidate).compacted())
             .toList()) {
       RetentionPolicy policy = policies.getPolicy(history);
       var key = new JobKey(JobKey.Kind.KEY_COMPACTION, history.partitionId());
-      if (!policy.compacted() || !jobs.isEligible(key, request)) {
+      if (!jobs.isEligible(key, request)) {
         continue;
       }
       long passTimeMs =
