@@ -258,6 +258,7 @@ public final class BrokerNode implements Node {
   public void close() {
     warmUp.close();
     session.close();
+    monitor.close();
     listener.close();
     forwarder.close();
     controlPlane.close();

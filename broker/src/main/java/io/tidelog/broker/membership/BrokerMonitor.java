@@ -1,5 +1,6 @@
 package io.tidelog.broker.membership;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Measures the {@link BrokerHealth} that heartbeats report. Confined to the heartbeats' scheduler,
  * whose wake-ups it shares.
  */
-public final class BrokerMonitor {
+public final class BrokerMonitor implements AutoCloseable {
   private static final long CLIENT_PATH_INTERVAL_MS = 500;
 
   /** Without requests or delays, one tick in this many wakes the data path with a probe. */
@@ -44,6 +45,9 @@ public final class BrokerMonitor {
   private boolean hasRequests;
   private long tickCount;
 
+  @GuardedBy("this")
+  private boolean closed;
+
   /** {@code clientChannels} is a live, thread-safe view of the Kafka connections. */
   public BrokerMonitor(
       Settings settings,
@@ -61,7 +65,7 @@ public final class BrokerMonitor {
     peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
   }
 
-  /** Measures until the scheduler stops. Thread-safe. */
+  /** Measures until {@link #close}. Thread-safe. */
   public void startMonitoring() {
     peers.startProbes();
     scheduler.execute(this::probeThreads);
@@ -88,7 +92,16 @@ public final class BrokerMonitor {
     return health;
   }
 
-  private void probeThreads() {
+  /** Must precede the end of the network threads, which would refuse its tasks. Thread-safe. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+  }
+
+  private synchronized void probeThreads() {
+    if (closed) {
+      return;
+    }
     scheduler.scheduleTick(ControllerSession.HEARTBEAT_INTERVAL_MS, this::probeThreads);
     if (tickCount++ % TICKS_PER_IDLE_PROBE != 0
         && !hasRequests
@@ -104,7 +117,10 @@ public final class BrokerMonitor {
     taskDelays.sendProbe(executors);
   }
 
-  private void sampleClientPaths() {
+  private synchronized void sampleClientPaths() {
+    if (closed) {
+      return;
+    }
     scheduler.scheduleTick(CLIENT_PATH_INTERVAL_MS, this::sampleClientPaths);
     latestPaths = clientPaths.measureRoundTrips(clientChannels);
   }
