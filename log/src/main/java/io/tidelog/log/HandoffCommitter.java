@@ -14,6 +14,11 @@ final class HandoffCommitter {
   /** Of handoffs plus their open transactions, which keeps a command far below its size limit. */
   private static final int MAX_MERGED_ENTRY_COUNT = 4096;
 
+  /**
+   * With only one, the last handoffs of a takeover would wait for two commits of the controller.
+   */
+  private static final int MAX_PENDING_COMMAND_COUNT = 3;
+
   private final LogContext context;
   private final Wal wal;
   private final HandoffSender.Source source;
@@ -33,7 +38,8 @@ final class HandoffCommitter {
   }
 
   private void submitCommand() {
-    if (queuedTransfers.isEmpty() || (pendingCommandCount > 0 && !source.isWritable())) {
+    if (queuedTransfers.isEmpty()
+        || (pendingCommandCount >= MAX_PENDING_COMMAND_COUNT && !source.isWritable())) {
       return;
     }
     List<BrokerCommand.Handoff> handoffs = new ArrayList<>();

@@ -59,7 +59,11 @@ final class FollowerPlanner {
         .filter(broker -> !broker.hostId().equals(writer.hostId()))
         .min(
             Comparator.comparing(Broker::isEvacuated)
-                .thenComparing(Broker::phase)
+                // A new follower starts empty, so a draining one stays until its moves are done.
+                .thenComparing(
+                    broker ->
+                        broker.phase() != Broker.Phase.ACTIVE
+                            && broker.brokerEpoch() != wal.followerEpoch())
                 .thenComparing(broker -> broker.zone().equals(writer.zone()))
                 .thenComparingInt(
                     broker -> walCountByBrokerEpoch.getOrDefault(broker.brokerEpoch(), 0))

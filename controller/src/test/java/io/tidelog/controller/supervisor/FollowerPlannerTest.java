@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Wal;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,6 +60,22 @@ class FollowerPlannerTest {
     fleet.getBroker(followerId).killProcess();
     fleet.scheduler.runFor(200);
 
+    assertNotEquals(followerId, getFollowerId(fleet, fleet.getWal(5)));
+  }
+
+  @Test
+  void keepsADrainingFollowerWhileItHoldsAWal() {
+    var fleet = new SimulatedFleet(1, 6, Map.of());
+    fleet.createTopic(60);
+    int followerId = getFollowerId(fleet, fleet.getWal(5));
+    fleet.objectStoreAvailable = false;
+
+    fleet.drainBrokers(List.of(followerId));
+    fleet.scheduler.runFor(10_000);
+
+    assertEquals(followerId, getFollowerId(fleet, fleet.getWal(5)));
+    fleet.objectStoreAvailable = true;
+    fleet.runUntil(() -> !fleet.getBroker(followerId).isRunning());
     assertNotEquals(followerId, getFollowerId(fleet, fleet.getWal(5)));
   }
 
