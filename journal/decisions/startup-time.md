@@ -37,8 +37,8 @@ after the controllers, so that they register and the volume delays begin earlier
 
 - The first cache held machine code for call adapters, and a broker logged that it could not link one. Such code is also
   specific to the CPU, which matters for a container image. `-XX:-AOTAdapterCaching` leaves it out.
-- Brokers later changed to ZGC, which cannot use a cache made with compressed object pointers. There are now two
-  caches, so `optimize` takes twice as long. `ArchiveTest` asserts that every node has mapped one.
+- Brokers later changed to ZGC, which cannot use a cache made with compressed object pointers. That needed a second
+  cache, until brokers [returned to G1](broker-collector.md). `ArchiveTest` asserts that every node has mapped one.
 - The caches are valid only for one JDK build, so the archive cannot contain them.
 
 ## Runs for release 0.1.0

@@ -13,6 +13,7 @@ import io.tidelog.common.settings.Settings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -72,6 +73,14 @@ public final class NetworkLoops extends MultithreadEventLoopGroup {
   @Override
   public ChannelFuture register(Channel channel) {
     return loops.get(balancer.selectLoop()).getEventLoop().register(channel);
+  }
+
+  /** Blocks until the earlier calls of {@link #register} have ended. Must not run on a loop. */
+  void awaitRegistrations() {
+    loops.subList(0, loops.size() - 1).stream()
+        .map(loop -> CompletableFuture.runAsync(() -> {}, loop.getEventLoop()))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   @Override

@@ -34,7 +34,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -62,7 +61,6 @@ public final class SocketServer implements AutoCloseable {
   /** A busy loop would accept only a few connections in each pass over its sockets. */
   private final EventLoopGroup acceptor = Transport.createGroup("kafka-acceptor", 1);
 
-  private final Semaphore acceptPermits = new Semaphore(MAX_UNADMITTED_COUNT);
   private final NetworkLoops loops;
   private final List<NetworkLoop> servingLoops;
 
@@ -109,7 +107,6 @@ public final class SocketServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    acceptPermits.release();
                     acceptChannel(channel);
                   }
                 });
@@ -227,8 +224,7 @@ public final class SocketServer implements AutoCloseable {
     Stream.concat(serverChannels.stream(), Stream.ofNullable(bootstrapChannel))
         .forEach(channel -> channel.close().syncUninterruptibly());
     Transport.closeGroup(acceptor);
-    // The loops admit the accepted connections in earlier tasks than these.
-    loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+    loops.awaitRegistrations();
     clientChannels.close().awaitUninterruptibly();
     tunnelChannels.close().awaitUninterruptibly();
   }
@@ -299,10 +295,15 @@ public final class SocketServer implements AutoCloseable {
   /** Blocks the acceptor, so that further connections stay in the kernel's queue. */
   @ChannelHandler.Sharable
   private final class AcceptLimiter extends ChannelInboundHandlerAdapter {
+    private int unadmittedCount;
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object acceptedChannel) {
-      acceptPermits.acquireUninterruptibly();
       context.fireChannelRead(acceptedChannel);
+      if (++unadmittedCount == MAX_UNADMITTED_COUNT) {
+        unadmittedCount = 0;
+        loops.awaitRegistrations();
+      }
     }
   }
 }

@@ -144,6 +144,21 @@ class DirectSocketTest implements ConnectionAdmission, RequestProcessor {
     }
   }
 
+  @Test
+  void keepsAcceptingAfterManyConnectionsWereReset() throws IOException {
+    for (int index = 0; index < 1200; index++) {
+      try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+        socket.setSoLinger(true, 0);
+      }
+    }
+    client.close();
+    client = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+
+    sendRequest(ApiKeys.HEARTBEAT, 2);
+
+    assertEquals(2, readResponse());
+  }
+
   @Override
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
     startedCount.incrementAndGet();
