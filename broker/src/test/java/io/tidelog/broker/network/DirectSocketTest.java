@@ -57,6 +57,8 @@ class DirectSocketTest implements ConnectionAdmission, RequestProcessor {
             new PrometheusRegistry());
     server.startAccepting();
     client = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    // Otherwise a second request would wait for the delayed ACK of an unread one.
+    client.setTcpNoDelay(true);
     sendRequest(ApiKeys.FETCH, 1);
     assertEquals(1, readResponse());
     assertTrue(testOnLoop(() -> connection.join().areReadsDeferred()));
@@ -92,7 +94,7 @@ class DirectSocketTest implements ConnectionAdmission, RequestProcessor {
   @Test
   void endsADeferralWhenInputFollowsAnUnreadRequest() throws IOException {
     boolean started = false;
-    // Requests that one poll finds together are one event. Each task follows a further poll.
+    // Requests that one poll finds together are one event. Each test follows a further poll.
     for (int correlationId = 2; correlationId < 200 && !started; correlationId++) {
       sendRequest(ApiKeys.FETCH, correlationId);
       started = testOnLoop(() -> startedCount.get() > 1);
@@ -187,10 +189,15 @@ class DirectSocketTest implements ConnectionAdmission, RequestProcessor {
   @Override
   public void admitTunnel(Channel channel, ClientState state) {}
 
+  /** Uses a timer, which unlike a task always follows another poll of the sockets. */
   private boolean testOnLoop(BooleanSupplier condition) {
-    return CompletableFuture.supplyAsync(
-            condition::getAsBoolean, connection.join().getLoop().getScheduler())
-        .join();
+    var result = new CompletableFuture<Boolean>();
+    connection
+        .join()
+        .getLoop()
+        .getScheduler()
+        .scheduleMs(1, () -> result.complete(condition.getAsBoolean()));
+    return result.join();
   }
 
   private void sendRequest(ApiKeys apiKey, int correlationId) throws IOException {
