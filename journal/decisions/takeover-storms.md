@@ -76,3 +76,25 @@ The guess was that undecoded state would make it unnecessary to unload WALs. It 
 | Keep each offline tail as its encoded snapshot (`OfflineTails`) | Chosen. By estimate that is 120 bytes and the packed producers, about what the partition takes in the broker's view |
 
 The cost is that packed producers now stay on the heap. An offline backlog on more than 1/32 of the broker's capacity is uploaded in several passes over the WAL.
+
+## Results, and where the time goes
+
+[Failover](../../docs/failover.md#storms-and-large-clusters) has the runs and their commands. Temporary log statements gave these steps, in milliseconds after the kill.
+The changes were not measured one by one, nor alternately with 0.3.0.
+
+| Run | Decision | Recoverer opens | End committed | Last transfer stored | Writable |
+|---|---|---|---|---|---|
+| Storm, 1 | 28 | 144 | 611 | 786 | 895 |
+| Storm, 2 | 11 | 110 | 489 | 680 | 930 |
+| Storm, 3 | 21 | 111 | 396 | 582 | 690 |
+| 33,000 partitions, 1 | 26 | 233 | 361 | 1,766 | 1,835 |
+| 33,000 partitions, 3 | 8 | 156 | 240 | 1,153 | 1,203 |
+| The same, saturated | 89 | 1,805 | 2,798 | 14,075 | 15,803 |
+
+- **Before the deferred batches and early elections,** two storms with the leader were writable after 1.66 and 1.64 s, with slowest acknowledgements of 2.31 and 1.88 s.
+  The handoffs took 410 and 460 ms from the committed end. In the storms above they took 284, 441 and 294 ms.
+- **The first two storms read 30 MB of state,** and scanned whole data segments, as a follower does that has just started. The drains had begun 100 ms earlier, and a draining
+  follower was replaced at once. It now stays until it holds no WAL.
+- **A commit of the controller took about 80 ms in the storms,** and a recoverer had one in flight. It now has up to three. Both changes came after these runs.
+- **A large takeover moves 25,000 to 40,000 partitions a second,** and a restart 40,000 with twelve recoverers. A profile showed no dominant method on the recoverer's log thread.
+- **Not built:** sending the states while the end is being committed, which would save one commit. It changes the handoff's order, and so needs the model.
