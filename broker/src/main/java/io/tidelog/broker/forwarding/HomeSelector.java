@@ -53,13 +53,11 @@ public final class HomeSelector {
   boolean needsHome(ClientState client, RequestHeader header) {
     ClientRouting routing = getRouting(client);
     String clientId = header.clientId();
-    boolean routesToOwner =
-        routing == ClientRouting.OWNER
-            || (routing == ClientRouting.AUTO
-                && clientId != null
-                && ownerClientIds.contains(clientId));
+    if (routing == ClientRouting.AUTO && clientId != null && ownerClientIds.contains(clientId)) {
+      return false;
+    }
     return mayNeedHome(client)
-        && (!routesToOwner
+        && (routing != ClientRouting.OWNER
             || client.getProfile().hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER, header));
   }
 

@@ -56,7 +56,7 @@ public final class ListenerAddressSettings {
       Setting.ofList(
           "kafka.routing.owner.client.ids",
           "",
-          "The values of client.id, separated by commas, for which a listener in auto mode acts as in owner mode. Name monitoring tools here, so that they see the real leaders.",
+          "The values of client.id, separated by commas, that get no home on a listener in auto mode, whatever their library. Name monitoring tools here, so that they see the real leaders.",
           clientId -> clientId);
 
   private ListenerAddressSettings() {}
