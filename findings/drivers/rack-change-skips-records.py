@@ -3,7 +3,7 @@
 
 Each group has two members. After all have their positions, partition 0 moves once. Around the first member's periodic metadata refresh,
 each partition gets its first two records. The refresh interval is 50 s, or with --default-refresh the default of 300 s.
-With --java, the members use Java 4.4, and the records are sent during the move.
+With --java, the members use Java 4.4 and refresh every 2 s, and the records are sent during the move.
 --scale adds a broker instead of the move. With --kafka, partition 0 changes its leader.
 --three-replicas replaces the default replication factor, and needs --scale to change the racks.
 """
@@ -59,7 +59,7 @@ def run_scenario(launcher, port, directory, is_control):
                     errors.append(message.error())
 
         def run_java_member(group):
-            config = {"bootstrap.servers": cluster.bootstrap, "group.id": group} | CONFIGS_BY_GROUP[group]
+            config = {"bootstrap.servers": cluster.bootstrap, "group.id": group, "metadata.max.age.ms": "2000"} | CONFIGS_BY_GROUP[group]
             process = subprocess.Popen([*java, Path(__file__).with_name("RackConsumer.java"), TOPIC, *map("=".join, config.items())],
                                        stdout=subprocess.PIPE, stderr=open(directory / f"{group}.log", "a"), text=True)
             cleanup.callback(process.kill)

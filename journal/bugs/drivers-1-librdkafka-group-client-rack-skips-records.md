@@ -10,7 +10,8 @@ Partitions without a committed offset started at `latest` again, and skipped 10 
 and then brokers of its zone, so that set changed with the leader, and with the number of brokers in a zone.
 
 **Fix.** Metadata responses with partitions have no racks for clients that may compare them. That also covers Java consumers and the addition or
-loss of a zone. The script then had no rebalance and skipped 0 of 80 records. [The decision](../decisions/racks-and-assignment.md) has the
+loss of a zone. The script then had no rebalance and skipped 0 of 80 records. With `--java`, a Java 4.4 group without automatic commits
+skipped 6 records on 0.3.0, and none with the fix. [The decision](../decisions/racks-and-assignment.md) has the
 options and the cost.
 
 During a rolling upgrade from 0.3.0, old brokers still report racks, so these groups may rebalance then.

@@ -19,3 +19,34 @@ Java's producers use racks for partitioning, and keep them if their id shows tha
 costs traffic and the other can cost records. Java also merges the nodes of a Fetch response's leader hints into its metadata, so those have no racks either.
 
 **Cost.** The classic assignors of these clients prefer no zone any more. They did so in 0.3.0, at the price of a rebalance after each move between zones.
+
+## Few brokers for each consumer
+
+Round-robin placement gave each consumer partitions on most brokers, and it sends a Fetch request to each of them.
+
+**Placement.** A range assignor gives a consumer the same fraction of every topic. A partition therefore has a *range position*, its index over the
+partition count, and brokers hold intervals of positions. Creation sorts the owners that the round robin chose, so the counts are the same as before.
+The planner visits a broker's partitions by position instead of at random, and starts outside the narrowest interval that the broker can keep.
+Each topic adds its own offset, or an interval would hold whole topics and a skewed share of the traffic.
+
+| Simulated fleet; 50 topics of 80 partitions, 40 range consumers | Mean brokers for each: only the planner's order | With ranges at creation |
+|---|---|---|
+| Created on 12 brokers | 6.0 | 1.3 |
+| Grown to 36 | 9.8 | 5.2 |
+| Shrunk to 12 | 7.7 | 4.4 |
+| One broker killed and replaced | 8.2 | 5.0 |
+
+Corrections of rates and takeovers still choose each partition's target by load alone, which explains the rise. Fleets below 8 brokers keep the round robin.
+No static placement helps the classic sticky assignors: they deal partitions out in turn, so the result depends on the member count.
+Placing by the groups' actual assignments would, but groups disagree, and every rebalance would then cause moves. It was not built.
+
+**The KIP-848 assignor** starts from Kafka's uniform result, which settles balance and mixed subscriptions, and exchanges partitions among members with one subscription.
+Strict stickiness cannot be local: a joiner takes a few partitions from every member, and so from every broker.
+
+| 1,200 partitions on 12 brokers; members 21 to 40 join in turn | Brokers for each at the end | Revoked partitions |
+|---|---|---|
+| The minimum, by calculation | | 830 |
+| Lay out all members again once that saves 2 brokers for each | 2.6 | 2,912 |
+| First exchange among the scattered members only (chosen) | 1.55 | 1,961 |
+
+It is the default because a group that must opt in gains nothing, and it equals `uniform` unless the gain is clear. An assignment is not recomputed after a move.

@@ -330,10 +330,12 @@ final class Balancer {
       List<Long> draining,
       ImbalanceDetector.@Nullable Imbalance imbalance) {
     List<Move> moves =
-        new CoordinatorCapacity(context.getFleet(), context.getPartitions())
-            .fitMoves(
-                Stream.concat(coordinatorMoves.stream(), planner.getMoves().stream()).toList(),
-                context.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList());
+        new ArrayList<>(
+            new CoordinatorCapacity(context.getFleet(), context.getPartitions())
+                .fitMoves(
+                    coordinatorMoves,
+                    context.getFleet().getTargetWals().stream().map(Wal::walEpoch).toList()));
+    moves.addAll(planner.getMoves());
     if (!moves.isEmpty()
         && (!draining.isEmpty() || planner.computeMaxLoadChange() >= MIN_LOAD_CHANGE)) {
       LOG.info(
