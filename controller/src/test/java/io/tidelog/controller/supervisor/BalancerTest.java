@@ -58,7 +58,7 @@ class BalancerTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void separatesHotPartitionsThatTogetherExceedTheMean(int seed) {
-    var fleet = new SimulatedFleet(seed, 8, Map.of("volume.standby.max.count", "2"));
+    var fleet = new SimulatedFleet(seed, 8, Map.of());
     List<Long> hotIds = fleet.createTopic(2, 0);
     List<Long> warmIds = fleet.createTopic(700, 1, 2, 3, 4, 5, 6, 7);
     fleet.createTopic(98, 0);
