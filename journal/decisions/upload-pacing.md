@@ -65,4 +65,5 @@ Contiguous memory for each partition would remove the first and the third stage.
 
 The hot cache holds two flushes. A flush that ends after the next one is full therefore costs that one its first segments, which must be read
 again. Such flushes had 128 MiB and reached about 200 MB/s, so a faster writer never left that state. The code before pacing did the same.
-A flush now starts in the tick before it is full, and continues from the reread segments into the cached ones.
+A flush now starts in the tick before it is full, and continues from the reread segments into the cached ones. That lets
+it recover from a small loss only; [a larger one is an open bug](../bugs/uploads-1-reread-backlog-slower-than-writer.md).
