@@ -44,7 +44,7 @@ A WAL survives the loss of any third of N brokers only with N/3 standbys. EBS at
 A scale-in now detaches three times as many attachments, so its volumes are deleted later. The 70 s that 120 simulated brokers need for full redundancy after a zone's return are unchanged. They are 360 attachments on each service at the cloud's rate.
 
 The further attachments draw from the random generator of the controller's simulation. That showed that `BalancerTest.separatesHotPartitionsThatTogetherExceedTheMean`
-passed by its seed: without further standbys, 7 of 20 seeds needed over 60 s.
+passed by its seed: without further standbys, 7 of 20 seeds needed over 60 s. Since the balancer's detector was changed, none needs over 43 s.
 
 ## Undecoded state
 
