@@ -1,6 +1,6 @@
 # J48: a takeover of 300,000 partitions takes over 5 s
 
-**State:** open. Tried; each has a file in this directory.
+**State:** fixed. [A takeover in a cluster of 400,000 partitions](../decisions/takeover-storms.md) takes 1.2 to 1.8 s for a broker with 33,000. One broker with 230,000 was not measured again.
 **Expected-to-fail test:** None: speed figures, or not reproduced. The README names their commands
 
 **Found by** the [measurement of takeovers](../decisions/following-standby.md#300000-idle-partitions). **This stays open, because only faster code would help.**

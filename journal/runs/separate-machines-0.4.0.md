@@ -29,20 +29,22 @@ two stock Java producers that added 2 MB/s. **Each row is one run,** and verifie
 
 ## 2. Thirty brokers: 1 GB/s in, 3 GB/s out, 40,000 partitions in 1,500 topics
 
-Three controllers, 12 volume services, 14 object services and 20 generators; no zones. The rate rose for 30 s, and 70 s were measured after another 20.
+Three controllers, 14 object services and 20 generators. The rate rose for 30 s, and 70 s were measured after another 20.
 
-| Run | Commit | Java p50, p99, ms | Longest write pause of Java, s | Brokers' cores, median | Leader's cores |
-|---|---|---|---|---|---|
-| d | `2f3ea2af` | 40, 1,327 | 3.6 | 1.2 | 0.9, a third of it in the JIT compiler |
+| Run | Commit | Volume services | Brokers with over a core of steal time | Java p50, p99, ms | Longest write pause of Java; of light clients, s | WALs retired; moves planned | Cores: median broker; leader |
+|---|---|---|---|---|---|---|---|
+| d | `2f3ea2af` | 12, no zones | 2 | 40, 1,327 | 3.6; 6.5 | 15; 43,000 | 1.2; 0.9 |
+| e | `1e727072` | 18, with the groups as zones | 9 | 52, 4,145 | 5.5; 19.5 | 40; 81,000 | 1.0; 1.0 |
 
-All generators held their rate, but the consumers of three with over a core of steal time fell behind until the load ended.
+The generators held their rate within 0.6%. In each run, the consumers of a few were over 5% behind until the load ended.
 
-**The limit is the WAL's one connection.** At 38 MB/s it is close to what a connection between the groups carries, so its queue grows whenever either
-machine is slow. The controller then did more harm than necessary:
+After run d, I took the limit to be the WAL's one connection: at 38 MB/s it is close to what a connection between the groups carries.
+Run e put each WAL in its broker's group, and was worse. It had other machines, many more of them slow, and a later build, so the two runs do not
+isolate one cause. They share this: **the WAL of a broker whose machine or link is saturated gets slow, and the controller's response spreads that.**
 
-- It retired 15 WALs in 90 s. Each retirement gives all of a broker's partitions to the others, and returns them in four steps. The balancer planned 43,000 moves.
-- The others then carried 45 MB/s or more, which made the next WAL slow.
-- Each retirement blames the volume service for five minutes, although the broker's machine or the pair's link may be the cause. One service ended with no WAL, and another with 160 MB/s.
+- Each retirement gives all of a broker's partitions to the others, and returns them in four steps.
+- In run e, eight brokers then sent over 320 MB/s instead of their share of 190, and most others under 150. That made the next WAL slow.
+- Each retirement blames the volume service for five minutes, although the broker's machine may be the cause. In run d, one service ended with no WAL, and another with 160 MB/s.
 
 [The bug's file](../bugs/machines-1-slow-wal-retirements-cascade.md) has the proposed change.
 
