@@ -232,7 +232,7 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
           "Batch of sizeBytes=%d exceeds the WAL's limit of %d"
               .formatted(sizeBytes, maxBatchSizeBytes));
     }
-    tail.state.checkBatch(source, sourceIndex, oldest, digest, producerBudget, result);
+    tail.checkBatch(source, sourceIndex, oldest, digest, producerBudget, result);
     if (result.getStatus() != AppendResult.Status.APPENDED) {
       if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
         context.countEvent(LogEvent.PRODUCER_STATE_FULL);

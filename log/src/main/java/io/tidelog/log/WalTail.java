@@ -4,7 +4,9 @@ import static io.tidelog.common.Invariants.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.state.PartitionState;
+import io.tidelog.log.state.ProducerBudget;
 import io.tidelog.log.state.TailRow;
 import io.tidelog.metadata.model.Tail;
 import java.util.function.Consumer;
@@ -208,6 +210,18 @@ final class WalTail {
   /** Returns the runs for another thread. */
   SegmentRunList copyRuns() {
     return getRuns().copyRuns();
+  }
+
+  /** As {@link PartitionState#checkBatch}, which stores the time of a retry. */
+  void checkBatch(
+      ByteBuf buffer,
+      int index,
+      boolean oldest,
+      long digest,
+      ProducerBudget budget,
+      AppendResult result) {
+    markChanged();
+    state.checkBatch(buffer, index, oldest, digest, budget, result);
   }
 
   /** Applies the next batch, or its descriptor. */

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.log.state.ProducerBudget;
@@ -95,6 +97,29 @@ class TailTableTest {
   }
 
   @Test
+  void countsExpirationFromRetryOnIdleTail() {
+    for (int index = 0; index < 16 * TailAccounting.MIN_SWEEP_TAIL_COUNT; index++) {
+      table.addTail(createTail(index));
+    }
+    WalTail tail = table.getAllTails().getLast();
+    appendRecord(tail);
+    tail.state.confirmOffsets(1);
+    var budget = new ProducerBudget(1 << 30, 20_000, 1000);
+    for (int second = 0; second < 15; second++) {
+      assertFalse(table.advanceSecond(budget));
+    }
+
+    var result = new AppendResult();
+    tail.checkBatch(createBatch(0), 0, false, BatchDigests.NONE, budget, result);
+
+    assertEquals(AppendResult.Status.DUPLICATE, result.getStatus());
+    for (int second = 0; second < 19; second++) {
+      assertFalse(table.advanceSecond(budget));
+      assertTrue(table.getTotals().producerBytes > 0, "Expired at second=" + second);
+    }
+  }
+
+  @Test
   void listsTailsWrittenBeforeOrAfterTheyWereAddedAndNoIdleOne() {
     WalTail recovered = createTail(0);
     WalTail appended = createTail(1);
@@ -176,7 +201,10 @@ class TailTableTest {
   }
 
   private static void appendRecord(WalTail tail, long segmentNumber) {
-    long offset = tail.state.getEndOffset();
+    tail.applyBatch(segmentNumber, createBatch(tail.state.getEndOffset()), 0, BatchDigests.NONE);
+  }
+
+  private static ByteBuf createBatch(long offset) {
     MemoryRecords records =
         MemoryRecords.withIdempotentRecords(
             offset,
@@ -186,6 +214,6 @@ class TailTableTest {
             0,
             0,
             new SimpleRecord(1, new byte[1]));
-    tail.applyBatch(segmentNumber, Unpooled.wrappedBuffer(records.buffer()), 0, BatchDigests.NONE);
+    return Unpooled.wrappedBuffer(records.buffer());
   }
 }
