@@ -259,5 +259,6 @@ class FlushUploadTest {
     assertEquals(unlimited ? 8 : 3, large.store.getKeys().size());
     large.scheduler.runUntil(upload::isDone, 2700);
     assertEquals(8, large.verifyBucket().objectCount());
+    large.verifyPartition(partition);
   }
 }

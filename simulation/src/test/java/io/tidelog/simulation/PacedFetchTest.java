@@ -21,6 +21,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,6 +51,9 @@ class PacedFetchTest {
     final ArrayDeque<Long> sendTimesNs = new ArrayDeque<>();
     final Topic topic;
     final int partitionIndex;
+    int maxWaitMs = 1500;
+    long requestTimeNs;
+    long maxRoundTripNs;
     int sessionId;
     int responseCount;
     long nextOffset;
@@ -68,7 +72,7 @@ class PacedFetchTest {
               .setPartitionMaxBytes(1 << 20);
       var request =
           new FetchRequestData()
-              .setMaxWaitMs(1500)
+              .setMaxWaitMs(maxWaitMs)
               .setMinBytes(1)
               .setSessionId(sessionId)
               .setSessionEpoch(responseCount)
@@ -77,6 +81,7 @@ class PacedFetchTest {
                       new FetchRequestData.FetchTopic()
                           .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
                           .setPartitions(List.of(partition))));
+      requestTimeNs = getTimeNs();
       connection.sendRequest(
           request,
           FETCH_VERSION,
@@ -87,7 +92,9 @@ class PacedFetchTest {
     private void handleResponse(FetchResponseData response) {
       responseCount++;
       sessionId = response.sessionId();
-      for (var partition : response.responses().getFirst().partitions()) {
+      maxRoundTripNs = Math.max(maxRoundTripNs, getTimeNs() - requestTimeNs);
+      for (var topicResponse : response.responses()) {
+        var partition = topicResponse.partitions().getFirst();
         for (Record record : FetchResponse.recordsOrFail(partition).records()) {
           assertEquals(nextOffset++, record.offset());
           maxDelayNs = Math.max(maxDelayNs, getTimeNs() - sendTimesNs.remove());
@@ -126,6 +133,28 @@ class PacedFetchTest {
     }
     // Without pacing, the second half of the load would take 100 responses.
     assertTrue(lateResponseCount <= 35, "lateResponseCount=" + lateResponseCount);
+  }
+
+  @Test
+  void answersBeforeTheDeadline() {
+    Topic topic = createTopic();
+    List<TailConsumer> consumers =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(index -> new TailConsumer(topic, index))
+            .toList();
+    TailConsumer consumer = consumers.getLast();
+    consumer.maxWaitMs = 3;
+    consumers.forEach(TailConsumer::sendFetch);
+    var producer = new SimulatedConnection(cluster, BROKER_ID, "test");
+    for (int timeMs = 0; timeMs < LOAD_MS; timeMs += 5) {
+      produceRecords(producer, topic, 0);
+      consumers.forEach(each -> each.sendTimesNs.add(getTimeNs()));
+      cluster.getScheduler().runFor(5);
+    }
+
+    // Beyond maxWaitMs, a round trip takes only the simulated network's delays.
+    long maxRoundTripMs = TimeUnit.NANOSECONDS.toMillis(consumer.maxRoundTripNs);
+    assertTrue(maxRoundTripMs < 8, "maxRoundTripMs=" + maxRoundTripMs);
   }
 
   private long getTimeNs() {

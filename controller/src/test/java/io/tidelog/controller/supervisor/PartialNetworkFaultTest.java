@@ -9,7 +9,6 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
-import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +57,6 @@ class PartialNetworkFaultTest {
       int topicCount, int partitionCount, boolean endsAtTheMove) {
     fleet = new SimulatedFleet(1, 2, Map.of());
     long continuingId = fleet.createTopic(1, 0).getFirst();
-    fleet.submitCommand(new TopicCommand.ReassignPartitions(Map.of(continuingId, 0)));
     for (int index = 0; index < topicCount; index++) {
       fleet.createTopic(partitionCount);
     }
