@@ -84,7 +84,7 @@ final class SimulatedBroker {
             cluster.getRandom(),
             controller,
             this::measureLoad,
-            (brokerEpoch, update) -> () -> applyUpdate(brokerEpoch, update));
+            this::prepareUpdate);
     failures = new FailureInjector(process, cluster.getTrace());
     ClusterClock clock = SynchronizedClock.startClock(brokerId, hostId, process, controller);
     Executor worker = this::runWorkerTask;
@@ -172,7 +172,7 @@ final class SimulatedBroker {
 
   /** Delivers an update that the controller has not sent, even to a paused process. */
   void applyUpdate(ClusterUpdate update) {
-    applyUpdate(session.getBrokerEpoch(), update);
+    prepareUpdate(session.getBrokerEpoch(), update).run();
   }
 
   /** Makes the next handoff that this broker sends throw an OutOfMemoryError. */
@@ -246,9 +246,8 @@ final class SimulatedBroker {
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */
-  private void applyUpdate(long brokerEpoch, ClusterUpdate update) {
-    log.applyChange(
-        brokerEpoch,
+  private Runnable prepareUpdate(long brokerEpoch, ClusterUpdate update) {
+    var change =
         log.prepareUpdate(
             new ClusterUpdate(
                 update.version(),
@@ -261,10 +260,13 @@ final class SimulatedBroker {
                 update.partitions(),
                 update.entries(),
                 update.removedBrokerIds(),
-                update.removedWalEpochs())));
-    getView().wals().values().stream()
-        .findAny()
-        .ifPresent(wal -> dataRingOffset = WalLayout.of(wal).dataRing().volumeOffset());
+                update.removedWalEpochs()));
+    return () -> {
+      log.applyChange(brokerEpoch, change);
+      getView().wals().values().stream()
+          .findAny()
+          .ifPresent(wal -> dataRingOffset = WalLayout.of(wal).dataRing().volumeOffset());
+    };
   }
 
   private Wal resizeWal(Wal wal) {
