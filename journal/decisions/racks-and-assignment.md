@@ -50,3 +50,6 @@ Strict stickiness cannot be local: a joiner takes a few partitions from every me
 | First exchange among the scattered members only (chosen) | 1.55 | 1,961 |
 
 It is the default because a group that must opt in gains nothing, and it equals `uniform` unless the gain is clear. An assignment is not recomputed after a move.
+
+On 12 real brokers, range and KIP-848 consumers went from 12 brokers to 1.4, but [Fetch requests fell by only a third](../../docs/scaling.md#consumers-and-brokers).
+The likely reason is that each consumer's one broker has new records in nearly every cycle, so the record rate bounds the requests. One run cannot resolve the change in CPU.
