@@ -1,6 +1,6 @@
 # Review of the new data path
 
-A model that wrote none of the code read the changes from `45d93780` to `ed389f78`: the log, Produce, Fetch, the network threads, RPC,
+A model that wrote none of the code read the changes from `45d93780` to `852210d9`: the log, Produce, Fetch, the network threads, RPC,
 the WAL, history, the controllers, takeovers, every changed or deleted test, and the documents. It ran unit tests and single simulation classes.
 It ran no cluster, no stress test of threads and no node of 0.3.0. It did not read the balancer's planners, `LoadTracker`, `VolumePlanner`,
 `LocalityAssignor`, membership, or the tools.
@@ -29,7 +29,7 @@ These were read without a find:
 | Controllers | Other threads read copies or copy-on-write images. An early election starts with a pre-vote, and a leader serves only after its unconfirmed entries |
 
 The simulation runs on one thread and has no sockets, so it tests neither the ordering of memory accesses nor deferred reads.
-It prepared and applied a cluster update in one task, unlike a broker, and now separates the two. With that change, 40 seeds and five test classes pass.
+It prepared and applied a cluster update in one task, unlike a broker, and now separates the two. With that change, 300 seeds and five test classes pass.
 `SimulationTest` was not run to its end. `RatisInternalsTest` has no checksum of `RaftServerImpl`, although the early election calls it by reflection.
 
 ## Changed tests
