@@ -3,8 +3,9 @@ package io.tidelog.common;
 import io.netty.util.internal.PlatformDependent;
 
 /**
- * Big-endian access to memory outside the heap, on a little-endian CPU. <b>Nothing is checked:</b>
- * the caller verifies the bounds once for a whole structure, and keeps the memory's owner alive.
+ * Access to memory outside the heap, on a little-endian CPU. Values are big-endian unless the
+ * method's name ends in {@code Le}. <b>Nothing is checked:</b> the caller verifies the bounds once
+ * for a whole structure, and keeps the memory's owner alive.
  */
 public final class NativeMemory {
   private NativeMemory() {}
@@ -39,6 +40,30 @@ public final class NativeMemory {
 
   public static void putLong(long address, long value) {
     PlatformDependent.putLong(address, Long.reverseBytes(value));
+  }
+
+  public static short getShortLe(long address) {
+    return PlatformDependent.getShort(address);
+  }
+
+  public static void putShortLe(long address, short value) {
+    PlatformDependent.putShort(address, value);
+  }
+
+  public static int getIntLe(long address) {
+    return PlatformDependent.getInt(address);
+  }
+
+  public static void putIntLe(long address, int value) {
+    PlatformDependent.putInt(address, value);
+  }
+
+  public static long getLongLe(long address) {
+    return PlatformDependent.getLong(address);
+  }
+
+  public static void putLongLe(long address, long value) {
+    PlatformDependent.putLong(address, value);
   }
 
   public static void putBytes(long address, byte[] source) {

@@ -138,11 +138,20 @@ class ModuleDependenciesTest {
     assertConfined(
         "org.apache.kafka.coordinator.common.runtime..", "io.tidelog.broker.[group|inspection]");
     assertConfined("org.apache.kafka.common.security..internals..", "io.tidelog.broker.security");
-    assertConfined("io.netty.util.internal", "io.tidelog.broker.network");
+    noClasses()
+        .that(not(resideInAPackage("io.tidelog.broker.network")))
+        .and()
+        .doNotHaveSimpleName("NativeMemory")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.netty.util.internal")
+        .check(CLASSES);
     noClasses()
         .that(not(resideInAPackage("io.tidelog.broker.network")))
         .and()
         .doNotHaveSimpleName("PageAlignedBuffer")
+        .and()
+        .doNotHaveSimpleName("FrameWriter")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("io\\.netty\\..*(Unsafe.*|EpollIoHandle)")

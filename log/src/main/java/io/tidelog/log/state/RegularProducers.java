@@ -6,7 +6,7 @@ import static io.tidelog.log.state.ProducerTable.LAST_BATCH;
 import static io.tidelog.log.state.ProducerTable.OFFSET_BIT_COUNT;
 import static io.tidelog.log.state.ProducerTable.OFFSET_MASK;
 
-import io.netty.util.internal.PlatformDependent;
+import io.tidelog.common.NativeMemory;
 
 /**
  * The common case of a {@link ProducerTable}, reached through an enabled {@link TailRow}: a known
@@ -23,8 +23,8 @@ public final class RegularProducers {
     }
     long address = row.getField(TailRow.PRODUCERS_ADDRESS);
     int slot = getFirstSlot(producerId, slotCount);
-    return PlatformDependent.getLong(address + slot)
-        + PlatformDependent.getLong(
+    return NativeMemory.getLongLe(address + slot)
+        + NativeMemory.getLongLe(
             address + Math.min(slot + ENTRY_SIZE_BYTES, (slotCount - 1) * ENTRY_SIZE_BYTES));
   }
 
@@ -40,16 +40,16 @@ public final class RegularProducers {
     if (entry == 0
         || baseSequence <= 0
         || nextSequence < 0
-        || PlatformDependent.getInt(entry + ProducerTable.NEXT_SEQUENCE) != baseSequence
-        || PlatformDependent.getShort(entry + ProducerTable.EPOCH) != epoch) {
+        || NativeMemory.getIntLe(entry + ProducerTable.NEXT_SEQUENCE) != baseSequence
+        || NativeMemory.getShortLe(entry + ProducerTable.EPOCH) != epoch) {
       return false;
     }
     long baseOffset = row.getField(TailRow.END_OFFSET);
     long newestOffset =
         ProducerTable.joinOffset(
-            (char) PlatformDependent.getShort(entry + ProducerTable.OFFSET_HIGH_BITS),
-            PlatformDependent.getLong(entry + BATCHES));
-    long oldestBatch = PlatformDependent.getLong(entry + LAST_BATCH);
+            (char) NativeMemory.getShortLe(entry + ProducerTable.OFFSET_HIGH_BITS),
+            NativeMemory.getLongLe(entry + BATCHES));
+    long oldestBatch = NativeMemory.getLongLe(entry + LAST_BATCH);
     // Displacing an unconfirmed batch needs an undo record.
     if (baseOffset - newestOffset > OFFSET_MASK
         || (oldestBatch != 0
@@ -58,14 +58,13 @@ public final class RegularProducers {
       return false;
     }
     for (int field = LAST_BATCH; field > BATCHES; field -= Long.BYTES) {
-      PlatformDependent.putLong(
-          entry + field, PlatformDependent.getLong(entry + field - Long.BYTES));
+      NativeMemory.putLongLe(entry + field, NativeMemory.getLongLe(entry + field - Long.BYTES));
     }
-    PlatformDependent.putLong(entry + BATCHES, ProducerTable.encodeBatch(baseOffset, offsetCount));
-    PlatformDependent.putShort(
+    NativeMemory.putLongLe(entry + BATCHES, ProducerTable.encodeBatch(baseOffset, offsetCount));
+    NativeMemory.putShortLe(
         entry + ProducerTable.OFFSET_HIGH_BITS, (short) (baseOffset >>> OFFSET_BIT_COUNT));
-    PlatformDependent.putInt(entry + ProducerTable.NEXT_SEQUENCE, nextSequence);
-    PlatformDependent.putInt(
+    NativeMemory.putIntLe(entry + ProducerTable.NEXT_SEQUENCE, nextSequence);
+    NativeMemory.putIntLe(
         entry + ProducerTable.UPDATE_TIME, (int) row.getField(TailRow.TIME_SECONDS));
     return true;
   }
@@ -78,7 +77,7 @@ public final class RegularProducers {
     }
     long address = row.getField(TailRow.PRODUCERS_ADDRESS);
     int slot = getFirstSlot(producerId, slotCount);
-    for (long key; (key = PlatformDependent.getLong(address + slot)) != ~producerId; ) {
+    for (long key; (key = NativeMemory.getLongLe(address + slot)) != ~producerId; ) {
       if (key == 0) {
         return 0;
       }
