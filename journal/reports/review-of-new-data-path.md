@@ -15,7 +15,7 @@ It found no bug that loses an acknowledged record, or that crashes or hangs a br
 | A connection whose registration failed kept its permit, and 512 of them would have stopped the acceptor | Reading | Its author fixed it independently |
 | `OwnedPartition.updateStatus` announces a version before it stores it in its own field. A Fetch that reads in between can wait for the next change or `maxWaitMs` | Reading only | Open. It delays a response |
 | `PooledProducer.recordRefusal` takes an epoch that a later batch has ended as proof that the refused batch is absent. A client without idempotence could get a duplicate | Reading only. No sequence of requests was constructed | Unconfirmed |
-| After an exception in a response, the Fetch loop's shared `servedEntries` is not cleared | Reading only. No input that throws was found | Unconfirmed |
+| After an exception in a response, the Fetch loop's shared `servedEntries` is not cleared | Reading only. No input that throws was found | Each response now clears it first |
 
 These were read without a find:
 

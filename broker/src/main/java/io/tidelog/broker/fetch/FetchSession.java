@@ -102,6 +102,7 @@ final class FetchSession implements EntryTable.ChangeListener {
    */
   void commitResponse(FetchLoop loop, TrafficCounters principalCounters) {
     List<FetchEntry> servedEntries = loop.servedEntries;
+    servedEntries.clear();
     responseNumber++;
     int recordBytes = 0;
     int keptCount = 0;
@@ -122,7 +123,6 @@ final class FetchSession implements EntryTable.ChangeListener {
     for (int index = 0; index < servedEntries.size(); index++) {
       candidates.set(keptCount++, servedEntries.get(index));
     }
-    servedEntries.clear();
     while (candidates.size() > keptCount) {
       candidates.removeLast();
     }
