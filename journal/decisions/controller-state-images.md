@@ -38,7 +38,7 @@ place, it showed costs that no profile of 12 brokers had:
 
 | Step | Before | Change |
 |---|---|---|
-| Starting 600 brokers | 2.0 cores, and steps of 432 ms | Each choice of a standby counted all attachments, and each command reconciled the whole fleet. Now counted once, 32 choices a step, and runs spaced by the broker count: 0.42 cores and 139 ms on the same busy machine. Those steps are class loading |
+| Starting 600 brokers | 2.0 cores, and steps of 432 ms | Each choice of a standby counted all attachments, and each command reconciled the whole fleet. Now counted once, 32 choices a step, and runs spaced by the broker count: 0.42 cores and 139 ms on the same busy machine. The remaining long steps load classes or run cold code |
 | Updates | Each broker's update looked up every moved partition | The changes of owner are an append-only array. Selecting a range is a binary search, and a worker does the lookups |
 | Planning a takeover | 102 ms for 1,667 partitions and 599 targets, in cold code | Each partition is compared with a rotating range of at most 64 targets |
 | A new leader's probes | 93 ms, because each of 600 probes listed all brokers | The first 32 candidates |
