@@ -1,7 +1,7 @@
 # Independent test of the rebuilt data path
 
 A model that wrote none of the code tested the changes since `45d93780`: the network loop, Produce, Fetch, uploads, state records, takeovers,
-elections, snapshots, the stored time and the homes' producer ids. The host had 32 cores and a load average of 55 to 240, so only answers, hangs and crashes count.
+elections, snapshots, the stored time and the homes' producer ids. The host had 32 cores and a load average of 30 to 240, so only answers, hangs and crashes count.
 
 **No acknowledged record was lost, changed or moved, no idempotent producer stored a duplicate, and no consumer got a wrong answer.**
 One crash was found and is fixed: [datapath-1](../bugs/datapath-1-drained-broker-halted.md).
@@ -43,7 +43,10 @@ Every `bench` that is counted passed its verification. "Own" is the count of ack
 | 6 | `d13fe6d4` | 3 | 240 tail consumers; kills 2 s apart; an empty and an old volume service and an old controller, each with killed brokers; all nodes killed | 638,225 | 2,157,426 light | Passed, but for one `TopicExistsException` across the restart of all nodes |
 | 7 | `95d78155` | 3 | 25 MB/s, 2,000 partitions with 60 idle producers each, 64 MiB of cache; five kills, a pause, three resizes | 582,731 | 3,417,655 Java | Passed, and `tidelog check` with 221,149 sends |
 | 8 | `842032b1` | 1 | An upgrade with brokers first; two controllers and a broker rolled back; seven kills | 1,055,585 | 5,251,513 light | Passed |
-| 9 | `852210d9` | 3 | The main job | 409,851 | 2,999,744 librdkafka | Passed |
+| 9 | `852210d9` | 3 | The main job | 409,851 | 2,999,744 librdkafka | Passed. The cluster stopped before a concurrent `tidelog check` had ended, so that has no result |
+| 10 | `2bf6b5cd` | 3 | The main job | 413,772 | 2,997,727 Java | Passed |
+| 11 | `2bf6b5cd` | 1, then 3 | The upgrade | 807,951 | 5,501,265 light | Passed |
+| 12 | `8bc73934` | 3 | Two resizes, a kill and a pause | 285,744 | 1,873,676 light | Passed |
 
 ```sh
 run=".tools/python/bin/python findings/datapath/run_faults.py ./tidelog 10000"
