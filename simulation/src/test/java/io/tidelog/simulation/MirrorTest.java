@@ -92,6 +92,33 @@ class MirrorTest {
   }
 
   @Test
+  void servesAfterARestoreAlthoughRetiredSetsFillTheHostsAttachments() {
+    var settings =
+        Map.of(SimulatedLeader.MIRROR_CAPACITY_KEY, "1048576", "volume.host.max.volumes", "6");
+    SimulatedCluster limited = new Scenario(1, 1, 1 << 20, settings).cluster;
+    SimulatedController lost = limited.getController();
+    List<String> firstVolumeIds = lost.getLastLeader().log.getVolumeIds();
+    limited.getObjects().setUnavailable(true);
+    long lastId;
+    do {
+      lastId = limited.getScheduler().awaitResult(lost.submitCommand(ALLOCATION)).value();
+    } while (lost.getLastLeader().log.getVolumeIds().equals(firstVolumeIds));
+
+    lost.loseDisks(0);
+    limited.getObjects().setUnavailable(false);
+    limited
+        .getScheduler()
+        .awaitResult(
+            lost.restoreDisks(
+                limited.createProcess("restore"), limited.getVolumes().createHost("restore")));
+    lost.electLeader();
+
+    assertTrue(
+        limited.getScheduler().awaitResult(limited.getOperator().submitCommand(ALLOCATION)).value()
+            > lastId);
+  }
+
+  @Test
   void emptyControllersStartNoSecondCluster() {
     controller.replaceDisks(null);
     // A call of the previous leader may still create a volume.

@@ -1,5 +1,7 @@
 package io.tidelog.controller.mirror;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,14 +15,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class CurrentSet implements AutoCloseable {
   private static final int UNREACHABLE_HEARTBEAT_COUNT = 2;
+  private static final int MAX_SET_VOLUME_COUNT = 3;
 
   private final MirrorContext context;
+  private final TaskScope scope;
   private final MirroredState state;
   private @Nullable VolumeSet openSet;
   private List<MirrorVolume> volumes = List.of();
 
-  CurrentSet(MirrorContext context, MirroredState state) {
+  CurrentSet(MirrorContext context, TaskScope scope, MirroredState state) {
     this.context = context;
+    this.scope = scope;
     this.state = state;
   }
 
@@ -32,6 +37,9 @@ final class CurrentSet implements AutoCloseable {
       volumes = MirrorVolume.openSet(context, openSet);
       volumes.forEach(MirrorVolume::monitorOperations);
       volumes.forEach(MirrorVolume::sendHeartbeats);
+      if (state.getSetStartIndex() <= requireNonNull(state.getGeneration()).startIndex()) {
+        detachEarlierSets();
+      }
     }
     return volumes;
   }
@@ -99,6 +107,26 @@ final class CurrentSet implements AutoCloseable {
   @Override
   public void close() {
     volumes.forEach(MirrorVolume::close);
+  }
+
+  /**
+   * Frees attachments for a restored generation's first set. An outage of the bucket may have left
+   * as many sets as this host can attach, and only a leader on the new set deletes them. The last
+   * one stays, since a controller of the former generation reads its fence there.
+   */
+  private void detachEarlierSets() {
+    List<String> retiredIds = state.getRetiredVolumeIds();
+    String hostId = context.volumeHost().getHostId();
+    for (String volumeId :
+        retiredIds.subList(0, Math.max(0, retiredIds.size() - MAX_SET_VOLUME_COUNT))) {
+      var _ =
+          scope.retryCall(
+              "detach the mirror's retired volumeId=" + volumeId,
+              TaskScope.CLOUD_TIMEOUT_MS,
+              () ->
+                  MirrorRotation.ignoreMissingVolume(
+                      context.volumeManager().forceDetachVolume(volumeId, hostId)));
+    }
   }
 
   private VolumeSet getSet() {

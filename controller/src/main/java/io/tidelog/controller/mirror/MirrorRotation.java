@@ -230,14 +230,18 @@ final class MirrorRotation implements BackupSource {
         "delete the mirror's retired volumeId=" + volumeId,
         TaskScope.CLOUD_TIMEOUT_MS,
         () ->
-            detachAllHosts(volumeId, scope.getTimeNs() - forceTimeNs >= 0)
-                .thenCompose(_ -> context.volumeManager().deleteVolume(volumeId))
-                .exceptionallyCompose(
-                    error ->
-                        VolumeException.hasKind(
-                                Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
-                            ? CompletableFuture.completedFuture(null)
-                            : CompletableFuture.failedFuture(error)));
+            ignoreMissingVolume(
+                detachAllHosts(volumeId, scope.getTimeNs() - forceTimeNs >= 0)
+                    .thenCompose(_ -> context.volumeManager().deleteVolume(volumeId))));
+  }
+
+  static CompletableFuture<Void> ignoreMissingVolume(CompletableFuture<Void> call) {
+    return call.exceptionallyCompose(
+        error ->
+            VolumeException.hasKind(
+                    Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(error));
   }
 
   private CompletableFuture<Void> detachAllHosts(String volumeId, boolean forced) {

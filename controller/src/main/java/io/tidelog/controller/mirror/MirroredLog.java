@@ -28,7 +28,7 @@ public final class MirroredLog implements AutoCloseable {
   public MirroredLog(MirrorContext context) {
     this.context = context;
     scope = new TaskScope(context.scheduler());
-    volumeSet = new CurrentSet(context, state);
+    volumeSet = new CurrentSet(context, scope, state);
   }
 
   /** Starts to attach the current set, send heartbeats and publish the status. */
