@@ -110,8 +110,11 @@ public final class RestartCommand implements Runnable {
               .map(status -> status.wal().walEpoch())
               .collect(Collectors.toSet());
       cluster.restartNode(role, id, timeout);
+      // A successor that was opened while the service was down lacks a replica too.
       admin.waitForWalReplacement(
-          status -> walEpochs.contains(status.wal().walEpoch()), timeout, System.err::println);
+          status -> walEpochs.contains(status.wal().walEpoch()) || status.missingReplicaCount() > 0,
+          timeout,
+          System.err::println);
       quorum.waitForMirrorRedundancy(timeout);
     }
   }

@@ -12,6 +12,9 @@ final class KnownDifferences {
               "(DESCRIBE_TOPIC_PARTITIONS|LIST_OFFSETS|METADATA) .*leaderEpoch: Tidelog 1, Kafka 0",
               "a new topic starts at leader epoch 1"),
           new Difference(
+              "CONSUMER_GROUP_DESCRIBE .*assignorName: Tidelog locality, Kafka uniform",
+              "the default assignor keeps a consumer on few brokers"),
+          new Difference(
               "PRODUCE .*logStartOffset: Tidelog -1, .*",
               "an invalid batch gets no log start offset"),
           new Difference(
