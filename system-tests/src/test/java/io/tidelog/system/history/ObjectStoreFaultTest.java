@@ -104,6 +104,8 @@ final class ObjectStoreFaultTest {
       HistoryCluster.pollUntil(consumer, records, () -> records.size() >= 200);
     }
     assertRecords(0, 200, records);
+    // A flush that the next test's fault catches would hold back that test's records.
+    HISTORY.waitForUpload(partition);
   }
 
   @Test
