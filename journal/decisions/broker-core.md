@@ -8,7 +8,7 @@ the heap, and a broker used at most 1.7 cores.
 
 Figures below are from virtual machines with 8 cores, of which the cluster had 4, with one broker, one controller and light
 clients. Each is a single run, and the same build differs by up to 30% between machines, so only comparisons within a row
-mean anything. [Benchmarks](../../docs/benchmarks.md) has the repeated runs.
+mean anything. [Benchmarks](../runs/benchmarks-before-0.4.0.md) has the repeated runs.
 
 ## Appends
 

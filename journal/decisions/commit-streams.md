@@ -24,7 +24,7 @@ The service still makes two synchronous disk writes in turn. Only the round trip
 ## Three replicas against 0.3.0 at 75 MB/s
 
 A is `3b8ad6b3` with one volume service. B is `f332fc11` with three services, three replicas and commit streams.
-[The benchmarks page](../../docs/benchmarks.md#three-wal-replicas) has the command. The runs are in order, and all were verified.
+[The earlier benchmarks page](../runs/benchmarks-before-0.4.0.md#three-wal-replicas) has the command. The runs are in order, and all were verified.
 
 | Run | Server s/GB | Volume services | Object service | p50, ms | p99 | p99.9 | End-to-end p99 | Volume writes; reads, MB/s | Operations/s | Steal, cores |
 |---|---|---|---|---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 
 The fleet shape at 75 MB/s is 24,400 records a second on each of three brokers, nearly one per batch, each delivered three
 times. A tenth of Kafka's CPU is about 10 s/GB, or 10 µs per record. The first complete version, `cfe96f0`, took 35 s/GB
-with light clients on a busy machine. [Benchmarks](../../docs/benchmarks.md) has it beside Kafka and the current version.
+with light clients on a busy machine. [Benchmarks](../runs/benchmarks-before-0.4.0.md) has it beside Kafka and the current version.
 
 ## Roofline
 

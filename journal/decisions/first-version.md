@@ -1,7 +1,7 @@
 # The first complete version
 
 Commit `cfe96f0` is the first in which stock clients stream through a cluster and survive a broker's death. Later versions
-are measured against it, with the method of [Benchmarks](../../docs/benchmarks.md) and the current load generator.
+are measured against it, with the method of [Benchmarks](../runs/benchmarks-before-0.4.0.md) and the current load generator.
 
 Fleet shape at 75 MB/s, stock Java clients, on the same machine within half an hour:
 

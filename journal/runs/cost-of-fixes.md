@@ -1,6 +1,6 @@
 # What the fixes cost on the data path
 
-The fleet benchmark of `docs/benchmarks.md` ran with `--warmup 45 --duration 25`, alternately on both commits, on an otherwise idle guest
+The [fleet benchmark](benchmarks-before-0.4.0.md#fleet) ran with `--warmup 45 --duration 25`, alternately on both commits, on an otherwise idle guest
 with 32 AMD EPYC vCPUs. Every run passed verification.
 
 | Commit | CPU s/GB | Acknowledgement p50, ms | p99, ms |
