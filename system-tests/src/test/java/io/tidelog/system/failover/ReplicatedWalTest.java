@@ -137,9 +137,7 @@ class ReplicatedWalTest {
     runCommand(1, "declare-lost", 2, "--confirm").assertErrorContains("answers");
     LocalZones.killNodes(CLUSTER.getCluster().getNodes(Role.BROKER));
     getService(0).restartProcess();
-    try (var quorum = new QuorumClient(CLUSTER.getCluster().getClientSettings())) {
-      quorum.waitForMirrorRedundancy(TestCluster.TIMEOUT);
-    }
+    waitForMirrorRedundancy();
     new VolumeDisk(getService(2)).emptyDisk();
     harness.setObjectStoreAvailable(true);
     CLUSTER.getCluster().getNodes(Role.BROKER).forEach(LocalNode::startProcess);
@@ -158,6 +156,14 @@ class ReplicatedWalTest {
     harness.setObjectStoreAvailable(true);
     CLUSTER.getCluster().startCluster();
     harness.waitUntilSettled(NODE_COUNT);
+    // Otherwise the next test's empty disk could be the mirror's second lost volume.
+    waitForMirrorRedundancy();
+  }
+
+  private static void waitForMirrorRedundancy() {
+    try (var quorum = new QuorumClient(CLUSTER.getCluster().getClientSettings())) {
+      quorum.waitForMirrorRedundancy(TestCluster.TIMEOUT);
+    }
   }
 
   private static LocalNode getService(int id) {
