@@ -22,6 +22,7 @@
     <module>wal</module>
     <module>history</module>
     <module>log</module>
+    <module>link</module>
     <module>controller</module>
     <module>simulation</module>
     <module>broker</module>

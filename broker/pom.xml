@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-link</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
       <artifactId>tidelog-cloud-s3</artifactId>
       <version>${project.version}</version>
     </dependency>

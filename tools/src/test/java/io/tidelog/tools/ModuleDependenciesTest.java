@@ -39,10 +39,19 @@ class ModuleDependenciesTest {
           Map.entry("wal", Set.of("cloud", "metadata")),
           Map.entry("history", Set.of("cloud", "metadata")),
           Map.entry("log", Set.of("cloud", "history", "metadata", "wal")),
+          Map.entry("link", Set.of("history", "log", "metadata")),
           Map.entry("controller", Set.of("cloud", "controller-client", "metadata", "rpc")),
           Map.entry(
               "broker",
-              Set.of("cloud", "controller-client", "history", "log", "metadata", "rpc", "wal")));
+              Set.of(
+                  "cloud",
+                  "controller-client",
+                  "history",
+                  "link",
+                  "log",
+                  "metadata",
+                  "rpc",
+                  "wal")));
 
   private static final Set<String> UNRESTRICTED_MODULES = Set.of("cli", "tools");
 
