@@ -67,6 +67,9 @@ public final class FeatureLevel {
   /** A partition's state may have batches that its producer table has yet to record. */
   public static final int DEFERRED_BATCHES = 2;
 
+  /** A link may copy topics from another cluster. */
+  public static final int LINKS = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

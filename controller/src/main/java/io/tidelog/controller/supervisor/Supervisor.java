@@ -12,6 +12,7 @@ import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -308,7 +309,7 @@ public final class Supervisor implements AutoCloseable {
       case TopicCommand.UpdateEntries update when PartitionLosses.isLossUpdate(update.updates()) ->
           losses.requireVersion(result.version());
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
-      case BrokerCommand.AbortHandoffs _, TopicCommand _ -> {}
+      case BrokerCommand.AbortHandoffs _, TopicCommand _, LinkCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
     }
     context.requestReconciliation();

@@ -16,7 +16,7 @@ public final class EntrySizes {
   private static final int MAX_UNRESERVED_BYTES = MAX_TOTAL_BYTES - (4 << 10);
 
   /** The rest of {@link #MAX_UNRESERVED_BYTES} is reserved for revocations. */
-  static final int MAX_GRANTING_BYTES = MAX_UNRESERVED_BYTES - (124 << 10);
+  public static final int MAX_GRANTING_BYTES = MAX_UNRESERVED_BYTES - (124 << 10);
 
   /** No ALLOW ACL is added beyond this. Every broker receives all ACLs in one message. */
   public static final int MAX_ACL_BYTES = 32 << 20;

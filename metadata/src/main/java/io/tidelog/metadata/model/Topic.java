@@ -3,6 +3,7 @@ package io.tidelog.metadata.model;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic.
@@ -18,6 +19,7 @@ import java.util.UUID;
  * @param firstOffset where a new partition starts: above any offset that a lossy restore discarded
  * @param ignoresEpochZero whether no topic of this name has had leader epoch 0, which is then only
  *     a client's default value
+ * @param link null unless a link has created the topic
  */
 public record Topic(
     int topicNumber,
@@ -32,7 +34,8 @@ public record Topic(
     ReplicationFactors replicationFactors,
     int firstLeaderEpoch,
     long firstOffset,
-    boolean ignoresEpochZero) {
+    boolean ignoresEpochZero,
+    @Nullable TopicLink link) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
 
@@ -52,7 +55,8 @@ public record Topic(
         new ReplicationFactors(1, Map.of()),
         0,
         0,
-        false);
+        false,
+        null);
   }
 
   /**
@@ -78,7 +82,8 @@ public record Topic(
         replicationFactors,
         firstLeaderEpoch,
         offset,
-        ignoresEpochZero);
+        ignoresEpochZero,
+        link);
   }
 
   public Topic withPartitionCount(int count) {
@@ -95,7 +100,8 @@ public record Topic(
         replicationFactors,
         firstLeaderEpoch,
         firstOffset,
-        ignoresEpochZero);
+        ignoresEpochZero,
+        link);
   }
 
   public Topic withConfigs(Map<String, String> newConfigs) {
@@ -116,7 +122,8 @@ public record Topic(
         replicationFactors,
         firstLeaderEpoch,
         firstOffset,
-        ignoresEpochZero);
+        ignoresEpochZero,
+        link);
   }
 
   public Topic withDeletionVersion(long version) {
@@ -133,7 +140,8 @@ public record Topic(
         replicationFactors,
         firstLeaderEpoch,
         firstOffset,
-        ignoresEpochZero);
+        ignoresEpochZero,
+        link);
   }
 
   public Topic withReplicationFactors(ReplicationFactors newFactors) {
@@ -150,7 +158,35 @@ public record Topic(
         newFactors,
         firstLeaderEpoch,
         firstOffset,
-        ignoresEpochZero);
+        ignoresEpochZero,
+        link);
+  }
+
+  public Topic withLink(TopicLink newLink) {
+    return new Topic(
+        topicNumber,
+        topicId,
+        name,
+        partitionCount,
+        configs,
+        firstNewProducerId,
+        wasCompacted,
+        deletionVersion,
+        defaultConfigs,
+        replicationFactors,
+        firstLeaderEpoch,
+        firstOffset,
+        ignoresEpochZero,
+        newLink);
+  }
+
+  /** Returns whether its offsets belong to a link's source, so that only the link may append. */
+  public boolean isUnpromoted() {
+    return link != null && link.state() != TopicLink.State.PROMOTED;
+  }
+
+  public boolean isLinkedBy(String linkName) {
+    return link != null && link.linkName().equals(linkName);
   }
 
   /** Returns {@link #defaultConfigs} overridden by {@link #configs}. */

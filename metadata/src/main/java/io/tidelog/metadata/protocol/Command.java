@@ -5,4 +5,9 @@ import io.tidelog.common.codec.Stored;
 /** A change to the controller's state. Every command is bounded in size and safe to repeat. */
 @Stored("command")
 public sealed interface Command
-    permits BrokerCommand, TopicCommand, OperatorCommand, SupervisorCommand, HistoryCommand {}
+    permits BrokerCommand,
+        TopicCommand,
+        OperatorCommand,
+        SupervisorCommand,
+        HistoryCommand,
+        LinkCommand {}

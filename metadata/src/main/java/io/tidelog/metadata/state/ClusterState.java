@@ -10,6 +10,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Homes;
+import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -19,6 +20,7 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -161,6 +163,7 @@ public final class ClusterState {
             tables.createResult(applySupervisorCommand(supervisorCommand));
         case OperatorCommand operatorCommand -> applyOperatorCommand(operatorCommand);
         case TopicCommand topicCommand -> new TopicTransitions(tables).applyCommand(topicCommand);
+        case LinkCommand linkCommand -> new LinkTransitions(tables).applyCommand(linkCommand);
         case HistoryCommand historyCommand -> applyHistoryCommand(historyCommand);
       };
     } catch (CommandRefusedException e) {
@@ -235,7 +238,7 @@ public final class ClusterState {
     return Snapshots.captureTables(tables, tables.topics.getEntries());
   }
 
-  /** Returns the entries that a backup encrypts: the SCRAM credentials. */
+  /** Returns the entries that a backup encrypts: the credentials of SCRAM users and of links. */
   public Map<String, byte[]> getCredentialEntries() {
     return tables.topics.selectEntries(ClusterState::isCredentialKey);
   }
@@ -253,7 +256,8 @@ public final class ClusterState {
   }
 
   private static boolean isCredentialKey(String key) {
-    return key.startsWith(EntrySizes.CREDENTIAL_KEY_PREFIX);
+    return key.startsWith(EntrySizes.CREDENTIAL_KEY_PREFIX)
+        || key.startsWith(LinkEntries.CREDENTIALS_KEY_PREFIX);
   }
 
   /** Replaces all state, or changes nothing if the snapshot cannot be read. */

@@ -4,6 +4,7 @@ import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -50,6 +51,8 @@ public record ConflictKey(Kind kind, int hash) {
                               Kind.TOPIC_NAME, topic.name().replace('.', '_').hashCode()),
                           new ConflictKey(Kind.TOPIC_ID, topic.topicId().hashCode())))
               .collect(Collectors.toSet());
+      case LinkCommand.MirrorTopics mirror ->
+          createKeys(Kind.TOPIC_ID, mirror.topics().stream().map(LinkCommand.SourceTopic::topicId));
       case TopicCommand.BeginTopicDeletions delete ->
           createKeys(Kind.TOPIC_ID, delete.topicIds().stream());
       case TopicCommand.DeleteTopics delete ->

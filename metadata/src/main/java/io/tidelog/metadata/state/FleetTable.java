@@ -279,6 +279,10 @@ public final class FleetTable {
     nextProducerId += count;
   }
 
+  void raiseNextProducerId(long producerId) {
+    nextProducerId = Math.max(nextProducerId, producerId);
+  }
+
   long allocateEpoch() {
     return ++lastEpoch;
   }

@@ -15,6 +15,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ final class Tables implements HistoryHost {
   void replaceTopic(Topic previous, Topic next) {
     topics.putTopic(next);
     if (previous.isDeleting() != next.isDeleting()
+        || !Objects.equals(previous.link(), next.link())
         || previous.mayBeCompacted() != next.mayBeCompacted()) {
       getRows(next).forEach(row -> partitions.putPartition(row.partition()));
     }

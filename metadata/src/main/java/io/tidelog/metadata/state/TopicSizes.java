@@ -3,6 +3,7 @@ package io.tidelog.metadata.state;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +42,18 @@ final class TopicSizes {
         yield create.topics().stream()
             .filter(topic -> !Topic.isInternalName(topic.name()))
             .mapToLong(topic -> computeSizeBytes(topic.name(), topic.configs(), defaults))
+            .sum();
+      }
+      case LinkCommand.MirrorTopics mirror -> {
+        Map<String, String> defaults = TopicDefaultEntries.resolveDefaults(topics.getEntries());
+        yield mirror.topics().stream()
+            .mapToLong(
+                source -> {
+                  Topic topic = topics.findTopicById(source.topicId());
+                  return topic == null
+                      ? computeSizeBytes(source.name(), source.configs(), defaults)
+                      : computeGrowthBytes(topic.configs(), source.configs());
+                })
             .sum();
       }
       case TopicCommand.AlterTopicConfigs alter -> {

@@ -14,6 +14,7 @@ import io.tidelog.metadata.model.ReplicationFactors;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicDefaultEntries;
+import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@link TopicCommand}s. */
 final class TopicTransitions {
@@ -86,7 +88,7 @@ final class TopicTransitions {
   private CommandResult.Item tryCreateTopic(NewTopic newTopic, Map<String, String> defaultConfigs) {
     try {
       if (topics.findTopicById(newTopic.topicId()) == null) {
-        createTopic(newTopic, defaultConfigs);
+        createTopic(newTopic, defaultConfigs, /* minLeaderEpoch= */ 0, /* link= */ null);
       }
       return new CommandResult.Item(Status.OK, "");
     } catch (CommandRefusedException e) {
@@ -94,7 +96,11 @@ final class TopicTransitions {
     }
   }
 
-  private void createTopic(NewTopic newTopic, Map<String, String> defaultConfigs) {
+  void createTopic(
+      NewTopic newTopic,
+      Map<String, String> defaultConfigs,
+      int minLeaderEpoch,
+      @Nullable TopicLink link) {
     String name = newTopic.name();
     requireCondition(
         !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
@@ -124,21 +130,25 @@ final class TopicTransitions {
             /* deletionVersion= */ 0,
             defaultConfigs,
             new ReplicationFactors(newTopic.replicationFactor(), Map.of()),
-            topics.getFirstLeaderEpoch(name),
+            Math.max(minLeaderEpoch, topics.getFirstLeaderEpoch(name)),
             /* firstOffset= */ 0,
-            topics.canIgnoreEpochZero(name)),
+            topics.canIgnoreEpochZero(name),
+            link),
         owners);
   }
 
   private void createPartitions(CreatePartitions command) {
     Topic topic = requireTopic(command.topicId());
-    if (command.partitionCount() > topic.partitionCount()) {
+    requireNotCopied(topic, "partition count");
+    growTopic(topic, command.partitionCount(), command.brokerIds());
+  }
+
+  /** Raises the topic's partition count to at least {@code partitionCount}. */
+  void growTopic(Topic topic, int partitionCount, List<Integer> brokerIds) {
+    if (partitionCount > topic.partitionCount()) {
       List<Long> owners =
-          chooseOwners(
-              command.partitionCount() - topic.partitionCount(),
-              command.brokerIds(),
-              topic.isInternal());
-      addPartitions(topic.withPartitionCount(command.partitionCount()), owners);
+          chooseOwners(partitionCount - topic.partitionCount(), brokerIds, topic.isInternal());
+      addPartitions(topic.withPartitionCount(partitionCount), owners);
     }
   }
 
@@ -208,6 +218,7 @@ final class TopicTransitions {
 
   private void alterConfigs(AlterTopicConfigs command) {
     Topic topic = requireTopic(command.topicId());
+    requireNotCopied(topic, "configs");
     tables.replaceTopic(
         topic,
         topic.withConfigs(mergeConfigs(topic.configs(), command.updates(), command.removedKeys())));
@@ -286,7 +297,17 @@ final class TopicTransitions {
     return requireFound(topics.findTopicById(topicId), "topicId", topicId);
   }
 
-  private Map<String, String> mergeConfigs(
+  private static void requireNotCopied(Topic topic, String subject) {
+    TopicLink link = topic.link();
+    if (link != null && link.isCopied()) {
+      throw new CommandRefusedException(
+          Status.INVALID,
+          "Link '%s' copies the %s of topic '%s' until its promotion. Change the topic on the source."
+              .formatted(link.linkName(), subject, topic.name()));
+    }
+  }
+
+  Map<String, String> mergeConfigs(
       Map<String, String> configs, Map<String, String> updates, List<String> removedKeys) {
     Map<String, String> merged = mergeMaps(configs, updates, removedKeys);
     long length =

@@ -1,0 +1,52 @@
+package io.tidelog.metadata.model;
+
+import io.tidelog.common.codec.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links and their credentials among the entries that every broker receives. Each call decodes
+ * its entry, so a frequent caller caches the result until {@link ClusterView#entries} changes.
+ */
+public final class LinkEntries {
+  public static final String CREDENTIALS_KEY_PREFIX = "link-credentials.v1/";
+  private static final String LINK_KEY_PREFIX = "link.v1/";
+
+  private static final RecordCodec<Link> LINK_CODEC = RecordCodec.of(Link.class);
+  private static final RecordCodec<LinkCredentials> CREDENTIALS_CODEC =
+      RecordCodec.of(LinkCredentials.class);
+
+  private LinkEntries() {}
+
+  public static List<Link> listLinks(Map<String, byte[]> entries) {
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(LINK_KEY_PREFIX))
+        .map(entry -> LINK_CODEC.decodeValue(entry.getValue()))
+        .toList();
+  }
+
+  public static @Nullable Link findLink(Map<String, byte[]> entries, String linkName) {
+    byte[] value = entries.get(LINK_KEY_PREFIX + linkName);
+    return value == null ? null : LINK_CODEC.decodeValue(value);
+  }
+
+  public static LinkCredentials getCredentials(Map<String, byte[]> entries, String linkName) {
+    byte[] value = entries.get(CREDENTIALS_KEY_PREFIX + linkName);
+    return value == null ? LinkCredentials.NONE : CREDENTIALS_CODEC.decodeValue(value);
+  }
+
+  public static void putLink(Map<String, byte[]> entries, Link link) {
+    entries.put(LINK_KEY_PREFIX + link.name(), LINK_CODEC.encodeValue(link));
+  }
+
+  public static void putCredentials(
+      Map<String, byte[]> entries, String linkName, LinkCredentials credentials) {
+    entries.put(CREDENTIALS_KEY_PREFIX + linkName, CREDENTIALS_CODEC.encodeValue(credentials));
+  }
+
+  public static void removeLink(Map<String, byte[]> entries, String linkName) {
+    entries.remove(LINK_KEY_PREFIX + linkName);
+    entries.remove(CREDENTIALS_KEY_PREFIX + linkName);
+  }
+}
