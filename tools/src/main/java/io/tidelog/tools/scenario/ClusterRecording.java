@@ -22,6 +22,7 @@ record ClusterRecording(
   record Sample(
       long wallTimeMs,
       int brokerCount,
+      int desiredBrokerCount,
       int unavailablePartitionCount,
       int movingPartitionCount,
       long maxUnuploadedBytes,

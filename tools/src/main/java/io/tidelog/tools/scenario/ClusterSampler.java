@@ -193,6 +193,7 @@ final class ClusterSampler implements AutoCloseable {
         new Sample(
             System.currentTimeMillis(),
             (int) brokers.stream().filter(BrokerStatus::hasOpenWal).count(),
+            status.desiredBrokerCount(),
             status.unavailablePartitionCount(),
             status.movingPartitionCount(),
             findMax(brokers, BrokerStatus::unuploadedBytes),
@@ -210,9 +211,10 @@ final class ClusterSampler implements AutoCloseable {
     if (samples.size() % PRINT_INTERVAL_SAMPLES == 0) {
       System.err.printf(
           Locale.ROOT,
-          "%tT  %3d brokers  in %6.0f MB/s (busiest %3.0f)  out %6.0f MB/s  unavailable %d  moving %d  largest backlog %.0f MB  stored %.1f GB%n",
+          "%tT  %3d brokers (desired %3d)  in %6.0f MB/s (busiest %3.0f)  out %6.0f MB/s  unavailable %d  moving %d  largest backlog %.0f MB  stored %.1f GB%n",
           sample.wallTimeMs(),
           sample.brokerCount(),
+          sample.desiredBrokerCount(),
           brokers.stream().mapToLong(BrokerStatus::bytesInPerSecond).sum() / 1e6,
           sample.maxBrokerBytesInPerSecond() / 1e6,
           brokers.stream().mapToLong(BrokerStatus::bytesOutPerSecond).sum() / 1e6,

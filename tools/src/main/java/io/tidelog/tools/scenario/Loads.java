@@ -97,7 +97,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
           Math.min(
               Math.ceilDiv(LIGHT_PRODUCER_COUNT, plan.generatorCount()),
               MAX_GENERATOR_CONNECTION_COUNT / plan.peakBrokerCount()),
-          generatorMbPerSecond * Plan.getLoadShare(0));
+          generatorMbPerSecond * plan.getLoadShare(0));
       for (int second = RATE_STEP_SECONDS;
           second < Phase.END.getStartSecond();
           second += RATE_STEP_SECONDS) {
@@ -105,7 +105,7 @@ record Loads(Plan plan, String runId, double stockMbPerSecond, List<String> over
             arguments,
             "--rate-step %d=%f",
             plan.scaleSeconds(second),
-            generatorMbPerSecond * Plan.getLoadShare(second));
+            generatorMbPerSecond * plan.getLoadShare(second));
       }
     }
     addArguments(arguments, "--run-id %s", runId + "-" + part);

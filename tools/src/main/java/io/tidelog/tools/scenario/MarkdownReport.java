@@ -42,7 +42,7 @@ final class MarkdownReport {
   private void appendThroughput() {
     appendHeader(
         "Phase",
-        "Brokers at its end",
+        "Brokers at its end: running / desired",
         "In MB/s",
         "Out MB/s",
         "Replay MB/s",
@@ -63,9 +63,10 @@ final class MarkdownReport {
         double cores = computeCounterRate(samples, CPU_SECONDS);
         int leaderId = samples.getLast().leaderId();
         appendLine(
-            "| %s | %d | %,.0f | %,.0f | %,.0f | %,.0f | %,.0f | %.0f | %.1f | %.1f | %.2f | %,.0f |",
+            "| %s | %d / %d | %,.0f | %,.0f | %,.0f | %,.0f | %,.0f | %.0f | %.1f | %.1f | %.2f | %,.0f |",
             phase.getTitle(),
             samples.getLast().brokerCount(),
+            samples.getLast().desiredBrokerCount(),
             inMbPerSecond,
             run.computeRate(
                 ScenarioRole.listWriters(), interval, BenchResult.Sample::outMbPerSecond),

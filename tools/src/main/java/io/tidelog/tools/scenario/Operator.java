@@ -88,11 +88,17 @@ final class Operator {
         plan.listAddedBrokerIds().stream()
             .filter(id -> id != failingId && !drainingIds.contains(id))
             .toList();
-    return Stream.of(
-            createMachineStep(
-                Phase.GROWTH.getStartSecond(),
-                "start brokers " + formatRange(plan.listAddedBrokerIds()),
-                cluster -> cluster.scaleBrokers(plan.peakBrokerCount())),
+    Stream<Step> resizeSteps =
+        plan.usesAutoscaler()
+            ? Stream.empty()
+            : Stream.of(
+                createMachineStep(
+                    Phase.GROWTH.getStartSecond(),
+                    "start brokers " + formatRange(plan.listAddedBrokerIds()),
+                    cluster -> cluster.scaleBrokers(plan.peakBrokerCount())),
+                createDrainStep(Plan.SHRINK_SECOND, remainingIds));
+    Stream<Step> faultSteps =
+        Stream.of(
             new Step(
                 Phase.BACKLOG.getStartSecond(),
                 "assign %d partitions to broker %d"
@@ -123,8 +129,8 @@ final class Operator {
                 Phase.CONTROLLER_LOSS.getStartSecond(),
                 "kill the controller leader",
                 cluster ->
-                    cluster.getNode(Role.CONTROLLER, leaderIdSupplier.getAsInt()).killProcess()),
-            createDrainStep(Plan.SHRINK_SECOND, remainingIds))
+                    cluster.getNode(Role.CONTROLLER, leaderIdSupplier.getAsInt()).killProcess()));
+    return Stream.concat(resizeSteps, faultSteps)
         .sorted(Comparator.comparingInt(Step::second))
         .toList();
   }

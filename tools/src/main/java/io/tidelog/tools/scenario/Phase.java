@@ -5,17 +5,17 @@ import java.util.List;
 /** The phases of the scenario in order, each with its start second at a time scale of 1. */
 enum Phase {
   WARMUP(0, "Warm-up"),
-  TROUGH(40, "Trough"),
-  GROWTH(80, "Growth"),
-  PEAK(160, "Peak"),
-  REPLAY(220, "Replay"),
-  BACKLOG(275, "Backlog"),
-  POWER_LOSS(360, "Drain, power loss"),
-  FREEZE(400, "Freeze"),
-  CONTROLLER_LOSS(440, "Controller loss"),
-  SHRINKING(460, "Shrinking"),
-  FINAL_TROUGH(520, "Trough again"),
-  END(550, "End");
+  TROUGH(30, "Trough"),
+  GROWTH(60, "Growth"),
+  PEAK(220, "Peak"),
+  REPLAY(260, "Replay"),
+  BACKLOG(315, "Backlog"),
+  POWER_LOSS(400, "Drain, power loss"),
+  FREEZE(440, "Freeze"),
+  CONTROLLER_LOSS(480, "Controller loss"),
+  SHRINKING(500, "Shrinking"),
+  FINAL_TROUGH(640, "Trough again"),
+  END(660, "End");
 
   private final int startSecond;
   private final String title;

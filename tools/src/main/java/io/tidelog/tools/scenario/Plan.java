@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
  * The sizes and times of one run. Every count follows from {@code peakBrokerCount} in the
  * proportions of a fleet of 120 brokers. A "second" counts from the start, before {@code timeScale}
  * is applied.
+ *
+ * @param usesAutoscaler whether the cluster's provisioner resizes the fleet, instead of the
+ *     timetable
  */
 record Plan(
     int peakBrokerCount,
@@ -15,7 +18,8 @@ record Plan(
     int partitionCount,
     int generatorCount,
     long startTimeMs,
-    double timeScale) {
+    double timeScale,
+    boolean usesAutoscaler) {
   static final int FULL_BROKER_COUNT = 120;
   static final int FULL_PARTITION_COUNT = 40_000;
   static final int MIN_BROKER_COUNT = 5;
@@ -23,7 +27,7 @@ record Plan(
   /** The power loss follows the start of the drains, so that the two overlap. */
   static final int POWER_LOSS_SECOND = Phase.POWER_LOSS.getStartSecond() + 1;
 
-  static final int ISOLATION_SECOND = Phase.REPLAY.getStartSecond() + 25;
+  static final int ISOLATION_SECOND = Phase.BACKLOG.getStartSecond() + 5;
   static final int RESUME_SECOND = Phase.FREEZE.getStartSecond() + 20;
   static final int SHRINK_SECOND = Phase.SHRINKING.getStartSecond() + 15;
 
@@ -65,11 +69,16 @@ record Plan(
         .toList();
   }
 
-  /** Returns the offered rate as a share of the peak. It changes linearly between the plateaus. */
-  static double getLoadShare(int second) {
+  /**
+   * Returns the offered rate as a share of the peak. It rises by a constant percentage each second,
+   * so that a provisioner's delay overloads the fleet equally at every size.
+   */
+  double getLoadShare(int second) {
     double warmup = Math.clamp((second + 5) / 25.0, 0, 1);
-    double rise = Math.clamp((second - Phase.GROWTH.getStartSecond() - 25) / 40.0, 0, 1);
-    double fall = Math.clamp((second - Phase.SHRINKING.getStartSecond() + 5) / 10.0, 0, 1);
-    return (warmup + 2 * (rise - fall)) / 3;
+    double rise = Math.clamp((second - Phase.GROWTH.getStartSecond() - 10) / 140.0, 0, 1);
+    double fall = Math.clamp((second - Phase.SHRINKING.getStartSecond() + 5) / 15.0, 0, 1);
+    // At a third of the peak, the autoscaler would keep more than a quarter of the brokers.
+    double troughShare = usesAutoscaler ? 0.2 : 1 / 3.0;
+    return warmup * Math.pow(troughShare, 1 - rise + fall);
   }
 }

@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "scenario",
     description =
-        "Runs a fleet's day in 550 s under verified load: growth, a replay, failures and shrinking.",
+        "Runs a fleet's day in 660 s under verified load: growth, a replay, failures and shrinking.",
     subcommands = ReportCommand.class,
     footer =
         "%nStart with the brokers that --timetable names, and three controllers. On a local cluster, the scenario starts, freezes and kills nodes itself. On a remote one, perform the external steps of --timetable.")
@@ -112,6 +112,12 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Receives one result file per part. Default: ${DEFAULT-VALUE}")
   private Path outputDirectory = Path.of("scenario-results");
+
+  @Option(
+      names = "--autoscale",
+      description =
+          "Leaves growth and shrinking to the cluster's autoscaler and provisioner. The trough then has a fifth of the peak's rate.")
+  private boolean usesAutoscaler;
 
   @Option(names = "--timetable", description = "Prints the steps, and exits.")
   private boolean printsTimetable;
@@ -201,7 +207,8 @@ public final class ScenarioCommand implements Callable<Integer> {
             partitionCount, Plan.FULL_PARTITION_COUNT * peakBrokerCount / Plan.FULL_BROKER_COUNT),
         generatorCount,
         start.toEpochMilli(),
-        timeScale);
+        timeScale,
+        usesAutoscaler);
   }
 
   private Loads createLoads(Plan plan) {
