@@ -72,6 +72,7 @@ final class ClusterSampler implements AutoCloseable {
       Executors.newScheduledThreadPool(256, Thread.ofVirtual().factory());
   private final Map<NodeId, Address> httpAddressByNode = new ConcurrentHashMap<>();
   private final Map<NodeId, MetricSamples> metricsByNode = new ConcurrentHashMap<>();
+  private final Map<String, Double> brokerCounters = new ConcurrentHashMap<>();
   private final Set<ClusterStatus.Event> events = ConcurrentHashMap.newKeySet();
   private final Queue<Double> roundTripsMs = new ConcurrentLinkedQueue<>();
   private final List<Sample> samples = new CopyOnWriteArrayList<>();
@@ -149,12 +150,27 @@ final class ClusterSampler implements AutoCloseable {
     repeatTask(
         () -> {
           try {
-            metricsByNode.put(node, new NodeHttpClient(settings, address).scrapeMetrics());
+            recordMetrics(node, new NodeHttpClient(settings, address).scrapeMetrics());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         },
         INTERVAL_MS);
+  }
+
+  /** Adds the increases of a broker's counters, which start at 0 again when it restarts. */
+  private void recordMetrics(NodeId node, MetricSamples metrics) {
+    MetricSamples previous = metricsByNode.put(node, metrics);
+    if (node.role() != Role.BROKER) {
+      return;
+    }
+    if (previous != null && metrics.getSum(CPU_SECONDS) < previous.getSum(CPU_SECONDS)) {
+      previous = null;
+    }
+    for (String name : BROKER_COUNTERS) {
+      double increase = metrics.getSum(name) - (previous == null ? 0 : previous.getSum(name));
+      brokerCounters.merge(name, increase, Double::sum);
+    }
   }
 
   /** The peer's kernel answers a handshake, so its time is the network's alone. */
@@ -177,14 +193,10 @@ final class ClusterSampler implements AutoCloseable {
 
   private void takeSample() {
     List<BrokerStatus> brokers = listRunningBrokers();
-    var counters = new TreeMap<String, Double>();
     var cpuSecondsByController = new TreeMap<Integer, Double>();
     metricsByNode.forEach(
         (node, metrics) -> {
-          if (node.role() == Role.BROKER) {
-            BROKER_COUNTERS.forEach(
-                name -> counters.merge(name, metrics.getSum(name), Double::sum));
-          } else {
+          if (node.role() == Role.CONTROLLER) {
             cpuSecondsByController.put(node.id(), metrics.getSum(CPU_SECONDS));
           }
         });
@@ -201,7 +213,7 @@ final class ClusterSampler implements AutoCloseable {
             findMax(
                 brokers,
                 broker -> getResidentBytes(new NodeId(Role.BROKER, broker.broker().brokerId()))),
-            counters,
+            new TreeMap<>(brokerCounters),
             leaderId,
             cpuSecondsByController,
             getResidentBytes(new NodeId(Role.CONTROLLER, leaderId)),
