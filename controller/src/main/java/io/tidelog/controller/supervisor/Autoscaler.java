@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,9 +14,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Computes the broker count that the load needs, and calls the provisioner while the fleet has
  * another size. The count rises at once, and falls in steps toward the highest demand of the last
- * delay. Accepted traffic understates the demand during a fault, so the count does not fall then.
- * It never falls below a broker that has coordinators or is the home of a client. Confined to the
- * supervisor's scheduler.
+ * delay. Accepted traffic understates the demand during a fault, so the count does not fall then. A
+ * large fleet always has some impaired brokers, which only count as further demand. It never falls
+ * below a broker that has coordinators or is the home of a client. Confined to the supervisor's
+ * scheduler.
  */
 final class Autoscaler {
   private static final Logger LOG = LoggerFactory.getLogger(Autoscaler.class);
@@ -33,6 +35,9 @@ final class Autoscaler {
 
   /** From this mean Produce latency, a broker limits the rate of its producers. */
   private static final int BACKPRESSURE_LATENCY_MS = 500;
+
+  /** From this size, a fleet shrinks although up to a third of its brokers are impaired. */
+  private static final int MIN_TOLERANT_BROKER_COUNT = 10;
 
   private record Demand(long timeMs, int brokerCount) {}
 
@@ -104,21 +109,23 @@ final class Autoscaler {
             loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude(),
             capacities.computeBrokerDemand());
     int coordinatorBrokerCount = homes.getCoordinatorBrokerCount();
+    FleetTable fleet = context.getFleet();
+    List<Broker> brokers = fleet.getActiveBrokers();
+    double lostCapacity = brokers.stream().mapToDouble(this::computeLostCapacity).sum();
     int demandWithHeadroom =
-        clampBrokerCount(Math.max(demand * SCALE_DOWN_HEADROOM, coordinatorBrokerCount));
+        clampBrokerCount(
+            Math.max(demand * SCALE_DOWN_HEADROOM + lostCapacity, coordinatorBrokerCount));
     recentDemands.removeIf(
         earlier ->
             earlier.brokerCount() <= demandWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
     recentDemands.add(new Demand(nowMs, demandWithHeadroom));
-    FleetTable fleet = context.getFleet();
-    boolean uploadFailed = updateFailedUploadCount();
-    if (uploadFailed || symptoms.hasRecentStall() || hasFault()) {
-      // Evacuated brokers are replaced, and a reduction that has not been carried out is withdrawn.
-      long evacuatedCount = fleet.getActiveBrokers().stream().filter(Broker::isEvacuated).count();
-      desiredBrokerCount =
-          Math.max(
-              desiredBrokerCount,
-              clampBrokerCount(Math.max(fleet.getActiveBrokers().size(), demand + evacuatedCount)));
+    long impairedCount =
+        countNewUploadFailures()
+            + brokers.stream().filter(broker -> computeLostCapacity(broker) > 0).count();
+    int toleratedCount = brokers.size() >= MIN_TOLERANT_BROKER_COUNT ? brokers.size() / 3 : 0;
+    if (impairedCount > toleratedCount || hasBlockingFault()) {
+      // A reduction that has not been carried out is withdrawn.
+      desiredBrokerCount = Math.max(desiredBrokerCount, clampBrokerCount(brokers.size()));
       nextStepTimeMs = nowMs + downDelayMs;
     } else if (nowMs >= nextStepTimeMs
         && recentDemands.getFirst().brokerCount() < desiredBrokerCount
@@ -130,8 +137,10 @@ final class Autoscaler {
       nextStepTimeMs = nowMs + downDelayMs;
     }
     int retainedCount = Math.max(coordinatorBrokerCount, homes.listBrokersUpToLastHome().size());
+    long evacuatedCount = brokers.stream().filter(Broker::isEvacuated).count();
     desiredBrokerCount =
-        Math.max(desiredBrokerCount, clampBrokerCount(Math.max(demand, retainedCount)));
+        Math.max(
+            desiredBrokerCount, clampBrokerCount(Math.max(demand + evacuatedCount, retainedCount)));
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;
@@ -147,33 +156,43 @@ final class Autoscaler {
     }
   }
 
-  /** Returns whether an upload has failed since the previous call. */
-  private boolean updateFailedUploadCount() {
+  /** Returns how many uploads have failed since the previous call. */
+  private long countNewUploadFailures() {
     long previousCount = failedUploadCount;
     failedUploadCount =
         context.getFleet().getBrokers().stream()
             .mapToLong(broker -> getHealth(broker).failedUploadCount())
             .sum();
-    return failedUploadCount > previousCount;
+    return Math.max(0, failedUploadCount - previousCount);
   }
 
-  private boolean hasFault() {
+  /** Returns the part of one broker's capacity that this broker does not contribute. */
+  private double computeLostCapacity(Broker broker) {
+    return isDelayingProducers(broker) ? 1 : 1 - broker.getWeight();
+  }
+
+  private boolean isDelayingProducers(Broker broker) {
+    return !detector.isResponsive(broker)
+        || symptoms.hasRecentStall(broker.brokerId())
+        || getHealth(broker).meanProduceLatencyMs() > BACKPRESSURE_LATENCY_MS
+        || context.getFleet().getHeldWals(broker.brokerId()).stream()
+            .anyMatch(wal -> wal.phase() == Wal.Phase.RETIRED && context.getOwnedCount(wal) > 0);
+  }
+
+  /**
+   * A partition that stays unwritable fills its producers' buffers, which stops their traffic to
+   * all brokers.
+   */
+  private boolean hasBlockingFault() {
     return context.getFleet().getWals().stream()
             .anyMatch(
                 wal ->
                     switch (wal.phase()) {
-                      case ASSIGNED -> false;
+                      case ASSIGNED, RETIRED -> false;
                       case OPEN -> loads.isWalNearlyFull(wal);
-                      case RETIRED -> context.getOwnedCount(wal) > 0;
                       case REVOKED -> true;
                     })
-        || context.getFleet().getActiveBrokers().stream()
-            .anyMatch(
-                broker ->
-                    !detector.isResponsive(broker)
-                        || broker.degradation() != null
-                        || areUploadsFailing(broker)
-                        || getHealth(broker).meanProduceLatencyMs() > BACKPRESSURE_LATENCY_MS);
+        || context.getFleet().getActiveBrokers().stream().anyMatch(this::areUploadsFailing);
   }
 
   /**

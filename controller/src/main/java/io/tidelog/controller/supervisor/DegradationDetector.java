@@ -108,8 +108,8 @@ final class DegradationDetector {
     stallTimeMsByBrokerId.put(brokerId, context.getTimeMs());
   }
 
-  boolean hasRecentStall() {
-    return !stallTimeMsByBrokerId.isEmpty();
+  boolean hasRecentStall(int brokerId) {
+    return stallTimeMsByBrokerId.containsKey(brokerId);
   }
 
   /** Returns whether most brokers have or recently had a slow network, so reports mean little. */

@@ -36,6 +36,9 @@ final class DegradationManager {
 
   private static final long MAX_REFILL_INTERVAL_MS = 640_000;
 
+  /** Among slow brokers, the cause of a symptom tends to last, and each trial costs moves. */
+  private static final long MIN_UNHEALTHY_REFILL_INTERVAL_MS = 40_000;
+
   /** The time after an increase in which a volume that cannot carry it becomes slow. */
   private static final long SATURATION_DELAY_MS = 20_000;
 
@@ -61,6 +64,9 @@ final class DegradationManager {
 
     long nextReductionMs = Long.MIN_VALUE;
 
+    /** The weight in the broker's last SetDegradation, which may be pending. */
+    int submittedWeightPercent;
+
     /**
      * Doubles if a latency symptom returns after an increase, so a slow broker does not oscillate.
      */
@@ -79,7 +85,6 @@ final class DegradationManager {
   private final LeaderContext context;
   private final FailureDetector failures;
   private final TakeoverPlanner takeovers;
-  private final SlowVolumeServices slowServices;
   private final DegradationDetector detector;
   private final FleetSlowdown slowdown;
   private final SlowWalPolicy slowWals;
@@ -90,17 +95,16 @@ final class DegradationManager {
   DegradationManager(
       LeaderContext context,
       FailureDetector failures,
-      LoadTracker loads,
+      FleetSlowdown slowdown,
       DegradationDetector detector,
       TakeoverPlanner takeovers,
-      SlowVolumeServices slowServices) {
+      SlowWalPolicy slowWals) {
     this.context = context;
     this.failures = failures;
     this.takeovers = takeovers;
-    this.slowServices = slowServices;
     this.detector = detector;
-    slowdown = new FleetSlowdown(context, failures, loads);
-    slowWals = new SlowWalPolicy(context, slowdown, slowServices);
+    this.slowdown = slowdown;
+    this.slowWals = slowWals;
     stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
@@ -108,7 +112,7 @@ final class DegradationManager {
   /** Must be called when a WAL is retired for being slow. */
   void onSlowWalRetired(long walEpoch) {
     Wal wal = requireNonNull(context.getFleet().findWal(walEpoch));
-    slowServices.recordSlowWal(wal);
+    slowWals.recordReplacement(wal);
     Broker writer = context.getFleet().getHolder(wal);
     context.scheduleMs(0, () -> setWeight(writer, Cause.SLOW_VOLUME, MIN_WEIGHT_PERCENT));
   }
@@ -174,7 +178,11 @@ final class DegradationManager {
   /** The writer's network or its busy threads may be the cause, which a new volume would keep. */
   private void handleStall(long walEpoch) {
     Wal wal = context.getFleet().findWal(walEpoch);
-    if (wal == null || !wal.isWritable() || detector.isFleetNetworkSlow()) {
+    // WalReplacer retires a stalled predecessor, whose broker keeps its weight.
+    if (wal == null
+        || !wal.isWritable()
+        || context.getFleet().findSuccessor(wal) != null
+        || detector.isFleetNetworkSlow()) {
       return;
     }
     Broker writer = context.getFleet().getHolder(wal);
@@ -182,8 +190,10 @@ final class DegradationManager {
     if (symptom != null && symptom.isNetworkFault() && !symptom.partial() && canEvacuate(writer)) {
       reduceLoad(writer, symptom, getTimers(writer));
     } else if (!context.isPending(new BrokerKey(writer.brokerId()))
-        && (!detector.isCpuBound(writer, STALL_LATENCY_MS) || !slowdown.hasProgress(wal))) {
-      slowWals.retireIfUseful(wal);
+        && (!detector.isCpuBound(writer, STALL_LATENCY_MS) || !slowdown.hasProgress(wal))
+        && !slowWals.retireStalledWal(wal)
+        && !writer.isEvacuated()) {
+      reduceLatency(writer, Cause.SLOW_VOLUME, getTimers(writer));
     }
   }
 
@@ -203,18 +213,33 @@ final class DegradationManager {
       } else if (!symptom.partial() && countEvacuations() == getMaxEvacuationCount()) {
         endPartialEvacuation();
       }
+    } else {
+      reduceLatency(broker, cause, timers);
+    }
+  }
+
+  /** Replaces the broker's WAL if its volumes may be the cause, and otherwise halves its weight. */
+  private void reduceLatency(Broker broker, Cause cause, Timers timers) {
+    long nowMs = context.getTimeMs();
+    Wal wal = context.getFleet().findOpenWal(broker.brokerId());
+    if (wal == null || nowMs < timers.nextReductionMs) {
       return;
     }
-    long nowMs = context.getTimeMs();
-    if (nowMs < timers.nextReductionMs) {
+    if (slowWals.isReplacingWal(broker)) {
+      timers.symptomStartMs = null;
+      timers.nextReductionMs = nowMs + confirmationMs;
       return;
     }
     long increaseAgeMs =
         timers.increaseTimeMs == null ? Long.MAX_VALUE : nowMs - timers.increaseTimeMs;
     // A volume that was fast until the last increase is saturated, and so would a new one be.
-    if (cause == Cause.SLOW_VOLUME && increaseAgeMs > SATURATION_DELAY_MS) {
-      slowWals.retireIfUseful(requireNonNull(context.getFleet().findOpenWal(broker.brokerId())));
-    } else if (!slowdown.isFleetSlow()) {
+    if (cause == Cause.SLOW_VOLUME
+        && increaseAgeMs > SATURATION_DELAY_MS
+        && slowWals.replaceSlowWal(wal)) {
+      return;
+    }
+    int weightPercent = Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight()));
+    if (!slowdown.isFleetSlow() && isReductionWithinLimit(broker, weightPercent)) {
       if (timers.increaseTimeMs != null) {
         timers.refillIntervalMs =
             increaseAgeMs < MAX_REFILL_INTERVAL_MS
@@ -222,9 +247,33 @@ final class DegradationManager {
                 : STEP_INTERVAL_MS;
         timers.increaseTimeMs = null;
       }
+      if (!slowWals.isFleetHealthy(wal)) {
+        timers.refillIntervalMs =
+            Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
+      }
       timers.nextReductionMs = nowMs + STEP_INTERVAL_MS;
-      setWeight(broker, cause, Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight())));
+      setWeight(broker, cause, weightPercent);
     }
+  }
+
+  /**
+   * The fleet gives up at most a sixth of its weight, so that a healthy broker gains at most a
+   * fifth. A third of that is reserved for brokers that have had no relief. A small fleet may give
+   * up a third of its weight, up to that of two brokers.
+   */
+  private boolean isReductionWithinLimit(Broker broker, int weightPercent) {
+    List<Broker> brokers = context.getFleet().getActiveBrokers();
+    double lostWeight = 1 - weightPercent / 100.0;
+    for (Broker other : brokers) {
+      if (other.brokerId() != broker.brokerId()) {
+        lostWeight +=
+            context.isPending(new BrokerKey(other.brokerId()))
+                ? 1 - getTimers(other).submittedWeightPercent / 100.0
+                : 1 - other.getWeight();
+      }
+    }
+    double divisor = broker.degradation() == null ? 6 : 9;
+    return lostWeight <= Math.max(brokers.size() / divisor, Math.clamp(brokers.size() / 3.0, 1, 2));
   }
 
   /** At most a third of the fleet is evacuated, and none if most brokers have a symptom. */
@@ -326,6 +375,7 @@ final class DegradationManager {
   private void setWeight(Broker broker, Cause cause, int weightPercent) {
     Timers timers = getTimers(broker);
     timers.stepStartMs = context.getTimeMs();
+    timers.submittedWeightPercent = weightPercent;
     Degradation degradation = weightPercent == 100 ? null : new Degradation(cause, weightPercent);
     if (!Objects.equals(degradation, broker.degradation())) {
       LOG.atLevel(weightPercent < 100 * broker.getWeight() ? Level.WARN : Level.INFO)

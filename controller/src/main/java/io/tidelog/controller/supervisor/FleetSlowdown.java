@@ -65,6 +65,17 @@ final class FleetSlowdown {
     return progressTimeMsByWalEpoch.containsKey(wal.walEpoch());
   }
 
+  boolean hasProgressWithin(Wal wal, long durationMs) {
+    Long timeMs = progressTimeMsByWalEpoch.get(wal.walEpoch());
+    return timeMs != null && context.getTimeMs() - timeMs < durationMs;
+  }
+
+  /** Returns whether the writer's latest report has no completed Produce request. */
+  boolean isLastReportEmpty(Wal wal) {
+    LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
+    return report == null || report.health().produceRequestsPerSecond() == 0;
+  }
+
   /** Returns whether the WAL completes requests and is not slow. */
   boolean isFast(Wal wal) {
     return hasProgress(wal) && !isSlow(wal);

@@ -96,7 +96,7 @@ final class SlowVolumeServices {
     return Set.copyOf(expiryMsByServiceId.keySet());
   }
 
-  private boolean isAvoided(String volumeId) {
+  boolean isAvoided(String volumeId) {
     return expiryMsByServiceId.containsKey(manager.getServiceId(volumeId));
   }
 }

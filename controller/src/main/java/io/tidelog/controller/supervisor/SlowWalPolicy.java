@@ -1,51 +1,201 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.state.FleetTable;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Decides whether retiring a slow WAL helps. Confined to the supervisor's scheduler. */
+/**
+ * Decides whether a slow WAL is retired, gets a successor, or stays. A retirement moves all of a
+ * broker's load to the others, which makes the next WAL slow in a fleet near its limits. It
+ * therefore needs a healthy fleet or a WAL without progress. See
+ * journal/decisions/bounded-shedding.md. Confined to the supervisor's scheduler.
+ */
 final class SlowWalPolicy {
+  /** The fleet is healthy while at most one in this many WALs is slow. */
+  private static final int WALS_PER_TOLERATED_SLOW_WAL = 20;
+
+  /** The time without a completed request after which a WAL is retired in an unhealthy fleet. */
+  private static final long PROGRESS_TIMEOUT_MS = 3_000;
+
+  /** The time for which the reduction of a broker's load waits for a requested successor. */
+  private static final long SUCCESSOR_WAIT_MS = 10_000;
+
+  private static final long SUCCESSOR_TIMEOUT_MS = 30_000;
+
+  /** The minimum time between two replacements for one broker. */
+  private static final long REPLACEMENT_INTERVAL_MS = 300_000;
+
+  private static final int MIN_REPLACEMENT_LIMIT = 3;
+
+  /** A WAL that is still slow at this weight is not saturated. */
+  private static final double UNSATURATED_WEIGHT = 0.25;
+
   private record RetirementKey(long walEpoch) {}
+
+  private record Replacement(long walEpoch, long timeMs) {}
 
   private final LeaderContext context;
   private final FleetSlowdown slowdown;
+  private final DegradationDetector symptoms;
   private final SlowVolumeServices services;
+  private final Map<Integer, Replacement> replacementsByBrokerId = new HashMap<>();
 
-  SlowWalPolicy(LeaderContext context, FleetSlowdown slowdown, SlowVolumeServices services) {
+  SlowWalPolicy(
+      LeaderContext context,
+      FleetSlowdown slowdown,
+      DegradationDetector symptoms,
+      SlowVolumeServices services) {
     this.context = context;
     this.slowdown = slowdown;
+    this.symptoms = symptoms;
     this.services = services;
   }
 
-  /**
-   * The state machine accepts only a few RetireSlowWal at a time. The WALs of a failing volume
-   * service are retired together, as long as a third of the fleet remains.
-   */
-  void retireIfUseful(Wal wal) {
-    var key = new RetirementKey(wal.walEpoch());
-    boolean serviceFailing = isServiceFailing(wal);
-    if (serviceFailing && canOthersServe(wal)) {
-      context.submitCommand(key, new BrokerCommand.RetireWal(wal.walEpoch(), false));
-    } else if (slowdown.isStuck(wal) || (!serviceFailing && !slowdown.isFleetSlow())) {
-      context.submitCommand(key, new BrokerCommand.RetireSlowWal(wal.walEpoch()));
+  /** Returns false if the WAL stays, so that only a lower load can help. */
+  boolean retireStalledWal(Wal wal) {
+    if (retireWithService(wal)) {
+      return true;
+    }
+    boolean useful =
+        slowdown.isStuck(wal)
+            || (!slowdown.isFleetSlow()
+                && (isFleetHealthy(wal) || !slowdown.hasProgressWithin(wal, PROGRESS_TIMEOUT_MS)));
+    if (useful) {
+      retireWal(wal);
+    }
+    return useful;
+  }
+
+  /** Returns false if other volumes are unlikely to help, or have been tried. */
+  boolean replaceSlowWal(Wal wal) {
+    if (retireWithService(wal)) {
+      return true;
+    }
+    replacementsByBrokerId.values().removeIf(last -> getAgeMs(last) > REPLACEMENT_INTERVAL_MS);
+    Broker writer = context.getFleet().getHolder(wal);
+    if (replacementsByBrokerId.containsKey(writer.brokerId())
+        || slowdown.isFleetSlow()
+        || !(isServiceSlow(wal)
+            || services.isAvoided(wal.volumeId())
+            || isFleetHealthy(wal)
+            || writer.getWeight() <= UNSATURATED_WEIGHT)
+        || !hasReplacementCapacity()) {
+      return false;
+    }
+    if (context.getFeatureLevel() >= FeatureLevel.REPLICATED_WAL) {
+      recordReplacement(wal);
+      context.requestReconciliation();
+    } else {
+      retireWal(wal);
+    }
+    return true;
+  }
+
+  /** Must be called when a WAL is retired for being slow. */
+  void recordReplacement(Wal wal) {
+    replacementsByBrokerId.put(
+        wal.holderBrokerId(), new Replacement(wal.walEpoch(), context.getTimeMs()));
+    if (!isServiceFast(wal)) {
+      services.recordSlowWal(wal);
     }
   }
 
-  /** Returns whether several WALs of its service are slow, and over two thirds elsewhere fast. */
+  boolean needsSuccessor(Wal wal) {
+    return isRequestedWithin(wal, SUCCESSOR_TIMEOUT_MS);
+  }
+
+  /** Returns whether the broker's latency may still be that of a WAL that is being replaced. */
+  boolean isReplacingWal(Broker broker) {
+    List<Wal> wals = context.getFleet().getWritableWals(broker.brokerId());
+    return wals.size() > 1
+        || wals.stream().anyMatch(wal -> isRequestedWithin(wal, SUCCESSOR_WAIT_MS));
+  }
+
+  /** Returns whether hardly any WAL is slow, apart from {@code wal} and its slow service. */
+  boolean isFleetHealthy(Wal wal) {
+    boolean serviceSlow = isServiceSlow(wal);
+    List<Wal> others =
+        context.getFleet().getTargetWals().stream()
+            .filter(other -> !other.equals(wal))
+            .filter(other -> !(serviceSlow && services.hasSameService(wal, other)))
+            .toList();
+    // A WAL without progress is a fault of its own, and no sign of saturation.
+    return others.stream()
+            .filter(other -> isSlow(other) && !slowdown.isLastReportEmpty(other))
+            .count()
+        <= others.size() / WALS_PER_TOLERATED_SLOW_WAL;
+  }
+
+  private boolean isRequestedWithin(Wal wal, long durationMs) {
+    Replacement last = replacementsByBrokerId.get(wal.holderBrokerId());
+    return last != null && last.walEpoch() == wal.walEpoch() && getAgeMs(last) < durationMs;
+  }
+
+  private long getAgeMs(Replacement replacement) {
+    return context.getTimeMs() - replacement.timeMs();
+  }
+
+  private boolean hasReplacementCapacity() {
+    List<Broker> brokers = context.getFleet().getActiveBrokers();
+    return brokers.stream().filter(this::isReplacingWal).count()
+        < Math.max(MIN_REPLACEMENT_LIMIT, brokers.size() / 10);
+  }
+
+  /** The state machine accepts only a few RetireSlowWal at a time. */
+  private void retireWal(Wal wal) {
+    context.submitCommand(
+        new RetirementKey(wal.walEpoch()), new BrokerCommand.RetireSlowWal(wal.walEpoch()));
+  }
+
+  /** Retires the WALs of a failing service together, as long as a third of the fleet remains. */
+  private boolean retireWithService(Wal wal) {
+    boolean useful = isServiceFailing(wal) && canOthersServe(wal);
+    if (useful) {
+      context.submitCommand(
+          new RetirementKey(wal.walEpoch()), new BrokerCommand.RetireWal(wal.walEpoch(), false));
+    }
+    return useful;
+  }
+
+  /** Returns whether the service is slow in a healthy fleet with over two thirds of fast WALs. */
   private boolean isServiceFailing(Wal wal) {
-    List<Wal> wals = context.getFleet().getTargetWals();
     List<Wal> remoteWals =
-        wals.stream().filter(other -> !services.hasSameService(wal, other)).toList();
-    return slowdown.isSlow(wal)
-        && wals.stream()
-            .anyMatch(
-                other ->
-                    !other.equals(wal)
-                        && slowdown.isSlow(other)
-                        && services.hasSameService(wal, other))
+        context.getFleet().getTargetWals().stream()
+            .filter(other -> !services.hasSameService(wal, other))
+            .toList();
+    return isServiceSlow(wal)
+        && isFleetHealthy(wal)
         && 3 * remoteWals.stream().filter(slowdown::isFast).count() > 2L * remoteWals.size();
+  }
+
+  private boolean isServiceSlow(Wal wal) {
+    return listSiblings(wal).stream().anyMatch(this::isSlow) && !isServiceFast(wal);
+  }
+
+  /** Returns whether a quarter of the service's busy WALs are fast, which clears the service. */
+  private boolean isServiceFast(Wal slowWal) {
+    List<Wal> siblings = listSiblings(slowWal);
+    long slowCount = 1 + siblings.stream().filter(this::isSlow).count();
+    return 3 * siblings.stream().filter(wal -> slowdown.hasProgress(wal) && !isSlow(wal)).count()
+        >= slowCount;
+  }
+
+  /** Returns the other WALs that share a service with {@code wal}. */
+  private List<Wal> listSiblings(Wal wal) {
+    return context.getFleet().getTargetWals().stream()
+        .filter(other -> other.walEpoch() != wal.walEpoch() && services.hasSameService(wal, other))
+        .toList();
+  }
+
+  private boolean isSlow(Wal wal) {
+    DegradationDetector.Symptom symptom = symptoms.findSymptom(wal.holderBrokerId());
+    return slowdown.isSlow(wal) || (symptom != null && symptom.cause() == Cause.SLOW_VOLUME);
   }
 
   private boolean canOthersServe(Wal wal) {

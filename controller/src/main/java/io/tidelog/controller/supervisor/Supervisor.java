@@ -122,8 +122,10 @@ public final class Supervisor implements AutoCloseable {
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
+    var slowdown = new FleetSlowdown(context, detector, loads);
+    var slowWals = new SlowWalPolicy(context, slowdown, symptoms, slowServices);
     degradations =
-        new DegradationManager(context, detector, loads, symptoms, takeovers, slowServices);
+        new DegradationManager(context, detector, slowdown, symptoms, takeovers, slowWals);
 
     followers = new FollowerPlanner(context);
 
@@ -131,7 +133,7 @@ public final class Supervisor implements AutoCloseable {
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     replicas = new ReplicaPlacement(context, volumeManager, slowServices);
     sizing = new WalSizing(context, loads, stateRings);
-    replacer = new WalReplacer(context, replicas, sizing, moveQueue, stalls, loads);
+    replacer = new WalReplacer(context, replicas, sizing, slowWals, moveQueue, stalls, loads);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices, replacer);
     var spares = new ReplicaSpares(context, replicas, volumeDriver, sizing);
     wals =

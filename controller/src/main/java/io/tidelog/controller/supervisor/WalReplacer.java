@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores redundancy, and enlarges WALs. A replica is never repaired: the broker gets a successor
- * WAL on better volumes, and both stay writable while the partitions move in rounds. Confined to
- * the supervisor's scheduler.
+ * Restores redundancy, enlarges WALs and replaces slow ones. A replica is never repaired: the
+ * broker gets a successor WAL on better volumes, and both stay writable while the partitions move
+ * in rounds. Confined to the supervisor's scheduler.
  */
 final class WalReplacer {
   /**
@@ -39,6 +39,7 @@ final class WalReplacer {
   private final LeaderContext context;
   private final ReplicaPlacement placement;
   private final WalSizing sizing;
+  private final SlowWalPolicy slowWals;
   private final MoveQueue moveQueue;
   private final StallReports stalls;
   private final Comparator<Long> leastLoadedFirst;
@@ -50,6 +51,7 @@ final class WalReplacer {
       LeaderContext context,
       ReplicaPlacement placement,
       WalSizing sizing,
+      SlowWalPolicy slowWals,
       MoveQueue moveQueue,
       StallReports stalls,
       LoadTracker loads) {
@@ -58,6 +60,7 @@ final class WalReplacer {
     this.context = context;
     this.placement = placement;
     this.sizing = sizing;
+    this.slowWals = slowWals;
     this.moveQueue = moveQueue;
     this.stalls = stalls;
   }
@@ -73,7 +76,8 @@ final class WalReplacer {
             && wals.getFirst().phase() == Wal.Phase.OPEN
             && (backoff == null || context.getTimeMs() - backoff.startTimeMs() >= backoff.delayMs())
             && (placement.hasBetterPlacement(wals.getFirst())
-                || sizing.needsGrowth(wals.getFirst()))
+                || sizing.needsGrowth(wals.getFirst())
+                || slowWals.needsSuccessor(wals.getFirst()))
         ? wals.getFirst()
         : null;
   }

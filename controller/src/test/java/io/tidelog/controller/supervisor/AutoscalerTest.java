@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AutoscalerTest {
@@ -93,6 +94,22 @@ class AutoscalerTest {
       fleet.scheduler.runFor(10_000);
       assertEquals(6, fleet.describeCluster().desiredBrokerCount());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 13, 16", "12, 30, 30"})
+  void shrinksALargeFleetUnlessOverAThirdIsSlow(int slowCount, int minCount, int maxCount) {
+    var largeFleet = new SimulatedFleet(1, 30, Map.of());
+    largeFleet.createTopic(PARTITION_COUNT);
+    largeFleet.replaceLeader();
+    largeFleet.bytesPerSecondByPartitionId = _ -> 240e6 / PARTITION_COUNT;
+    IntStream.range(0, slowCount).forEach(id -> largeFleet.getBroker(id).congestionMs = 900);
+
+    largeFleet.scheduler.runFor(300_000);
+
+    int desiredCount = largeFleet.describeCluster().desiredBrokerCount();
+    assertTrue(
+        desiredCount >= minCount && desiredCount <= maxCount, "desiredCount=" + desiredCount);
   }
 
   @Test

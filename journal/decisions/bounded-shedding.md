@@ -1,0 +1,35 @@
+# Bound the load that slow brokers give to the others
+
+**Problem.** On [separate machines](../runs/separate-machines-0.4.0.md), a tenth to a third of the machines are slow at any time, and links saturate near twice a
+broker's share. The leader retired every slow WAL: 15 to 40 retirements and 43,000 to 81,000 moves in two minutes. A broker's report cannot tell its own link from its volume.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Retire every slow WAL, as before | Fastest for one faulty volume, but it moves two shares, and each retirement causes the next |
+| Always try a successor first | Not built. With a slow broker machine, which is the common case there, it costs a share of moves and a volume, and delays relief |
+| Only halve the weight | Not built. A faulty volume would keep part of its partitions for ever |
+| **Choose by what the other WALs show** | Chosen. A lone slow WAL in a healthy fleet, or a slow service, points to the volume: successor. Otherwise halve, within a sixth of the fleet's weight |
+
+A stalled WAL and a failing service in a healthy fleet are retired as before. A service is blamed unless a quarter of its WALs are fast. A service with a single WAL
+is still blamed for it, because otherwise a small cluster would put the new WAL on the same service.
+
+## Results
+
+`SaturatedFleetTest` runs the real supervisor with 30 simulated brokers of 100 partitions, and nine services. A link saturates at 1.5 shares, and that of a slow machine
+at 0.6. The slow machines change every 2 minutes, for 6 minutes. Each cell has the old and the new policy.
+
+| Slow machines; latency | Moves | Most partitions on a broker | Saturated broker-seconds |
+|---|---|---|---|
+| 3; 0.4 s | 4,503, 1,683 | 118, 112 | 57, 38 |
+| 3; 2 s | 5,064, 2,374 | 124, 114 | 39, 28 |
+| 9; 0.4 s | 9,135, 3,677 | 176, 121 | 1,646, 269 |
+| 9; 2 s | 98,725, 3,826 | 1,107, 123 | 2,685, 400 |
+
+**Cost.** A lone faulty volume that still completes writes keeps its partitions until its successor is attached. Among slow brokers, a stalled WAL is retired up to 3 s later.
+
+## The autoscaler
+
+Any degraded or slow broker restarted its delay, so such a fleet never shrank. From ten brokers, up to a third may now be impaired, and count as further demand.
+A full WAL, failing uploads and a takeover still block it: one unwritable partition can stop a producer's traffic to all brokers.
