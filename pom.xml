@@ -16,6 +16,7 @@
     <module>cloud-rbd</module>
     <module>cloud-device</module>
     <module>cloud-ec2</module>
+    <module>volume-service</module>
     <module>emulator</module>
     <module>metadata</module>
     <module>controller-client</module>

@@ -37,6 +37,11 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-volume-service</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
       <artifactId>tidelog-emulator</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tidelog-emulator</artifactId>
-  <description>The volume service and the object service</description>
+  <description>A cloud's delays, limits and faults for the volume service, and the object service</description>
 
   <dependencies>
     <dependency>
@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
-      <artifactId>tidelog-cloud-service</artifactId>
+      <artifactId>tidelog-volume-service</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
-import io.tidelog.emulator.volume.model.VolumeStorage;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.volumeservice.VolumeStorage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.service.MemoryVolumeStorage;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Version1Migration;
-import io.tidelog.emulator.volume.model.VolumeState;
+import io.tidelog.volumeservice.VolumeState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

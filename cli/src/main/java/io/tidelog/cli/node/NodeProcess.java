@@ -16,12 +16,14 @@ import io.tidelog.cli.http.HttpEndpoint;
 import io.tidelog.cli.watchdog.AddressSpaceHolder;
 import io.tidelog.cli.watchdog.WatchdogLauncher;
 import io.tidelog.cloud.object.ObjectStoreSettings;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Node;
 import io.tidelog.common.node.ServiceNodeFactory;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.PrivateDirectories;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.RestartingController;
+import io.tidelog.volumeservice.VolumeServiceNode;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -94,7 +96,10 @@ final class NodeProcess {
     return switch (role) {
       case BROKER -> BrokerNode.startNode(settings, registry);
       case CONTROLLER -> RestartingController.startNode(settings, registry);
-      case VOLUME_SERVICE -> loadServiceFactory().startVolumeService(settings, registry);
+      case VOLUME_SERVICE ->
+          settings.getValue(VolumeSettings.EMULATION_ENABLED)
+              ? loadServiceFactory().startVolumeService(settings, registry)
+              : VolumeServiceNode.startNode(settings, registry);
       case OBJECT_SERVICE -> loadServiceFactory().startObjectService(settings, registry);
     };
   }

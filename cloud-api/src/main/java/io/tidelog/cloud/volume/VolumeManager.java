@@ -85,6 +85,11 @@ public interface VolumeManager extends AutoCloseable {
     return Map.of();
   }
 
+  /** Returns, without I/O, the disk of each service that reported one in its last listing. */
+  default Map<String, ServiceDisk> getDiskByServiceId() {
+    return Map.of();
+  }
+
   /** Returns whether a volume attaches only to the hosts of one zone. */
   default boolean isZonal() {
     return false;

@@ -14,7 +14,7 @@ public final class VolumeSettings {
       Setting.of(
           "volume.backend",
           "service",
-          "Where the volumes are: service (the stand-in volume service), rbd (Ceph), device (a fixed pool of shared Linux block devices) or ec2 (EBS Multi-Attach).",
+          "Where the volumes are: service (the volume service), rbd (Ceph), device (a fixed pool of shared Linux block devices) or ec2 (EBS Multi-Attach).",
           VolumeSettings::parseBackendName);
   public static final Setting<List<Address>> SERVICE_ADDRESSES =
       Setting.ofList(
@@ -28,6 +28,11 @@ public final class VolumeSettings {
           "",
           "The zone of each node of volume.service.addresses, in the same order. A WAL is created on a node in its broker's node.zone, if there is one.",
           zone -> zone);
+  public static final Setting<Boolean> EMULATION_ENABLED =
+      Setting.ofBoolean(
+          "volume.emulation.enabled",
+          true,
+          "Whether a volume service imitates the delays, limits and hangs of a cloud's disks, accepts injected faults and keeps sparse files, as tests and benchmarks need. Set it to false in production.");
   public static final Setting<String> HOST_ID =
       Setting.ofString(
           "host.id",

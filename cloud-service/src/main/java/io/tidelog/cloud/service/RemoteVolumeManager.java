@@ -1,5 +1,6 @@
 package io.tidelog.cloud.service;
 
+import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumePlacement;
@@ -10,6 +11,7 @@ import io.tidelog.rpc.RpcClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** The management API of the volume service. */
@@ -21,6 +23,7 @@ public class RemoteVolumeManager implements VolumeManager {
 
   private final VolumeRouter router;
   private final NodeSelector selector;
+  private final Map<String, ServiceDisk> diskByServiceId = new ConcurrentHashMap<>();
 
   public RemoteVolumeManager(Settings settings, RpcClient client) {
     this(
@@ -104,6 +107,11 @@ public class RemoteVolumeManager implements VolumeManager {
   }
 
   @Override
+  public Map<String, ServiceDisk> getDiskByServiceId() {
+    return Map.copyOf(diskByServiceId);
+  }
+
+  @Override
   public Map<String, String> getZoneByServiceId() {
     return selector.getZoneByServiceId();
   }
@@ -129,7 +137,16 @@ public class RemoteVolumeManager implements VolumeManager {
 
   /** Lists a node's volumes, and records whether it has answered. THROTTLED is an answer. */
   private CompletableFuture<List<VolumeDescription>> probeNode(int nodeIndex) {
-    return listNodeVolumes(router.getChannels().get(nodeIndex))
+    return router
+        .getChannels()
+        .get(nodeIndex)
+        .callService(
+            new VolumeRequest.ListVolumes(),
+            VolumeResponse.Listed.class,
+            listed -> {
+              diskByServiceId.compute(String.valueOf(nodeIndex), (_, _) -> listed.disk());
+              return listed.volumes();
+            })
         .whenComplete(
             (_, error) ->
                 selector.setAvailable(

@@ -9,7 +9,7 @@ import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
 
-/** The client of the stand-in volume service. */
+/** The client of the volume service. */
 public final class ServiceBackend implements VolumeBackend {
   @Override
   public String getName() {

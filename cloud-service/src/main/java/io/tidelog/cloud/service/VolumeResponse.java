@@ -2,6 +2,7 @@ package io.tidelog.cloud.service;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.ReservationReport;
+import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.Tag;
@@ -19,8 +20,10 @@ public sealed interface VolumeResponse {
   @Tag(3)
   record Created(String volumeId) implements VolumeResponse {}
 
+  /** {@code disk} is null for a service of 0.3.0. */
   @Tag(4)
-  record Listed(List<VolumeManager.VolumeDescription> volumes) implements VolumeResponse {}
+  record Listed(List<VolumeManager.VolumeDescription> volumes, @Nullable ServiceDisk disk)
+      implements VolumeResponse {}
 
   @Tag(5)
   record Opened(long handleId) implements VolumeResponse {}

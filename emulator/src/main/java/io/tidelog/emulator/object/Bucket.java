@@ -1,10 +1,10 @@
 package io.tidelog.emulator.object;
 
-import static io.tidelog.emulator.Directories.listFiles;
-import static io.tidelog.emulator.Directories.syncDirectory;
+import static io.tidelog.common.files.Directories.listFiles;
+import static io.tidelog.common.files.Directories.syncDirectory;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.tidelog.emulator.Directories;
+import io.tidelog.common.files.Directories;
 import io.tidelog.emulator.object.ObjectFile.Metadata;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

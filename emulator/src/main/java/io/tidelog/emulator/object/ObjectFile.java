@@ -4,7 +4,7 @@ import io.tidelog.common.codec.CodecException;
 import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.codec.Stored;
-import io.tidelog.emulator.DirectIo;
+import io.tidelog.common.files.DirectIo;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -2,9 +2,9 @@ package io.tidelog.cloud.service;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
-import io.tidelog.emulator.volume.model.VolumeService;
-import io.tidelog.emulator.volume.model.VolumeState;
-import io.tidelog.emulator.volume.model.VolumeStorage;
+import io.tidelog.emulator.volume.model.EmulatedVolumeService;
+import io.tidelog.volumeservice.VolumeState;
+import io.tidelog.volumeservice.VolumeStorage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -27,7 +27,7 @@ public final class FakeVolumeNode {
   private final String idPrefix;
   private final Scheduler scheduler;
   private final MemoryVolumeStorage storage;
-  private final BiFunction<VolumeStorage, List<VolumeState>, VolumeService> serviceFactory;
+  private final BiFunction<VolumeStorage, List<VolumeState>, EmulatedVolumeService> serviceFactory;
   private ServiceProcess process;
   private long firstUnreadablePosition = Long.MAX_VALUE;
 
@@ -35,7 +35,7 @@ public final class FakeVolumeNode {
       int nodeIndex,
       Scheduler scheduler,
       MemoryVolumeStorage storage,
-      BiFunction<VolumeStorage, List<VolumeState>, VolumeService> serviceFactory) {
+      BiFunction<VolumeStorage, List<VolumeState>, EmulatedVolumeService> serviceFactory) {
     idPrefix = VolumeRouter.formatIdPrefix(nodeIndex);
     this.scheduler = scheduler;
     this.storage = storage;
@@ -90,7 +90,7 @@ public final class FakeVolumeNode {
                     state -> new TreeMap<>(storage.getBlocks(state.volumeId())))));
   }
 
-  VolumeService getService() {
+  EmulatedVolumeService getService() {
     return process.service;
   }
 
@@ -115,7 +115,7 @@ public final class FakeVolumeNode {
   private final class ServiceProcess implements VolumeStorage {
     final Set<Runnable> failureCallbacks = new LinkedHashSet<>();
     final List<Runnable> heldTasks = new ArrayList<>();
-    final VolumeService service = serviceFactory.apply(this, listStates());
+    final EmulatedVolumeService service = serviceFactory.apply(this, listStates());
     boolean paused;
     boolean killed;
 

@@ -6,9 +6,9 @@ import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.emulator.volume.model.EmulatedVolumeService;
 import io.tidelog.emulator.volume.model.FaultInjector;
-import io.tidelog.emulator.volume.model.VolumeService;
-import io.tidelog.emulator.volume.model.VolumeState;
+import io.tidelog.volumeservice.VolumeState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -22,9 +22,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The real {@link VolumeService} and the real clients, over memory and a simulated network that
- * reorders requests. Deterministic for a given scheduler and random generator. The defaults are
- * those of {@link VolumeModelSettings}.
+ * The real {@link EmulatedVolumeService} and the real clients, over memory and a simulated network
+ * that reorders requests. Deterministic for a given scheduler and random generator. The defaults
+ * are those of {@link VolumeModelSettings}.
  */
 public final class FakeVolumeService extends RemoteVolumeManager {
   /** The number of nodes. They share the injected faults, and have volume.service.zones. */
@@ -137,7 +137,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
                 scheduler,
                 storage,
                 (disk, volumes) ->
-                    new VolumeService(settings, scheduler, random, disk, volumes, faults)));
+                    new EmulatedVolumeService(settings, scheduler, random, disk, volumes, faults)));
       }
     }
 
@@ -154,7 +154,8 @@ public final class FakeVolumeService extends RemoteVolumeManager {
                     ? new VolumeResponse.Listed(
                         listed.volumes().stream()
                             .filter(volume -> volume.volumeId().startsWith(idPrefix))
-                            .toList())
+                            .toList(),
+                        listed.disk())
                     : response);
       };
     }

@@ -2,9 +2,9 @@ package io.tidelog.emulator.object;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.s3.S3Clients;
+import io.tidelog.common.FreePorts;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.emulator.FreePorts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

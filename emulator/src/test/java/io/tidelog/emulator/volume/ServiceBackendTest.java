@@ -6,9 +6,9 @@ import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeBackendContract;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.FreePorts;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.emulator.FreePorts;
 import io.tidelog.rpc.Transport;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -50,7 +50,7 @@ class ServiceBackendTest extends VolumeBackendContract {
             "detach.hangs.per.thousand")
         .forEach(key -> entries.put("volume." + key, "0"));
     settings = new Settings(entries);
-    node = VolumeServiceNode.startNode(settings, new PrometheusRegistry());
+    node = EmulatedVolumeNode.startNode(settings, new PrometheusRegistry());
   }
 
   @AfterAll

@@ -9,9 +9,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.FreePorts;
 import io.tidelog.common.ResourceStack;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.emulator.FreePorts;
 import io.tidelog.rpc.Transport;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -50,7 +50,7 @@ class ServiceOrderTest {
           .forEach(key -> entries.put("volume." + key, "0"));
       (port == ports.getFirst() ? firstNode : resources)
           .addResource(
-              VolumeServiceNode.startNode(new Settings(entries), new PrometheusRegistry())::close);
+              EmulatedVolumeNode.startNode(new Settings(entries), new PrometheusRegistry())::close);
     }
     VolumeManager manager = openManager(ports);
     volumeId = manager.createVolume("token-0", 1 << 20).join();

@@ -14,11 +14,11 @@ import io.tidelog.cloud.volume.VolumeContractTest;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.FreePorts;
 import io.tidelog.common.Node;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
-import io.tidelog.emulator.FreePorts;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.Transport;
@@ -69,7 +69,7 @@ class VolumeServiceNodeTest extends VolumeContractTest {
     for (int port : ports) {
       settings.put("rpc.port", String.valueOf(port));
       settings.put("data.directory", directory.resolve("node-" + port).toString());
-      nodes.add(VolumeServiceNode.startNode(new Settings(settings), new PrometheusRegistry()));
+      nodes.add(EmulatedVolumeNode.startNode(new Settings(settings), new PrometheusRegistry()));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tidelog.emulator.volume.model;
 
+import io.tidelog.cloud.service.VolumeResponse;
+import io.tidelog.cloud.volume.VolumeException;
+import io.tidelog.volumeservice.IoTarget;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -15,10 +18,7 @@ public final class FaultInjector {
   /** The scope that matches every request. Any other scope is a volume id or a host id. */
   public static final String ALL_VOLUMES = "";
 
-  /** The volume and the host of a request. */
-  record Target(String volumeId, String hostId) {}
-
-  private record HeldTask(VolumeFault fault, Target target, Runnable action) {}
+  private record HeldTask(VolumeFault fault, IoTarget target, Runnable action) {}
 
   private final RandomGenerator random;
   private final Map<VolumeFault, Map<String, Double>> probabilities =
@@ -50,7 +50,11 @@ public final class FaultInjector {
     return injectionCounts.getOrDefault(fault, 0L);
   }
 
-  boolean drawFault(VolumeFault fault, Target target) {
+  static VolumeResponse createResponse(VolumeFault fault) {
+    return new VolumeResponse.Failed(VolumeException.Kind.UNAVAILABLE, "Injected fault " + fault);
+  }
+
+  boolean drawFault(VolumeFault fault, IoTarget target) {
     double probability = getProbability(fault, target);
     boolean injected = probability > 0 && random.nextDouble() < probability;
     if (injected) {
@@ -60,7 +64,7 @@ public final class FaultInjector {
   }
 
   /** Runs {@code action} now or, if {@code fault} is drawn, once that fault is cleared. */
-  void runUnlessHeld(VolumeFault fault, Target target, Runnable action) {
+  void runUnlessHeld(VolumeFault fault, IoTarget target, Runnable action) {
     if (drawFault(fault, target)) {
       heldTasks.add(new HeldTask(fault, target, action));
     } else {
@@ -68,7 +72,7 @@ public final class FaultInjector {
     }
   }
 
-  private double getProbability(VolumeFault fault, Target target) {
+  private double getProbability(VolumeFault fault, IoTarget target) {
     Map<String, Double> byScope = probabilities.get(fault);
     return byScope == null
         ? 0

@@ -3,6 +3,7 @@ package io.tidelog.emulator.volume.model;
 import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.common.TokenBucket;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.volumeservice.IoTarget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +53,7 @@ final class LatencyModel {
   }
 
   /** Charges an I/O to its volume and its host, and returns its duration from {@code timeNs}. */
-  long reserveDurationNs(FaultInjector.Target target, int sizeBytes, long timeNs) {
+  long reserveDurationNs(IoTarget target, int sizeBytes, long timeNs) {
     long volumeDelayNs =
         limitsByVolumeId
             .computeIfAbsent(

@@ -14,6 +14,7 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.common.TokenBucket;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.volumeservice.VolumeService;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Applies the cloud's rate limits and delays to management calls. Confined to the scheduler. */
 final class ManagementApi {
@@ -30,7 +32,8 @@ final class ManagementApi {
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final VolumeCatalog catalog;
+  private final VolumeService service;
+  private final LatencyModel latencyModel;
   private final Map<Class<?>, TokenBucket> bucketsByAction = new HashMap<>();
   private final int callsPerSecond;
   private final int createMs;
@@ -43,10 +46,15 @@ final class ManagementApi {
   private final Map<String, VolumeManager.VolumeDescription> listedVolumes = new TreeMap<>();
 
   ManagementApi(
-      Settings settings, Scheduler scheduler, RandomGenerator random, VolumeCatalog catalog) {
+      Settings settings,
+      Scheduler scheduler,
+      RandomGenerator random,
+      VolumeService service,
+      LatencyModel latencyModel) {
     this.scheduler = scheduler;
     this.random = random;
-    this.catalog = catalog;
+    this.service = service;
+    this.latencyModel = latencyModel;
     callsPerSecond = settings.getValue(VolumeModelSettings.API_CALLS_PER_SECOND);
     createMs = settings.getValue(VolumeModelSettings.CREATE_MS);
     attachMinMs = settings.getValue(VolumeModelSettings.ATTACH_MIN_MS);
@@ -54,7 +62,7 @@ final class ManagementApi {
     attachHangsPerThousand = settings.getValue(VolumeModelSettings.ATTACH_HANGS_PER_THOUSAND);
     detachHangsPerThousand = settings.getValue(VolumeModelSettings.DETACH_HANGS_PER_THOUSAND);
     listingDelayMs = settings.getValue(VolumeModelSettings.LISTING_DELAY_MS);
-    catalog.listVolumes().forEach(volume -> listedVolumes.put(volume.volumeId(), volume));
+    service.listVolumes().forEach(volume -> listedVolumes.put(volume.volumeId(), volume));
     if (attachMinMs > attachMaxMs) {
       throw new ConfigurationException(
           "volume.attach.min.ms=%d exceeds volume.attach.max.ms=%d"
@@ -85,43 +93,55 @@ final class ManagementApi {
   }
 
   private void executeCall(ManagementCall call, Consumer<VolumeResponse> reply) {
-    Runnable complete = () -> reply.accept(new VolumeResponse.Completed());
-    VolumeService.reportFailure(
-        reply,
-        () -> {
-          switch (call) {
-            case CreateVolume request -> {
-              String volumeId = catalog.createVolume(request);
-              scheduleListingUpdate(volumeId);
-              reply.accept(new VolumeResponse.Created(volumeId));
-            }
-            case ListVolumes _ -> {
-              listedVolumes.keySet().removeIf(volumeId -> !catalog.hasVolume(volumeId));
-              reply.accept(new VolumeResponse.Listed(List.copyOf(listedVolumes.values())));
-            }
-            case AttachVolume(String volumeId, String hostId) -> {
-              catalog.attachVolume(volumeId, hostId);
-              scheduleListingUpdate(volumeId);
-              complete.run();
-            }
-            case DetachVolume(String volumeId, String hostId, _) -> {
-              catalog.detachVolume(volumeId, hostId);
-              hungDetachments.remove(new DetachVolume(volumeId, hostId, false));
-              scheduleListingUpdate(volumeId);
-              catalog.getDevice(volumeId).drainWrites(hostId::equals, complete);
-            }
-            case DeleteVolume(String volumeId) -> {
-              catalog.deleteVolume(volumeId);
-              complete.run();
-            }
+    service.executeRequest(
+        call,
+        response -> {
+          if (response instanceof VolumeResponse.Listed listed) {
+            reply.accept(delayListing(listed));
+            return;
           }
+          if (response instanceof VolumeResponse.Created(String volumeId)) {
+            scheduleListingUpdate(volumeId);
+          } else if (response instanceof VolumeResponse.Completed) {
+            onCallCompleted(call);
+          }
+          reply.accept(response);
         });
   }
 
+  private void onCallCompleted(ManagementCall call) {
+    switch (call) {
+      case AttachVolume(String volumeId, _) -> scheduleListingUpdate(volumeId);
+      case DetachVolume(String volumeId, String hostId, _) -> {
+        hungDetachments.remove(new DetachVolume(volumeId, hostId, false));
+        scheduleListingUpdate(volumeId);
+        if (service.listVolumes().stream()
+            .noneMatch(volume -> volume.attachedHostIds().contains(hostId))) {
+          latencyModel.removeHost(hostId);
+        }
+      }
+      case DeleteVolume(String volumeId) -> latencyModel.removeVolume(volumeId);
+      case CreateVolume _, ListVolumes _ -> {}
+    }
+  }
+
+  /** Omits deleted volumes at once, and all other changes of the last volume.listing.delay.ms. */
+  private VolumeResponse delayListing(VolumeResponse.Listed current) {
+    listedVolumes
+        .keySet()
+        .retainAll(
+            current.volumes().stream()
+                .map(VolumeManager.VolumeDescription::volumeId)
+                .collect(Collectors.toSet()));
+    return new VolumeResponse.Listed(List.copyOf(listedVolumes.values()), current.disk());
+  }
+
   private void scheduleListingUpdate(String volumeId) {
-    VolumeManager.VolumeDescription description =
-        catalog.getDevice(volumeId).getState().createDescription();
-    scheduler.scheduleMs(listingDelayMs, () -> listedVolumes.put(volumeId, description));
+    for (VolumeManager.VolumeDescription description : service.listVolumes()) {
+      if (description.volumeId().equals(volumeId)) {
+        scheduler.scheduleMs(listingDelayMs, () -> listedVolumes.put(volumeId, description));
+      }
+    }
   }
 
   private boolean drawHang(ManagementCall call) {

@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.volumeservice;
 
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.service.DeviceCommand;
@@ -7,7 +7,6 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.CommitStream;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
-import io.tidelog.emulator.volume.model.FaultInjector.Target;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +32,7 @@ final class StreamSequencer {
   }
 
   private final long streamId;
-  private final Target target;
+  private final IoTarget target;
   private final IoExecutor ioExecutor;
   private final TreeMap<Long, Request> unansweredRequestsBySequence = new TreeMap<>();
   private final List<Runnable> drainActions = new ArrayList<>();
@@ -46,7 +45,7 @@ final class StreamSequencer {
   private int storageWriteCount;
   private VolumeResponse.@Nullable Failed endCause;
 
-  StreamSequencer(long streamId, Target target, IoExecutor ioExecutor) {
+  StreamSequencer(long streamId, IoTarget target, IoExecutor ioExecutor) {
     this.streamId = streamId;
     this.target = target;
     this.ioExecutor = ioExecutor;
@@ -57,7 +56,7 @@ final class StreamSequencer {
   }
 
   /** Returns whether {@code opener} only repeats the call that has opened this stream. */
-  boolean isUnusedBy(Target opener) {
+  boolean isUnusedBy(IoTarget opener) {
     return target.equals(opener)
         && endCause == null
         && uncoveredSequence == 0
@@ -72,7 +71,7 @@ final class StreamSequencer {
     verifyCommit(commit);
     var request =
         new Request(
-            commit.markerVariants(), ioExecutor.delayReply(target, commit.getSizeBytes(), reply));
+            commit.markerVariants(), ioExecutor.admitRequest(target, commit.getSizeBytes(), reply));
     unansweredRequestsBySequence.put(commit.sequence(), request);
     Runnable onStored =
         () -> {
@@ -157,7 +156,7 @@ final class StreamSequencer {
 
   /** A write that has not reached the storage when the stream ends is discarded. */
   private void storeWrite(DeviceCommand.Write write, Runnable onStored) {
-    ioExecutor.runAfterWriteFaults(
+    ioExecutor.scheduleWrite(
         target,
         () -> {
           if (endCause != null) {

@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.volumeservice;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,7 +1,8 @@
-package io.tidelog.emulator;
+package io.tidelog.common.node;
 
 import io.tidelog.common.Node;
 import io.tidelog.common.ResourceStack;
+import io.tidelog.common.files.Directories;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;

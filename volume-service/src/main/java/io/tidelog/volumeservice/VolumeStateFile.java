@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume;
+package io.tidelog.volumeservice;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -7,8 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
-import io.tidelog.emulator.Directories;
-import io.tidelog.emulator.volume.model.VolumeState;
+import io.tidelog.common.files.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

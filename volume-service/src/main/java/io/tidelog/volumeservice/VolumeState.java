@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.volumeservice;
 
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.codec.Stored;

@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume;
+package io.tidelog.volumeservice;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;

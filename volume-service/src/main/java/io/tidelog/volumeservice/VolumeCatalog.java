@@ -1,18 +1,20 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.volumeservice;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.cloud.service.VolumeRequest;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
-import io.tidelog.common.settings.Settings;
+import io.tidelog.common.Completions;
+import io.tidelog.common.Scheduler;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -24,31 +26,24 @@ final class VolumeCatalog {
   private static final int MAX_NAME_LENGTH = 255;
 
   private final Map<String, VolumeDevice> devices = new TreeMap<>();
+  private final Map<String, CompletableFuture<String>> pendingCreationsByToken = new HashMap<>();
+  private final Scheduler scheduler;
   private final RandomGenerator random;
   private final VolumeStorage storage;
-  private final LatencyModel latencyModel;
-  private final int maxHostsPerVolume;
-  private final int maxVolumesPerHost;
-  private final boolean detachUnregisters;
+  private final DeviceRules rules;
 
   VolumeCatalog(
-      Settings settings,
+      DeviceRules rules,
+      Scheduler scheduler,
       RandomGenerator random,
       VolumeStorage storage,
-      LatencyModel latencyModel,
       List<VolumeState> existingVolumes) {
+    this.rules = rules;
+    this.scheduler = scheduler;
     this.random = random;
     this.storage = storage;
-    this.latencyModel = latencyModel;
-    maxHostsPerVolume = settings.getValue(VolumeModelSettings.MAX_HOSTS_PER_VOLUME);
-    maxVolumesPerHost = settings.getValue(VolumeModelSettings.MAX_VOLUMES_PER_HOST);
-    detachUnregisters = settings.getValue(VolumeModelSettings.DETACH_UNREGISTERS);
     existingVolumes.forEach(
         state -> devices.put(state.volumeId(), new VolumeDevice(state, storage, true)));
-  }
-
-  boolean hasVolume(String volumeId) {
-    return devices.containsKey(volumeId);
   }
 
   VolumeDevice getDevice(String volumeId) {
@@ -63,7 +58,8 @@ final class VolumeCatalog {
     return streamStates().map(VolumeState::createDescription).toList();
   }
 
-  String createVolume(VolumeRequest.CreateVolume request) throws IOException {
+  /** The result completes on the scheduler. */
+  CompletableFuture<String> createVolume(VolumeRequest.CreateVolume request) throws IOException {
     long capacityBytes = request.capacityBytes();
     verifyArgument(
         capacityBytes > 0 && capacityBytes <= MAX_CAPACITY_BYTES,
@@ -77,7 +73,11 @@ final class VolumeCatalog {
     Optional<VolumeState> existingState =
         streamStates().filter(state -> state.clientToken().equals(request.clientToken())).findAny();
     if (existingState.isPresent()) {
-      return existingState.get().volumeId();
+      return CompletableFuture.completedFuture(existingState.get().volumeId());
+    }
+    CompletableFuture<String> pendingResult = pendingCreationsByToken.get(request.clientToken());
+    if (pendingResult != null) {
+      return pendingResult;
     }
     var state =
         new VolumeState(
@@ -86,9 +86,22 @@ final class VolumeCatalog {
             capacityBytes,
             Map.of(),
             Reservation.NONE);
-    storage.saveState(state);
-    devices.put(state.volumeId(), new VolumeDevice(state, storage, false));
-    return state.volumeId();
+    CompletableFuture<Void> creation = storage.createVolume(state);
+    var result = new CompletableFuture<String>();
+    pendingCreationsByToken.put(state.clientToken(), result);
+    var _ =
+        creation.whenCompleteAsync(
+            (_, error) -> {
+              pendingCreationsByToken.remove(state.clientToken());
+              if (error == null) {
+                devices.put(state.volumeId(), new VolumeDevice(state, storage, false));
+                result.complete(state.volumeId());
+              } else {
+                result.completeExceptionally(Completions.unwrapFailure(error));
+              }
+            },
+            creation.isDone() ? Runnable::run : scheduler);
+    return result;
   }
 
   void attachVolume(String volumeId, String hostId) throws IOException {
@@ -100,11 +113,11 @@ final class VolumeCatalog {
         !hostId.isEmpty() && hostId.length() <= MAX_NAME_LENGTH,
         "hostId must have 1 to " + MAX_NAME_LENGTH + " characters");
     verifyArgument(
-        device.getState().handleIdsByHostId().size() < maxHostsPerVolume,
-        "volumeId=" + volumeId + " has reached volume.max.hosts=" + maxHostsPerVolume);
+        device.getState().handleIdsByHostId().size() < rules.maxHostsPerVolume(),
+        "volumeId=" + volumeId + " has reached volume.max.hosts=" + rules.maxHostsPerVolume());
     verifyArgument(
-        countAttachments(hostId) < maxVolumesPerHost,
-        "hostId=" + hostId + " has reached volume.host.max.volumes=" + maxVolumesPerHost);
+        countAttachments(hostId) < rules.maxVolumesPerHost(),
+        "hostId=" + hostId + " has reached volume.host.max.volumes=" + rules.maxVolumesPerHost());
     device.saveState(device.getState().withAttachment(hostId, random.nextLong()));
   }
 
@@ -112,12 +125,9 @@ final class VolumeCatalog {
     VolumeDevice device = getDevice(volumeId);
     VolumeState state = device.getState().withoutAttachment(hostId);
     device.saveState(
-        detachUnregisters
+        rules.detachUnregisters()
             ? state.withReservation(state.reservation().unregisterHost(hostId))
             : state);
-    if (countAttachments(hostId) == 0) {
-      latencyModel.removeHost(hostId);
-    }
   }
 
   void deleteVolume(String volumeId) throws IOException {
@@ -135,7 +145,6 @@ final class VolumeCatalog {
     }
     storage.deleteVolume(volumeId);
     devices.remove(volumeId).endStream(Kind.NOT_FOUND, "A deletion", () -> {});
-    latencyModel.removeVolume(volumeId);
     return true;
   }
 

@@ -1,4 +1,4 @@
-package io.tidelog.emulator;
+package io.tidelog.common.files;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,9 +1,11 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.volumeservice;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.ServiceDisk;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Where a {@link VolumeService} keeps its volumes. Futures complete on any thread. */
 public interface VolumeStorage {
@@ -13,6 +15,12 @@ public interface VolumeStorage {
   /** Durably creates a volume that reads as zeros, or replaces the state of an existing one. */
   void saveState(VolumeState state) throws IOException;
 
+  /** Like {@link #saveState} for a new volume, but may leave the allocation to another thread. */
+  default CompletableFuture<Void> createVolume(VolumeState state) throws IOException {
+    saveState(state);
+    return CompletableFuture.completedFuture(null);
+  }
+
   void deleteVolume(String volumeId) throws IOException;
 
   /** Durably writes the readable bytes of {@code data}, which the caller keeps until completion. */
@@ -20,4 +28,9 @@ public interface VolumeStorage {
 
   /** The caller releases the result. */
   CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes);
+
+  /** Returns null if the storage has no limit and no failures to report. */
+  default @Nullable ServiceDisk describeDisk() {
+    return null;
+  }
 }

@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume;
+package io.tidelog.volumeservice;
 
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
@@ -7,10 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidelog.cloud.volume.BlockVolume;
-import io.tidelog.emulator.DirectIo;
-import io.tidelog.emulator.Directories;
-import io.tidelog.emulator.volume.model.VolumeState;
-import io.tidelog.emulator.volume.model.VolumeStorage;
+import io.tidelog.cloud.volume.ServiceDisk;
+import io.tidelog.common.files.DirectIo;
+import io.tidelog.common.files.Directories;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -38,10 +37,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each volume as a state file and a sparse data file. Data moves with O_DIRECT and O_DSYNC,
- * so a write is one system call and nothing enters the page cache. A small write or a fence read
- * blocks its connection's loop while the disk is fast. Larger reads have a thread pool of their
- * own. A volume exists exactly while its state file does. Thread-safe.
+ * Keeps each volume as a state file and a data file. Data moves with O_DIRECT and O_DSYNC, so a
+ * write is one system call and nothing enters the page cache. A small write or a fence read blocks
+ * its connection's loop while the disk is fast. Larger reads have a thread pool of their own. A
+ * volume exists exactly while its state file does. Thread-safe.
  */
 final class FileVolumeStorage implements VolumeStorage, Closeable {
   private interface Transfer<T extends @Nullable Object> {
@@ -70,12 +69,53 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   private final ExecutorService writeThreads =
       createThreadPool("volume-write-", WRITE_THREAD_COUNT);
   private final ExecutorService readThreads = createThreadPool("volume-read-", READ_THREAD_COUNT);
+
+  /** Runs deletions and creations in order, so that a creation finds the space of a deletion. */
+  private final ExecutorService allocationThread = createThreadPool("volume-allocation-", 1);
+
   private final ConnectionLoops loops;
+  private final Map<String, Long> capacityBytesByVolumeId = new ConcurrentHashMap<>();
+  private final boolean preallocates;
+  private final DiskSpace space;
+  private final DiskErrors errors;
   private volatile long lastWriteDurationNs;
 
-  FileVolumeStorage(Path dataDirectory, ConnectionLoops loops) throws IOException {
+  /** Unless it {@code preallocates}, the data files are sparse. */
+  FileVolumeStorage(Path dataDirectory, ConnectionLoops loops, boolean preallocates)
+      throws IOException {
     this.loops = loops;
+    this.preallocates = preallocates;
     directory = Directories.createDirectory(dataDirectory.resolve("volumes"));
+    space = new DiskSpace(dataDirectory);
+    errors = new DiskErrors(dataDirectory, loops::getTimeNs);
+  }
+
+  /** Throws if the file system lacks O_DIRECT or fallocate. A full one must still serve reads. */
+  void verifyFileSystem() throws IOException {
+    if (preallocates && space.getAvailableBytes() >= PREALLOCATED_BYTES) {
+      Path probeFile = directory.resolve("probe");
+      space.allocateVolume(probeFile, PREALLOCATED_BYTES);
+      openChannel(probeFile).close();
+      Files.delete(probeFile);
+    }
+  }
+
+  int getVolumeCount() {
+    return channelsByVolumeId.size();
+  }
+
+  long getErrorCount() {
+    return errors.getErrorCount();
+  }
+
+  @Override
+  public ServiceDisk describeDisk() {
+    return new ServiceDisk(
+        space.getTotalBytes(),
+        space.getAvailableBytes(),
+        capacityBytesByVolumeId.values().stream().mapToLong(Long::longValue).sum(),
+        preallocates,
+        errors.describeProblem());
   }
 
   /**
@@ -101,6 +141,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
                   : "its data file is missing or truncated");
         } else {
           openDataFile(volumeId);
+          capacityBytesByVolumeId.put(volumeId, state.capacityBytes());
           states.add(state);
         }
         orphanFiles.remove(file);
@@ -132,16 +173,53 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
 
   @Override
   public void saveState(VolumeState state) throws IOException {
-    if (channelsByVolumeId.containsKey(state.volumeId())) {
+    boolean exists = channelsByVolumeId.containsKey(state.volumeId());
+    try {
+      if (exists) {
+        replaceState(state);
+      } else {
+        createFiles(state);
+        capacityBytesByVolumeId.put(state.volumeId(), state.capacityBytes());
+      }
+    } catch (IOException e) {
+      errors.recordError(
+          exists ? "An update of volumeId=" + state.volumeId() : "The creation of a volume", e);
+      throw e;
+    }
+  }
+
+  /** An allocation may take a second, in which the commits to other volumes must continue. */
+  @Override
+  public CompletableFuture<Void> createVolume(VolumeState state) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            saveState(state);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        allocationThread);
+  }
+
+  private void replaceState(VolumeState state) throws IOException {
+    try {
       VolumeStateFile.writeState(getStateFile(state.volumeId()), state);
-    } else {
-      createVolume(state);
+    } catch (IOException e) {
+      if (!space.releaseReserve()) {
+        throw e;
+      }
+      errors.recordError("An update of volumeId=" + state.volumeId(), e);
+      VolumeStateFile.writeState(getStateFile(state.volumeId()), state);
     }
   }
 
   /** A failed creation leaves no file, because each retry has another volume id. */
-  private void createVolume(VolumeState state) throws IOException {
+  private void createFiles(VolumeState state) throws IOException {
     try {
+      if (preallocates) {
+        space.allocateVolume(getDataFile(state.volumeId()), state.capacityBytes());
+      }
       try (var dataFile = new RandomAccessFile(getDataFile(state.volumeId()).toFile(), "rw")) {
         dataFile.write(new byte[PREALLOCATED_BYTES]);
         dataFile.setLength(state.capacityBytes());
@@ -169,8 +247,9 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
     Files.deleteIfExists(getStateFile(volumeId));
     Directories.syncDirectory(directory);
     FileChannel channel = channelsByVolumeId.remove(volumeId);
+    capacityBytesByVolumeId.remove(volumeId);
     // Freeing gigabytes of blocks is slow, so it happens off the caller's thread.
-    readThreads.execute(
+    allocationThread.execute(
         () -> {
           try (channel) {
             Files.deleteIfExists(getDataFile(volumeId));
@@ -185,6 +264,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   public CompletableFuture<Void> writeBlocks(String volumeId, long position, ByteBuf data) {
     return submitTransfer(
         selectWriteExecutor(data.readableBytes()),
+        "A write",
         volumeId,
         (channel, buffer) -> {
           long startNs = System.nanoTime();
@@ -210,6 +290,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   public CompletableFuture<ByteBuf> readBlocks(String volumeId, long position, int sizeBytes) {
     return submitTransfer(
         sizeBytes == BlockVolume.BLOCK_SIZE_BYTES ? selectWriteExecutor(sizeBytes) : readThreads,
+        "A read",
         volumeId,
         (channel, buffer) -> {
           ByteBuf data = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
@@ -234,13 +315,14 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   public void close() throws IOException {
     writeThreads.close();
     readThreads.close();
+    allocationThread.close();
     for (FileChannel channel : channelsByVolumeId.values()) {
       channel.close();
     }
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> submitTransfer(
-      Executor executor, String volumeId, Transfer<T> transfer) {
+      Executor executor, String operation, String volumeId, Transfer<T> transfer) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -250,6 +332,10 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
             }
             return transfer.transferData(channel, ALIGNED_BUFFER.get());
           } catch (IOException e) {
+            // The deletion of a volume fails its pending transfers, which is no fault of the disk.
+            if (channelsByVolumeId.containsKey(volumeId)) {
+              errors.recordError(operation + " of volumeId=" + volumeId, e);
+            }
             throw new CompletionException(e);
           }
         },
@@ -257,8 +343,11 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   }
 
   private void openDataFile(String volumeId) throws IOException {
-    channelsByVolumeId.put(
-        volumeId, FileChannel.open(getDataFile(volumeId), READ, WRITE, DSYNC, DirectIo.OPTION));
+    channelsByVolumeId.put(volumeId, openChannel(getDataFile(volumeId)));
+  }
+
+  private static FileChannel openChannel(Path file) throws IOException {
+    return FileChannel.open(file, READ, WRITE, DSYNC, DirectIo.OPTION);
   }
 
   private Path getStateFile(String volumeId) {

@@ -1,4 +1,4 @@
-package io.tidelog.emulator;
+package io.tidelog.common;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package io.tidelog.emulator;
+package io.tidelog.common.files;
 
 import java.nio.file.OpenOption;
 

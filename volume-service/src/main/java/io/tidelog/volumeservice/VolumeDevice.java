@@ -1,4 +1,4 @@
-package io.tidelog.emulator.volume.model;
+package io.tidelog.volumeservice;
 
 import io.tidelog.cloud.service.VolumeResponse;
 import io.tidelog.cloud.volume.BlockVolume;
@@ -77,7 +77,7 @@ final class VolumeDevice {
    * Returns the id of the volume's only stream, or null if the volume is in use. A write that was
    * admitted earlier may be a fence that the writer's next read does not find yet.
    */
-  @Nullable Long openStream(FaultInjector.Target opener, Supplier<StreamSequencer> streamFactory) {
+  @Nullable Long openStream(IoTarget opener, Supplier<StreamSequencer> streamFactory) {
     if (stream == null && !hasAdmittedWrite) {
       stream = streamFactory.get();
     }

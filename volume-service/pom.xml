@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tidelog</groupId>
+    <artifactId>tidelog</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tidelog-volume-service</artifactId>
+  <description>The volume service, which keeps WAL replicas on a machine's own disk</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-service</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-cloud-api</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
