@@ -77,6 +77,11 @@ The guess was that undecoded state would make it unnecessary to unload WALs. It 
 
 The cost is that packed producers now stay on the heap. An offline backlog on more than 1/32 of the broker's capacity is uploaded in several passes over the WAL.
 
+## Consumers' ranges
+
+Best fit scattered adjacent partitions over all targets. The plan still chooses each target's count that way, and then gives the light partitions out in the order of their ranges.
+After a kill among 12 simulated brokers, a consumer with the range assignor reads from 1.65 brokers on average instead of 2.43. Using fewer targets would gain more, but overload them.
+
 ## Results, and where the time goes
 
 [Failover](../../docs/failover.md#storms-and-large-clusters) has the runs and their commands. Temporary log statements gave these steps, in milliseconds after the kill.

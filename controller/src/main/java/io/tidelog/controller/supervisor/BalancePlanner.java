@@ -2,8 +2,6 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.PartitionTable;
 import io.tidelog.metadata.state.Placement;
@@ -265,9 +263,7 @@ final class BalancePlanner {
       if (draining
           || (scope != Scope.DRAIN_ONLY
               && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
-        Topic topic = requireNonNull(context.findTopic(PartitionIds.getTopicNumber(partitionId)));
-        double rangePosition =
-            topic.computeRangePosition(PartitionIds.getPartitionIndex(partitionId));
+        double rangePosition = context.computeRangePosition(partitionId);
         walItems.add(new Item(partitionId, rangePosition, load, sparse, wal));
       }
     }

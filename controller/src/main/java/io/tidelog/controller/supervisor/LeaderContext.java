@@ -1,8 +1,11 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Homes;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
@@ -103,6 +106,12 @@ final class LeaderContext {
 
   Homes getHomes() {
     return state.getHomes();
+  }
+
+  /** See {@link Topic#computeRangePosition}. */
+  double computeRangePosition(long partitionId) {
+    return requireNonNull(findTopic(PartitionIds.getTopicNumber(partitionId)))
+        .computeRangePosition(PartitionIds.getPartitionIndex(partitionId));
   }
 
   boolean isInternalPartition(long partitionId) {

@@ -44,6 +44,9 @@ final class TakeoverPlanner {
 
   private static final int MAX_COMPARED_TARGET_COUNT = 64;
 
+  /** Below this normalized rate, partitions count as interchangeable. */
+  private static final double MAX_LIGHT_RATE = 0.02;
+
   private record SourceKey(long walEpoch) {}
 
   /** A WAL's last plan, and the state in which it was made. */
@@ -255,16 +258,21 @@ final class TakeoverPlanner {
         moves.add(new Move(partitionId, source.walEpoch(), target.walEpoch));
       }
     }
+    List<Integer> lightIndexes = new ArrayList<>();
     for (Candidate candidate : candidates) {
       for (List<WalLoad> rankTargets : targetsByRank) {
         WalLoad target = chooseTarget(rankTargets, candidate.load(), moves.size());
         if (target != null) {
           target.addPartition(candidate.load());
+          if (candidate.load().computeMaxRate() < MAX_LIGHT_RATE) {
+            lightIndexes.add(moves.size());
+          }
           moves.add(new Move(candidate.partitionId(), source.walEpoch(), target.walEpoch));
           break;
         }
       }
     }
+    groupByRange(moves, lightIndexes);
     moves =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions())
             .fitMoves(moves, targets.stream().map(target -> target.walEpoch).toList());
@@ -274,6 +282,25 @@ final class TakeoverPlanner {
       unplacedTimeMsByWalEpoch.remove(source.walEpoch());
     }
     return moves;
+  }
+
+  /**
+   * Exchanges the targets of the moves at {@code indexes}, so that each target gets as many as
+   * before, but adjacent ones. A consumer with the range assignor then gains few brokers.
+   */
+  private void groupByRange(List<Move> moves, List<Integer> indexes) {
+    long[] targetWalEpochs =
+        indexes.stream().mapToLong(index -> moves.get(index).targetWalEpoch()).sorted().toArray();
+    var positions = new double[moves.size()];
+    indexes.forEach(
+        index -> positions[index] = context.computeRangePosition(moves.get(index).partitionId()));
+    indexes.sort(Comparator.comparingDouble(index -> positions[index]));
+    for (int rank = 0; rank < targetWalEpochs.length; rank++) {
+      Move move = moves.get(indexes.get(rank));
+      moves.set(
+          indexes.get(rank),
+          new Move(move.partitionId(), move.sourceWalEpoch(), targetWalEpochs[rank]));
+    }
   }
 
   /** In a large fleet, successive moves compare successive ranges of {@code targets}. */

@@ -376,6 +376,19 @@ class BalancerTest {
     assertRangesHaveFewBrokers(fleet, topics, 12, 7);
   }
 
+  @Test
+  void givesEachTargetOfATakeoverAdjacentPartitions() {
+    var fleet = new SimulatedFleet(1, 12, Map.of());
+    WalRedundancyTest.finishUpgrade(fleet);
+    List<List<Long>> topics = IntStream.range(0, 50).mapToObj(_ -> fleet.createTopic(80)).toList();
+    fleet.bytesPerSecondByPartitionId = id -> 3e5 / PartitionIds.getTopicNumber(id);
+    assertRangesHaveFewBrokers(fleet, topics, 12, 2);
+
+    fleet.getBroker(5).killProcess();
+
+    assertRangesHaveFewBrokers(fleet, topics, 11, 2);
+  }
+
   /** Checks the mean over the 40 consumers of a range assignor, once the fleet is balanced. */
   private static void assertRangesHaveFewBrokers(
       SimulatedFleet fleet, List<List<Long>> topics, int brokerCount, double maxMeanCount) {
