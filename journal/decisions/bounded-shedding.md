@@ -10,7 +10,7 @@ broker's share. The leader retired every slow WAL: 15 to 40 retirements and 43,0
 | Retire every slow WAL, as before | Fastest for one faulty volume, but it moves two shares, and each retirement causes the next |
 | Always try a successor first | Not built. With a slow broker machine, which is the common case there, it costs a share of moves and a volume, and delays relief |
 | Only halve the weight | Not built. A faulty volume would keep part of its partitions for ever |
-| **Choose by what the other WALs show** | Chosen. A lone slow WAL in a healthy fleet, or a slow service, points to the volume: successor. Otherwise halve, within a sixth of the fleet's weight |
+| **Choose by what the other WALs show** | Chosen. A lone slow WAL in a healthy fleet, or a slow service, points to the volume: successor. Otherwise halve, within a fifth of the fleet's weight |
 
 A stalled WAL and a failing service in a healthy fleet are retired as before. A service is blamed unless a quarter of its WALs are fast. A service with a single WAL
 is still blamed for it, because otherwise a small cluster would put the new WAL on the same service.
@@ -22,12 +22,20 @@ at 0.6. The slow machines change every 2 minutes, for 6 minutes. Each cell has t
 
 | Slow machines; latency | Moves | Most partitions on a broker | Saturated broker-seconds |
 |---|---|---|---|
-| 3; 0.4 s | 4,503, 1,683 | 118, 112 | 57, 38 |
-| 3; 2 s | 5,064, 2,374 | 124, 114 | 39, 28 |
-| 9; 0.4 s | 9,135, 3,677 | 176, 121 | 1,646, 269 |
-| 9; 2 s | 98,725, 3,826 | 1,107, 123 | 2,685, 400 |
+| 3; 0.4 s | 4,503, 1,502 | 118, 112 | 57, 26 |
+| 3; 2 s | 5,064, 1,502 | 124, 112 | 39, 26 |
+| 9; 0.4 s | 9,135, 3,524 | 176, 118 | 1,646, 73 |
+| 9; 2 s | 98,725, 3,670 | 1,107, 118 | 2,685, 73 |
 
-**Cost.** A lone faulty volume that still completes writes keeps its partitions until its successor is attached. Among slow brokers, a stalled WAL is retired up to 3 s later.
+Three corrections followed the first version:
+
+- It counted only slow WALs against the fleet's health. Once shedding had worked, the fleet looked healthy, and each newly slow broker first got a useless successor.
+  Counting the brokers that have shed load nearly halved the moves of 120 simulated brokers, from about 58 to 33 a second with 13,500 partitions.
+- Its limit of a sixth, and a ninth for second reductions, left two of 30 brokers saturated that needed a quarter of their share.
+- A higher limit alone was worse, with 1,130 saturated broker-seconds instead of 269: brokers that had recovered kept it used up during their backoff.
+  That backoff now ends after 40 s while another broker is denied relief.
+
+**Cost.** A lone faulty volume that still completes writes keeps its partitions until its successor is attached. Among slow brokers, a stalled WAL is retired up to 2 s later.
 
 ## The autoscaler
 

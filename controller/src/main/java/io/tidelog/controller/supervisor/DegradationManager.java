@@ -92,6 +92,9 @@ final class DegradationManager {
   private final long confirmationMs;
   private final Map<Integer, Timers> timersByBrokerId = new HashMap<>();
 
+  /** Until when a slow broker waits for the weight that others may no longer need to shed. */
+  private long shortageEndMs = Long.MIN_VALUE;
+
   DegradationManager(
       LeaderContext context,
       FailureDetector failures,
@@ -239,7 +242,14 @@ final class DegradationManager {
       return;
     }
     int weightPercent = Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight()));
-    if (!slowdown.isFleetSlow() && isReductionWithinLimit(broker, weightPercent)) {
+    if (slowdown.isFleetSlow()) {
+      return;
+    }
+    if (!isReductionWithinLimit(broker, weightPercent)) {
+      if (broker.degradation() == null) {
+        shortageEndMs = nowMs + STEP_INTERVAL_MS;
+      }
+    } else {
       if (timers.increaseTimeMs != null) {
         timers.refillIntervalMs =
             increaseAgeMs < MAX_REFILL_INTERVAL_MS
@@ -257,9 +267,9 @@ final class DegradationManager {
   }
 
   /**
-   * The fleet gives up at most a sixth of its weight, so that a healthy broker gains at most a
-   * fifth. A third of that is reserved for brokers that have had no relief. A small fleet may give
-   * up a third of its weight, up to that of two brokers.
+   * The fleet gives up at most a fifth of its weight, so that a healthy broker gains at most a
+   * quarter. Beyond a sixth, only brokers that have had no relief lose weight. A small fleet may
+   * give up a third of its weight, up to that of two brokers.
    */
   private boolean isReductionWithinLimit(Broker broker, int weightPercent) {
     List<Broker> brokers = context.getFleet().getActiveBrokers();
@@ -272,7 +282,7 @@ final class DegradationManager {
                 : 1 - other.getWeight();
       }
     }
-    double divisor = broker.degradation() == null ? 6 : 9;
+    double divisor = broker.degradation() == null ? 5 : 6;
     return lostWeight <= Math.max(brokers.size() / divisor, Math.clamp(brokers.size() / 3.0, 1, 2));
   }
 
@@ -351,11 +361,19 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs
-        >= (slowdown.isFleetSlow() ? STEP_INTERVAL_MS : timers.refillIntervalMs)) {
+    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers)) {
       timers.increaseTimeMs = nowMs;
       setWeight(broker, degradation.cause(), Math.min(100, 2 * degradation.weightPercent()));
     }
+  }
+
+  private long getRefillIntervalMs(Timers timers) {
+    if (slowdown.isFleetSlow()) {
+      return STEP_INTERVAL_MS;
+    }
+    return context.getTimeMs() < shortageEndMs
+        ? Math.min(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS)
+        : timers.refillIntervalMs;
   }
 
   /**

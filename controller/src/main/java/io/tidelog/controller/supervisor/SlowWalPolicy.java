@@ -2,6 +2,7 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -17,11 +18,11 @@ import java.util.Map;
  * journal/decisions/bounded-shedding.md. Confined to the supervisor's scheduler.
  */
 final class SlowWalPolicy {
-  /** The fleet is healthy while at most one in this many WALs is slow. */
+  /** The fleet is healthy while at most one in this many WALs is slow or has shed load. */
   private static final int WALS_PER_TOLERATED_SLOW_WAL = 20;
 
   /** The time without a completed request after which a WAL is retired in an unhealthy fleet. */
-  private static final long PROGRESS_TIMEOUT_MS = 3_000;
+  private static final long PROGRESS_TIMEOUT_MS = 2_000;
 
   /** The time for which the reduction of a broker's load waits for a requested successor. */
   private static final long SUCCESSOR_WAIT_MS = 10_000;
@@ -81,10 +82,7 @@ final class SlowWalPolicy {
     Broker writer = context.getFleet().getHolder(wal);
     if (replacementsByBrokerId.containsKey(writer.brokerId())
         || slowdown.isFleetSlow()
-        || !(isServiceSlow(wal)
-            || services.isAvoided(wal.volumeId())
-            || isFleetHealthy(wal)
-            || writer.getWeight() <= UNSATURATED_WEIGHT)
+        || !(isServiceSlow(wal) || isFleetHealthy(wal) || writer.getWeight() <= UNSATURATED_WEIGHT)
         || !hasReplacementCapacity()) {
       return false;
     }
@@ -117,19 +115,32 @@ final class SlowWalPolicy {
         || wals.stream().anyMatch(wal -> isRequestedWithin(wal, SUCCESSOR_WAIT_MS));
   }
 
-  /** Returns whether hardly any WAL is slow, apart from {@code wal} and its slow service. */
+  /**
+   * Returns whether hardly any WAL shows saturation, apart from {@code wal} and its slow service.
+   */
   boolean isFleetHealthy(Wal wal) {
     boolean serviceSlow = isServiceSlow(wal);
     List<Wal> others =
         context.getFleet().getTargetWals().stream()
-            .filter(other -> !other.equals(wal))
+            .filter(other -> other.walEpoch() != wal.walEpoch())
             .filter(other -> !(serviceSlow && services.hasSameService(wal, other)))
             .toList();
-    // A WAL without progress is a fault of its own, and no sign of saturation.
-    return others.stream()
-            .filter(other -> isSlow(other) && !slowdown.isLastReportEmpty(other))
-            .count()
+    return others.stream().filter(this::showsSaturation).count()
         <= others.size() / WALS_PER_TOLERATED_SLOW_WAL;
+  }
+
+  /**
+   * A WAL without progress is a fault of its own, and one that was just replaced may share ours.
+   */
+  private boolean showsSaturation(Wal wal) {
+    if (isSlow(wal)) {
+      return !slowdown.isLastReportEmpty(wal);
+    }
+    Degradation degradation = context.getFleet().getHolder(wal).degradation();
+    Replacement last = replacementsByBrokerId.get(wal.holderBrokerId());
+    return degradation != null
+        && (degradation.cause() == Cause.SLOW_VOLUME || degradation.cause() == Cause.SLOW_REQUESTS)
+        && (last == null || getAgeMs(last) >= SUCCESSOR_WAIT_MS);
   }
 
   private boolean isRequestedWithin(Wal wal, long durationMs) {
@@ -175,7 +186,8 @@ final class SlowWalPolicy {
   }
 
   private boolean isServiceSlow(Wal wal) {
-    return listSiblings(wal).stream().anyMatch(this::isSlow) && !isServiceFast(wal);
+    return (services.isAvoided(wal.volumeId()) || listSiblings(wal).stream().anyMatch(this::isSlow))
+        && !isServiceFast(wal);
   }
 
   /** Returns whether a quarter of the service's busy WALs are fast, which clears the service. */

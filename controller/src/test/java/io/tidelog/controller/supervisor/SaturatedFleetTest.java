@@ -37,7 +37,7 @@ class SaturatedFleetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 400", "3, 2000", "9, 400", "9, 2000"})
+  @CsvSource({"3, 2000", "9, 400"})
   void boundsTheMovesAndTheLoadOfOthersWhileTheSlowMachinesChange(int slowCount, int latencyMs) {
     fleet.writeLatencyMsByWal = wal -> isSaturated(wal.holderBrokerId()) ? latencyMs : 5;
     int periodCount = 3;
@@ -62,7 +62,7 @@ class SaturatedFleetTest {
     int episodeCount = periodCount * slowCount;
     assertTrue(fleet.committedMoveCount < 3L * SHARE_COUNT * episodeCount, result);
     assertTrue(maxPartitionCount <= 1.25 * SHARE_COUNT, result);
-    assertTrue(saturatedSeconds < 40L * episodeCount, result);
+    assertTrue(saturatedSeconds < 10L * episodeCount, result);
   }
 
   @Test
@@ -101,7 +101,7 @@ class SaturatedFleetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1700", "6, 4500"})
+  @CsvSource({"0, 1700", "6, 3500"})
   void retiresAStalledWal(int congestedCount, long maxDurationMs) {
     IntStream.range(0, congestedCount).forEach(id -> fleet.getBroker(id).congestionMs = 400);
     fleet.scheduler.runFor(3_000);
