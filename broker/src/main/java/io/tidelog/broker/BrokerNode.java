@@ -11,6 +11,7 @@ import io.tidelog.broker.membership.BrokerIdentities;
 import io.tidelog.broker.membership.BrokerMonitor;
 import io.tidelog.broker.membership.BrokerRetirement;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
@@ -29,6 +30,9 @@ import io.tidelog.controller.client.SynchronizedClock;
 import io.tidelog.controller.client.ViewFreshness;
 import io.tidelog.history.HistoryStores;
 import io.tidelog.history.ObjectHistory;
+import io.tidelog.link.copy.LinkCopiers;
+import io.tidelog.link.source.KafkaSourceClient;
+import io.tidelog.link.source.ResponseMemory;
 import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogDependencies;
 import io.tidelog.log.LogStatistics;
@@ -87,6 +91,7 @@ public final class BrokerNode implements Node {
   private final BrokerLog log;
   private final BrokerSecurity security;
   private final RequestForwarder forwarder;
+  private final LinkCopiers copiers;
   private final ControlPlane controlPlane;
   private final KafkaListener listener;
   private final ControllerSession session;
@@ -147,6 +152,16 @@ public final class BrokerNode implements Node {
     RpcPeerClient.serveRequests(rpcServer, scheduler, log);
     forwarder = new RequestForwarder(settings, this::getView, rpcServer);
     log.addListener(forwarder);
+    var linkMemory =
+        new ResponseMemory(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES) / 4);
+    copiers =
+        new LinkCopiers(
+            settings,
+            log,
+            controller,
+            KafkaSourceClient.createFactory(linkMemory),
+            linkMemory.getLimitBytes());
+    log.addListener(copiers);
     var apis = new ApiRegistry();
     controlPlane =
         new ControlPlane(
@@ -161,6 +176,7 @@ public final class BrokerNode implements Node {
             new FenceCheck(this::getViewFreshness, log::confirmOwnership),
             apis,
             forwarder,
+            copiers,
             security,
             metrics,
             history::recordProduceLatency);
@@ -264,6 +280,7 @@ public final class BrokerNode implements Node {
     controlPlane.close();
     security.close();
     history.close();
+    scheduler.execute(copiers::close);
     CompletableFuture.runAsync(log::close, scheduler).join();
     rpcServer.close();
     controller.close();

@@ -35,6 +35,7 @@ import io.tidelog.broker.security.authorization.ApiAuthorizer;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.link.relay.WriteRelay;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.HomeLoad;
 import java.util.EnumMap;
@@ -88,6 +89,7 @@ public final class KafkaListener implements AutoCloseable {
       FenceCheck fenceCheck,
       ApiRegistry apis,
       RequestForwarder forwarder,
+      WriteRelay relay,
       BrokerSecurity security,
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener) {
@@ -126,6 +128,7 @@ public final class KafkaListener implements AutoCloseable {
             loops.getLoops(),
             server.getResources().requestMemory(),
             apis.getTransactionVerifier(),
+            relay,
             this::getWorker,
             traffic,
             pacer,

@@ -93,7 +93,7 @@ final class LostTails implements SegmentSource {
     tail.applyBatch(0, entries, batchIndex, BatchDigests.NONE);
   }
 
-  private static ByteBuf createMarker(OpenTransaction open, boolean committed, long offset) {
+  static ByteBuf createMarker(OpenTransaction open, boolean committed, long offset) {
     return Unpooled.wrappedBuffer(
         MemoryRecords.withEndTransactionMarker(
                 offset,

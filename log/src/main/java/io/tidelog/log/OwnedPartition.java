@@ -9,6 +9,7 @@ import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.MirroredPartition;
 import io.tidelog.log.api.ProducerDescription;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.log.state.TailRow;
@@ -16,7 +17,9 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +57,12 @@ final class OwnedPartition implements LeaderPartition {
   private volatile List<LostRange> lostRanges = List.of();
   private volatile long version;
   private long minHotOffset;
+
+  /** Null unless the topic's link is unpromoted, or the copy is unfinished after its promotion. */
+  private @Nullable MirrorAppender mirror;
+
+  /** The least offset of a local batch, or -1 before the promotion of the topic's link. */
+  private long firstWritableOffset;
 
   // The row's last values, for a CLOSED partition. The write of its status publishes them.
   private long finalHighWatermark;
@@ -93,6 +102,9 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Follows an append. Lets regular batches bypass these objects, until one of them changes. */
   void tryEnableRow(long appenderId) {
+    if (mirror != null) {
+      return;
+    }
     TailRow row = tail.row;
     row.setField(TailRow.PARTITION_ID, partitionId);
     row.setField(TailRow.LEADER_EPOCH, leaderEpoch);
@@ -110,6 +122,7 @@ final class OwnedPartition implements LeaderPartition {
     tail.row.disableRow();
     long newLogStartOffset = partition == null ? 0 : partition.logStartOffset();
     boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
+    changed |= updateMirror();
     List<LostRange> previousLostRanges = lostRanges;
     if (partition != null && tail.isLast()) {
       limitHotReads(partition);
@@ -124,6 +137,36 @@ final class OwnedPartition implements LeaderPartition {
       version = published.advanceVersion(slot);
     }
     return changed;
+  }
+
+  /** Returns whether the topic has been promoted since the previous call. */
+  private boolean updateMirror() {
+    Topic topic = context.getView().findTopic(partitionId);
+    if (topic == null || topic.link() == null) {
+      return false;
+    }
+    boolean wasUnpromoted = firstWritableOffset < 0;
+    TopicLink.Promotion promotion = topic.link().promotion();
+    firstWritableOffset =
+        promotion == null
+            ? -1
+            : promotion.getFirstWritableOffset(PartitionIds.getPartitionIndex(partitionId));
+    MirrorAppender current = mirror == null ? new MirrorAppender(this, appender) : mirror;
+    mirror = promotion == null || current.isUnfinished(firstWritableOffset) ? current : null;
+    return wasUnpromoted && promotion != null;
+  }
+
+  @Override
+  public @Nullable MirroredPartition findMirror() {
+    return firstWritableOffset < 0 ? mirror : null;
+  }
+
+  @Override
+  public boolean finishPromotion() {
+    if (mirror != null && firstWritableOffset >= 0 && mirror.finishCopy(firstWritableOffset)) {
+      mirror = null;
+    }
+    return mirror == null;
   }
 
   private void limitHotReads(Partition partition) {
@@ -145,7 +188,7 @@ final class OwnedPartition implements LeaderPartition {
     }
   }
 
-  private void setMinHotOffset(long offset) {
+  void setMinHotOffset(long offset) {
     minHotOffset = offset;
     published.setMinHotOffset(slot, offset);
   }
@@ -231,6 +274,11 @@ final class OwnedPartition implements LeaderPartition {
     if (status != Status.ACTIVE) {
       throw new IllegalStateException(
           "Append to %s, whose status is %s".formatted(tail.key, status));
+    }
+    if (!finishPromotion()) {
+      // Callers test findMirror first. A local batch would take an offset of the source.
+      result.setOutcome(AppendResult.Status.WAL_FULL, -1, 0);
+      return;
     }
     appender.appendBatch(this, source, batchIndex, batchSizeBytes, oldest, digest, result);
   }

@@ -86,6 +86,7 @@ final class SimulatedListener {
             List.of(loop),
             resources.requestMemory(),
             transactions.getVerifier(),
+            (_, _, _) -> false,
             _ -> worker,
             traffic,
             pacer,

@@ -147,7 +147,9 @@ class ModuleDependenciesTest {
   void internalsOfKafkaAndNettyStayBehindTheirAdapters() {
     assertConfined(
         "org.apache.kafka.coordinator.common.runtime..", "io.tidelog.broker.[group|inspection]");
-    assertConfined("org.apache.kafka.common.security..internals..", "io.tidelog.broker.security");
+    assertConfined(
+        "org.apache.kafka.common.security..internals..",
+        "io.tidelog.[broker.security|link.source]");
     noClasses()
         .that(not(resideInAPackage("io.tidelog.broker.network")))
         .and()

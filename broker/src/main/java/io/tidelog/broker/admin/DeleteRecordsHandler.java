@@ -92,6 +92,10 @@ final class DeleteRecordsHandler implements ApiHandler {
       throw new InvalidTopicException(
           "Records of the internal topic " + topicName + " cannot be deleted.");
     }
+    if (topic.isUnpromoted()) {
+      throw new PolicyViolationException(
+          "The link of " + topicName + " is not promoted, so delete the records in its source.");
+    }
     LogConfig config = TopicConfigs.getEffectiveConfig(topic);
     if (config.compact && !config.delete) {
       throw new PolicyViolationException(

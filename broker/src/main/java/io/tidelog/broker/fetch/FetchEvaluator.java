@@ -9,6 +9,9 @@ import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -114,6 +117,9 @@ final class FetchEvaluator {
     }
     List<LostRange> lostRanges = partition.getLostRanges();
     LostRange reachedRange = applyLostRanges(request, entry, lostRanges);
+    if (reachedRange == null && entry.fetchOffset > entry.highWatermark && awaitsLink(entry)) {
+      return false;
+    }
     if (reachedRange != null
         || entry.fetchOffset < entry.logStartOffset
         || entry.fetchOffset > entry.highWatermark) {
@@ -129,6 +135,17 @@ final class FetchEvaluator {
     }
     entry.verified = lostRanges.isEmpty();
     return true;
+  }
+
+  /** Returns whether the client may have its position from the source of the topic's link. */
+  private boolean awaitsLink(FetchEntry entry) {
+    Topic topic = directory.getLog().getView().findTopic(entry.partitionId);
+    TopicLink link = topic == null ? null : topic.link();
+    return link != null
+        && (link.promotion() == null
+            || entry.fetchOffset
+                <= link.promotion()
+                    .getFirstWritableOffset(PartitionIds.getPartitionIndex(entry.partitionId)));
   }
 
   /** Returns false if {@code read} failed permanently. */

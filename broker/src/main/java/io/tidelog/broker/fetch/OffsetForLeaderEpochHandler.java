@@ -7,7 +7,9 @@ import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +77,18 @@ public final class OffsetForLeaderEpochHandler implements ApiHandler {
     Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
     if (topic == null || leaderEpoch < 0 || leaderEpoch > leader.getLeaderEpoch()) {
       return OffsetLookups.NOT_FOUND;
+    }
+    if (topic.link() != null && leaderEpoch < topic.firstLeaderEpoch()) {
+      // The source's epochs end with the promotion. Until then, a consumer may be ahead of the
+      // copy.
+      TopicLink.Promotion promotion = topic.link().promotion();
+      int partitionIndex = PartitionIds.getPartitionIndex(leader.getPartitionId());
+      if (promotion == null || !leader.isUnspecifiedEpoch(leaderEpoch)) {
+        return new TimestampedOffset(
+            promotion == null ? Long.MAX_VALUE : promotion.getEndOffset(partitionIndex),
+            -1,
+            leaderEpoch);
+      }
     }
     // As on Kafka, an epoch before the first ends at the log's start, where the consumer continues.
     return leaderEpoch < topic.firstLeaderEpoch() && !leader.isUnspecifiedEpoch(leaderEpoch)

@@ -25,6 +25,7 @@ public final class WireTopic {
   private final int topicNumber;
   private final int partitionCount;
   private final boolean internal;
+  private final long minProducerId;
   private final @Nullable BatchConfig config;
 
   private final TrafficCounters counters;
@@ -59,6 +60,7 @@ public final class WireTopic {
     topicNumber = topic == null ? 0 : topic.topicNumber();
     partitionCount = topic == null ? 0 : topic.partitionCount();
     internal = topic != null && topic.isInternal();
+    minProducerId = topic == null || topic.link() == null ? 0 : topic.link().minProducerId();
     this.config = config;
   }
 
@@ -85,6 +87,11 @@ public final class WireTopic {
 
   public boolean isInternal() {
     return internal;
+  }
+
+  /** Returns the least id that cannot also be one of the source of the topic's link. */
+  public long getMinProducerId() {
+    return minProducerId;
   }
 
   /** Returns the settings of a known topic. */

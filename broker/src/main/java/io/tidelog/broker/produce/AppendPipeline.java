@@ -11,6 +11,7 @@ import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.Step;
+import io.tidelog.link.relay.WriteRelay;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import java.util.ArrayDeque;
@@ -54,6 +55,7 @@ final class AppendPipeline implements Log.Listener {
       PartitionDirectory directory,
       MemoryBudget memory,
       TransactionVerifier verifier,
+      WriteRelay relay,
       TrafficMetrics metrics,
       Pacer pacer) {
     this.metrics = metrics;
@@ -64,8 +66,16 @@ final class AppendPipeline implements Log.Listener {
     largeAppends =
         new LargeAppendWindow(
             sequence -> log.getCommitStatus(sequence) == Log.CommitStatus.PENDING);
+    var relays =
+        new RelayedEntries(
+            relay,
+            operation -> {
+              awaitConfirmation(operation, scheduler.getTimeNs());
+              appendStep.requestRun();
+            });
     appender =
-        new RequestAppender(directory, verifier, metrics, pacer, this::retryBlockedOperations);
+        new RequestAppender(
+            directory, verifier, relays, metrics, pacer, this::retryBlockedOperations);
   }
 
   /** Takes over {@code operations}. Any thread may call this. */
@@ -165,6 +175,15 @@ final class AppendPipeline implements Log.Listener {
     }
     operation.releaseBytes();
     releasedBytes += operation.getChargedBytes();
+    if (operation.relayCount > 0) {
+      operation.awaitsRelays = true;
+    } else {
+      awaitConfirmation(operation, nowNs);
+    }
+    return true;
+  }
+
+  private void awaitConfirmation(ProduceOperation operation, long nowNs) {
     if (operation.request.acks == 0 || operation.lastCommitSequence == ProduceEntry.NO_COMMIT) {
       returnOperation(operation);
     } else if (isPending(operation)) {
@@ -172,7 +191,6 @@ final class AppendPipeline implements Log.Listener {
     } else {
       resolveOperation(operation, nowNs);
     }
-    return true;
   }
 
   /** Returns whether all entries are decided. A slice waits for the commit of the previous one. */

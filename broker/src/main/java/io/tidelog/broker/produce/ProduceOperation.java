@@ -50,6 +50,12 @@ final class ProduceOperation implements PendingResponse {
   /** Whether the batches have different commit sequences. */
   boolean hasSeveralCommits;
 
+  /** The entries that a link has taken, and whose outcome is not yet known. */
+  int relayCount;
+
+  /** Whether nothing but those entries delays the operation. */
+  boolean awaitsRelays;
+
   /** Whether the closed connection has dropped this operation, which is then not reused. */
   volatile boolean cancelled;
 

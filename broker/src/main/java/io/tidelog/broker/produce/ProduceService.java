@@ -15,6 +15,7 @@ import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.link.relay.WriteRelay;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class ProduceService {
       List<NetworkLoop> networkLoops,
       MemoryBudget memory,
       TransactionVerifier verifier,
+      WriteRelay relay,
       Function<Connection, Executor> getWorker,
       TrafficMetrics metrics,
       Pacer pacer,
@@ -59,7 +61,7 @@ public final class ProduceService {
     this.getWorker = getWorker;
     this.metrics = metrics;
     maxDecompressedBytes = settings.getValue(ListenerSettings.DECOMPRESSED_MAX_BYTES);
-    var pipeline = new AppendPipeline(directory, memory, verifier, metrics, pacer);
+    var pipeline = new AppendPipeline(directory, memory, verifier, relay, metrics, pacer);
     directory.getLog().addListener(pipeline);
     loops =
         networkLoops.stream()

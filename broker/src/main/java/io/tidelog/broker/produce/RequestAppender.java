@@ -28,6 +28,7 @@ final class RequestAppender {
   private final PartitionDirectory directory;
   private final Log log;
   private final TransactionVerifier verifier;
+  private final RelayedEntries relays;
   private final TrafficMetrics metrics;
   private final Pacer pacer;
   private final Runnable onVerified;
@@ -46,12 +47,14 @@ final class RequestAppender {
   RequestAppender(
       PartitionDirectory directory,
       TransactionVerifier verifier,
+      RelayedEntries relays,
       TrafficMetrics metrics,
       Pacer pacer,
       Runnable onVerified) {
     this.directory = directory;
     this.log = directory.getLog();
     this.verifier = verifier;
+    this.relays = relays;
     this.metrics = metrics;
     this.pacer = pacer;
     this.onVerified = onVerified;
@@ -158,7 +161,7 @@ final class RequestAppender {
     }
     entry.oldest &= entry.leaderEpoch == partition.getLeaderEpoch();
     entry.leaderEpoch = partition.getLeaderEpoch();
-    if (entry.transactional && !isVerified(entry, partition)) {
+    if (entry.transactional && partition.findMirror() == null && !isVerified(entry, partition)) {
       entry.verifiedLeaderEpoch = partition.getLeaderEpoch();
       entry.verifiedCoordinatorEpoch = partition.getCoordinatorEpoch(entry.producerId);
       unverifiedEntries.add(entry);
@@ -167,9 +170,12 @@ final class RequestAppender {
     return partition;
   }
 
-  /** Returns false if the WAL is full. */
+  /** Returns false if the WAL is full, or the topic's link makes the entry wait. */
   private boolean appendEntry(
       ProduceOperation operation, int index, ProduceEntry entry, LeaderPartition partition) {
+    if (partition.findMirror() != null) {
+      return relays.tryRelayEntry(operation, index, entry, partition);
+    }
     AppendCommands commands = operation.request.commands;
     ByteBuf recompressed = entry.recompressedBatch;
     ByteBuf buffer = recompressed == null ? operation.getBuffer() : recompressed;

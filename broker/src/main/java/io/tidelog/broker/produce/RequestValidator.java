@@ -75,13 +75,7 @@ final class RequestValidator {
         if (error != Errors.NONE) {
           request.getEntry(index).setError(error);
         } else if (!validateBatch(
-            request,
-            index,
-            topic.getConfig(),
-            buffer,
-            startIndex + commands.getPosition(index),
-            nowMs,
-            mode)) {
+            request, index, topic, buffer, startIndex + commands.getPosition(index), nowMs, mode)) {
           return false;
         }
       }
@@ -111,11 +105,12 @@ final class RequestValidator {
   private boolean validateBatch(
       ProduceRequest request,
       int index,
-      BatchConfig config,
+      WireTopic topic,
       ByteBuf buffer,
       int batchIndex,
       long nowMs,
       Mode mode) {
+    BatchConfig config = topic.getConfig();
     int sizeBytes = request.commands.getSizeBytes(index);
     boolean needsRecompression =
         BatchValidator.needsRecompression(buffer, batchIndex, sizeBytes, config);
@@ -131,9 +126,16 @@ final class RequestValidator {
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
             "A transactional batch needs a transactional id");
       }
+      long producerId = RecordBatches.getProducerId(buffer, batchIndex);
+      if (Long.compareUnsigned(producerId, topic.getMinProducerId()) < 0) {
+        throw new BatchRejectedException(
+            Errors.POLICY_VIOLATION,
+            "Restart the producer: the source of the topic's link may also use producerId="
+                + producerId);
+      }
       request.commands.setHeader(
           index,
-          RecordBatches.getProducerId(buffer, batchIndex),
+          producerId,
           RecordBatches.getProducerEpoch(buffer, batchIndex),
           RecordBatches.getBaseSequence(buffer, batchIndex),
           buffer.getInt(batchIndex + RecordBatches.RECORD_COUNT_OFFSET));

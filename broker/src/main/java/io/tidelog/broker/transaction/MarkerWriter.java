@@ -49,6 +49,10 @@ final class MarkerWriter {
     return logAccess.callWhenActive(
         partitionId,
         partition -> {
+          if (partition.findMirror() != null) {
+            throw Errors.POLICY_VIOLATION.exception(
+                "The topic's link is not promoted, so abort the transaction in its source.");
+          }
           if (partition.getProducerEpoch(marker.producerId()) != marker.producerEpoch()) {
             throw Errors.INVALID_PRODUCER_EPOCH.exception();
           }
@@ -62,7 +66,9 @@ final class MarkerWriter {
 
   /** Aborts those of {@code transactions} that are still open. Runs on the log's scheduler. */
   void abortIfOpen(LeaderPartition partition, List<OpenTransaction> transactions) {
-    if (transactions.isEmpty() || partition.getStatus() != LeaderPartition.Status.ACTIVE) {
+    if (transactions.isEmpty()
+        || partition.findMirror() != null
+        || partition.getStatus() != LeaderPartition.Status.ACTIVE) {
       return;
     }
     Set<OpenTransaction> selected = Set.copyOf(transactions);
@@ -111,6 +117,10 @@ final class MarkerWriter {
   private CompletableFuture<Void> appendUnlessStored(LeaderPartition partition, Marker marker) {
     if (isOffsetsPartition(partition.getPartitionId())) {
       return offsetsWriter.writeMarker(partition.getPartitionId(), marker, true);
+    }
+    if (partition.findMirror() != null) {
+      // The partition has refused the transaction's batches. A marker would take a source's offset.
+      return CompletableFuture.completedFuture(null);
     }
     if (Marker.isStored(partition, marker.producerId(), marker.sequence())) {
       throw Errors.TRANSACTION_COORDINATOR_FENCED.exception();

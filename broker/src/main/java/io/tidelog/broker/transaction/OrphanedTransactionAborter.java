@@ -94,7 +94,7 @@ final class OrphanedTransactionAborter implements Log.Listener {
     Map<LeaderPartition, List<OpenTransaction>> found = new LinkedHashMap<>();
     checkedOffsets.replaceAll(
         (partition, offset) -> {
-          if (partition.getLastStableOffset() < offset) {
+          if (partition.getLastStableOffset() < offset && partition.findMirror() == null) {
             found.put(
                 partition,
                 partition.listOpenTransactions().stream()

@@ -83,6 +83,11 @@ final class FakeLog implements Log {
   }
 
   @Override
+  public boolean hasBackfillCapacity() {
+    return true;
+  }
+
+  @Override
   public boolean hasProducerCapacity() {
     return true;
   }

@@ -104,6 +104,15 @@ public final class RecordBatches {
     buffer.setInt(index + CHECKSUM_OFFSET, checksumError ^ computeChecksum(buffer, index));
   }
 
+  /** Undoes a broker's choice of LogAppendTime, except for the maximum timestamp. */
+  public static void clearLogAppendTime(ByteBuf buffer, int index) {
+    short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
+    if ((attributes & LOG_APPEND_TIME_FLAG) != 0) {
+      buffer.setShort(index + ATTRIBUTES_OFFSET, attributes & ~LOG_APPEND_TIME_FLAG);
+      buffer.setInt(index + CHECKSUM_OFFSET, computeChecksum(buffer, index));
+    }
+  }
+
   private static int computeChecksum(ByteBuf buffer, int index) {
     var checksum = new CRC32C();
     checksum.update(

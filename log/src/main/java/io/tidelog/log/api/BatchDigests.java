@@ -8,11 +8,21 @@ package io.tidelog.log.api;
 ///     0-31  the hash of the keys, values and headers, which is never 0
 ///
 /// Without bit 32, the hash only becomes part of the checksum of the batch at sequence 0.
+///
+/// A *mirror digest* instead marks a batch that a link has appended, and has no hash:
+///
+///     bits  field
+///       63  always set
+///       34  set if the partition keeps no entry of the batch's producer
+///       33  always set
+///     0-31  the batch's leader epoch in the source, or -1
 public final class BatchDigests {
   /** The batch has no digest, because its client never reuses that sequence. */
   public static final long NONE = 0;
 
   private static final long RETAINED_FLAG = 1L << Integer.SIZE;
+  private static final long MIRROR_FLAG = RETAINED_FLAG << 1;
+  private static final long UNTRACKED_FLAG = RETAINED_FLAG << 2;
 
   private BatchDigests() {}
 
@@ -20,6 +30,25 @@ public final class BatchDigests {
     return Long.MIN_VALUE
         | (retained ? RETAINED_FLAG : 0)
         | Math.max(1, Integer.toUnsignedLong(hash));
+  }
+
+  public static long createMirrorDigest(int sourceLeaderEpoch, boolean untracked) {
+    return Long.MIN_VALUE
+        | MIRROR_FLAG
+        | (untracked ? UNTRACKED_FLAG : 0)
+        | Integer.toUnsignedLong(sourceLeaderEpoch);
+  }
+
+  public static boolean isMirrorDigest(long digest) {
+    return (digest & MIRROR_FLAG) != 0;
+  }
+
+  public static boolean isUntracked(long digest) {
+    return (digest & UNTRACKED_FLAG) != 0;
+  }
+
+  public static int getSourceLeaderEpoch(long mirrorDigest) {
+    return (int) mirrorDigest;
   }
 
   /** Returns 0 for {@link #NONE}. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidelog.metadata.model.OpenTransaction;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The operations of a {@link ReadablePartition} that only the log's thread may call. */
 public interface LeaderPartition extends ReadablePartition {
@@ -33,6 +34,16 @@ public interface LeaderPartition extends ReadablePartition {
       ByteBuf source, int batchIndex, int batchSizeBytes, AppendResult result) {
     appendBatch(source, batchIndex, batchSizeBytes, false, BatchDigests.NONE, result);
   }
+
+  /** Returns null unless the topic has an unpromoted link, which alone may then append. */
+  @Nullable MirroredPartition findMirror();
+
+  /**
+   * Appends what must follow a link's copy after its promotion, as {@link #appendBatch} does first.
+   * Returns whether local batches may follow: false before the promotion, or if the WAL is full.
+   * The status must be ACTIVE.
+   */
+  boolean finishPromotion();
 
   /** Returns whether this producer epoch has appended to a transaction that has no marker yet. */
   boolean hasOpenTransaction(long producerId, short producerEpoch);

@@ -115,6 +115,9 @@ public interface Log {
   /** Returns whether the WAL would accept a producer's batch, which cannot use its reserve. */
   boolean hasProducerCapacity();
 
+  /** Returns whether the WAL has so much room that a backlog from elsewhere may use some. */
+  boolean hasBackfillCapacity();
+
   CommitStatus getCommitStatus(long commitSequence);
 
   /**

@@ -35,7 +35,8 @@ public final class PartitionState {
       TransactionIndex.Snapshot transactions,
       KeyedRecords.@Nullable Snapshot keyedRecords,
       int lastLeaderEpoch,
-      HandoffBatches handoffBatches) {}
+      HandoffBatches handoffBatches,
+      @Nullable SourcePosition sourcePosition) {}
 
   /** A producer's entry before a marker, or before a batch that displaced an unconfirmed one. */
   private record UndoRecord(long offset, long producerId, byte[] previousEntry) {}
@@ -65,6 +66,9 @@ public final class PartitionState {
   private long lastAppendTimeMs;
 
   private boolean replayed;
+
+  /** Null unless a link has copied to the partition. */
+  private @Nullable SourcePosition sourcePosition;
 
   private PartitionState(
       long endOffset, ProducerTable producers, @Nullable KeyedRecords keyedRecords) {
@@ -115,6 +119,7 @@ public final class PartitionState {
     }
     state.lastLeaderEpoch = snapshot.lastLeaderEpoch();
     state.handoffBatches = snapshot.handoffBatches();
+    state.sourcePosition = snapshot.sourcePosition();
     state.confirmOffsets(snapshot.endOffset());
     return state;
   }
@@ -130,7 +135,8 @@ public final class PartitionState {
                 : transactions.toSnapshot(),
             keyedRecords == null ? null : keyedRecords.toSnapshot(),
             lastLeaderEpoch,
-            handoffBatches));
+            handoffBatches,
+            sourcePosition));
   }
 
   /** Returns an estimate of the encoded size. */
@@ -198,6 +204,10 @@ public final class PartitionState {
     result.setOutcome(Status.APPENDED, -1, 0);
     result.setResumed(false);
     result.setDuplicateEvidence(DuplicateEvidence.NONE);
+    if (BatchDigests.isMirrorDigest(digest)) {
+      result.setOutcome(admitMirroredBatch(buffer, index, digest, budget), -1, 0);
+      return;
+    }
     if (BatchTimestamps.hasLogAppendTime(buffer, index)
         && RecordBatches.getMaxTimestamp(buffer, index) < lastAppendTimeMs) {
       BatchTimestamps.replaceMaxTimestamp(buffer, index, lastAppendTimeMs);
@@ -225,6 +235,15 @@ public final class PartitionState {
       keyedRecords.recordBatch(buffer, index);
     }
     long producerId = RecordBatches.getProducerId(buffer, index);
+    if (BatchDigests.isMirrorDigest(digest)) {
+      sourcePosition =
+          getSourcePosition().withBatch(BatchDigests.getSourceLeaderEpoch(digest), getEndOffset());
+      if (BatchDigests.isUntracked(digest)) {
+        producers.markAsExpired(producerId);
+        return;
+      }
+      digest = BatchDigests.NONE;
+    }
     if (producerId < 0) {
       return;
     }
@@ -306,6 +325,9 @@ public final class PartitionState {
         undoRecords = null;
       }
       producers.truncateBatches(highWatermark);
+      if (sourcePosition != null && sourcePosition.endOffset() > highWatermark) {
+        sourcePosition = sourcePosition.withBatch(-1, highWatermark);
+      }
       if (transactions != null) {
         transactions.truncateBatches(highWatermark);
       }
@@ -326,6 +348,21 @@ public final class PartitionState {
       keyedRecords.releaseRecords();
       keyedRecords = null;
     }
+  }
+
+  public SourcePosition getSourcePosition() {
+    return sourcePosition == null ? SourcePosition.NONE : sourcePosition;
+  }
+
+  public void setCompleteTimeMs(long timeMs) {
+    sourcePosition = getSourcePosition().withCompleteTime(timeMs);
+  }
+
+  /** Returns whether the producer has an entry, or is evicted. */
+  public boolean hasProducer(long producerId) {
+    return producerId >= 0
+        && (producers.findEntry(producerId) != ProducerEntries.NO_ENTRY
+            || producers.isEvicted(producerId));
   }
 
   public boolean hasOpenTransaction(long producerId, short producerEpoch) {
@@ -582,6 +619,22 @@ public final class PartitionState {
                 getProducerBytesWithoutDetails() - detailBytes, addedBytes, newProducer)
         ? Status.APPENDED
         : Status.PRODUCER_STATE_FULL;
+  }
+
+  /** The source has decided the batch, so only the budget can delay it. */
+  private Status admitMirroredBatch(ByteBuf buffer, int index, long digest, ProducerBudget budget) {
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    boolean inTransaction = getTransactionStartOffset(producerId) >= 0;
+    boolean control = RecordBatches.isControl(buffer, index);
+    if (producerId < 0 || BatchDigests.isUntracked(digest) || (control && inTransaction)) {
+      return Status.APPENDED;
+    }
+    return admitBatch(
+        producerId,
+        producers.findEntry(producerId),
+        inTransaction || (!control && RecordBatches.isTransactional(buffer, index)),
+        BatchTimestamps.hasLogAppendTime(buffer, index),
+        budget);
   }
 
   private void applyMarker(RecordBatch marker, long offset) {

@@ -575,6 +575,11 @@ final class ProducerTable {
     expireProducers(idleSeconds, hasOpenTransaction);
   }
 
+  /** Records that the producer has written, although it has no entry. */
+  void markAsExpired(long producerId) {
+    maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+  }
+
   void expireEvictedProducers(int idleSeconds) {
     if (evicted != null) {
       evicted.expireEntries(timeSeconds - idleSeconds);

@@ -1,0 +1,43 @@
+package io.tidelog.link.copy;
+
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copy of one partition, from its end at one moment until the log's thread cancels it. The
+ * log's thread and the source client's share it.
+ */
+final class CopyTask {
+  /** At {@code timeMs}, the source had no record from {@code offset} on. */
+  record Checkpoint(long offset, long timeMs) {}
+
+  final Topic topic;
+  final long partitionId;
+  final int partitionIndex;
+
+  /** The end of the local log at the task's start. */
+  final long initialEndOffset;
+
+  final int initialSourceEpoch;
+
+  volatile boolean cancelled;
+  volatile long sourceEndOffset = -1;
+
+  /** The latest one up to which the batches have been read, if not yet appended. */
+  volatile @Nullable Checkpoint checkpoint;
+
+  /** Whether the source is reachable, and its new records will not be copied soon nevertheless. */
+  volatile boolean lagging;
+
+  /** Why the copy does not advance, or empty. */
+  volatile String error = "";
+
+  CopyTask(Topic topic, long partitionId, long initialEndOffset, int initialSourceEpoch) {
+    this.topic = topic;
+    this.partitionId = partitionId;
+    this.initialEndOffset = initialEndOffset;
+    this.initialSourceEpoch = initialSourceEpoch;
+    partitionIndex = PartitionIds.getPartitionIndex(partitionId);
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidelog.link.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.link.source.SourceMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** How far a {@link CopyTask} has read the source. Confined to the source client's scheduler. */
+final class Cursor {
+  private static final long CHECKPOINT_INTERVAL_MS = 1000;
+
+  final CopyTask task;
+  final TopicPartition topicPartition;
+  final Uuid topicId;
+
+  /** The end of the chunks that have been passed on. */
+  long endOffset;
+
+  /** A leader epoch that the source must end at {@code endOffset} or later, or -1. */
+  int sourceEpoch;
+
+  /** The offsets below are deleted in the source, or excluded from the copy. */
+  long startOffset;
+
+  /** The leader that the cursor waits for or reads from, or null until its next attempt. */
+  SourceMetadata.@Nullable Leader leader;
+
+  /** The leader epoch whose log is known to continue the copy, or -1. */
+  int validatedEpoch = -1;
+
+  /** Changes with each attempt, so that the responses to earlier ones are ignored. */
+  int attemptNumber;
+
+  int failureCount;
+
+  /** How often in a row the source has answered with data that cannot be copied. */
+  int uncopyableCount;
+
+  /** Whether it reads on the connection for large responses. */
+  boolean backfills;
+
+  private CopyTask.@Nullable Checkpoint nextCheckpoint;
+
+  Cursor(CopyTask task) {
+    this.task = task;
+    topicPartition = new TopicPartition(task.topic.name(), task.partitionIndex);
+    topicId = SourceMetadata.getTopicId(task.topic);
+    endOffset = task.initialEndOffset;
+    sourceEpoch = task.initialSourceEpoch;
+    startOffset = requireNonNull(task.topic.link()).getStartOffset(task.partitionIndex);
+  }
+
+  long getFetchOffset() {
+    return Math.max(endOffset, startOffset);
+  }
+
+  /** Follows each successful Fetch, which a session answers only for the changed partitions. */
+  void recordSuccess(long requestTimeMs) {
+    if (task.sourceEndOffset < 0) {
+      return;
+    }
+    CopyTask.Checkpoint last = task.checkpoint;
+    if (nextCheckpoint == null
+        && (last == null || Math.abs(requestTimeMs - last.timeMs()) >= CHECKPOINT_INTERVAL_MS)) {
+      nextCheckpoint = new CopyTask.Checkpoint(task.sourceEndOffset, requestTimeMs);
+    }
+    if (nextCheckpoint != null && endOffset >= nextCheckpoint.offset()) {
+      task.checkpoint = nextCheckpoint;
+      nextCheckpoint = null;
+    }
+  }
+
+  void clearError() {
+    failureCount = 0;
+    uncopyableCount = 0;
+    task.error = "";
+  }
+}

@@ -1,0 +1,104 @@
+package io.tidelog.link.source;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.util.AbstractReferenceCounted;
+import io.netty.util.ReferenceCounted;
+import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The direct memory of the responses of all of a broker's links. At the limit, a connection with a
+ * large response is not read, so the usage exceeds the limit by at most one of them. Thread-safe.
+ */
+public final class ResponseMemory {
+  /** Smaller responses never wait, so that records cannot block metadata and acknowledgements. */
+  private static final int MIN_LARGE_BYTES = 64 << 10;
+
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public ResponseMemory(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  boolean isExhausted() {
+    return usedBytes.get() >= limitBytes;
+  }
+
+  /** The bytes of one response. */
+  private final class Allocation extends AbstractReferenceCounted {
+    final ByteBuf bytes;
+
+    Allocation(int sizeBytes) {
+      bytes = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
+      usedBytes.addAndGet(sizeBytes);
+    }
+
+    @Override
+    protected void deallocate() {
+      usedBytes.addAndGet(-bytes.capacity());
+      bytes.release();
+    }
+
+    @Override
+    public ReferenceCounted touch(Object hint) {
+      return this;
+    }
+  }
+
+  /** The allocator of one of Kafka's selectors. Confined to its thread. */
+  final class Pool implements MemoryPool {
+    private final IdentityHashMap<ByteBuffer, Allocation> allocations = new IdentityHashMap<>();
+
+    @Override
+    public @Nullable ByteBuffer tryAllocate(int sizeBytes) {
+      if (sizeBytes >= MIN_LARGE_BYTES && isExhausted()) {
+        return null;
+      }
+      var allocation = new Allocation(sizeBytes);
+      ByteBuffer buffer = allocation.bytes.nioBuffer(0, sizeBytes).slice();
+      allocations.put(buffer, allocation);
+      return buffer;
+    }
+
+    /** Transfers the memory of a complete response to the caller. */
+    ReferenceCounted takeAllocation(ByteBuffer buffer) {
+      Allocation allocation = allocations.remove(buffer);
+      return allocation == null ? Unpooled.EMPTY_BUFFER : allocation;
+    }
+
+    @Override
+    public void release(ByteBuffer buffer) {
+      takeAllocation(buffer).release();
+    }
+
+    void releaseAll() {
+      allocations.values().forEach(Allocation::release);
+      allocations.clear();
+    }
+
+    @Override
+    public long size() {
+      return limitBytes;
+    }
+
+    @Override
+    public long availableMemory() {
+      return Math.max(0, limitBytes - usedBytes.get());
+    }
+
+    @Override
+    public boolean isOutOfMemory() {
+      return isExhausted();
+    }
+  }
+}

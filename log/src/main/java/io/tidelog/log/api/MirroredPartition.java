@@ -1,0 +1,55 @@
+package io.tidelog.log.api;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The write side of a partition whose offsets another cluster, the source, assigns. Confined to the
+ * log's thread. The appends require the status ACTIVE, and return APPENDED, WAL_FULL or
+ * PRODUCER_STATE_FULL. After the last two, the caller repeats the call later.
+ */
+public interface MirroredPartition {
+  /** The producers' entries store 52 bits of an offset. A promotion needs some of them. */
+  long MAX_OFFSET = 1L << 51;
+
+  /** The producers' entries store 28 bits of a batch's offset count. */
+  int MAX_PRODUCER_OFFSET_COUNT = (1 << 28) - 1;
+
+  /** Returns the offset after the last batch, confirmed or not. */
+  long getEndOffset();
+
+  /** Returns the source's leader epoch of the last copied batch, or -1. */
+  int getSourceLeaderEpoch();
+
+  /** Returns the last value of {@link #setCompleteTimeMs} that has survived, or 0. */
+  long getCompleteTimeMs();
+
+  /** Records a time at which the source had no record beyond the present high watermark. */
+  void setCompleteTimeMs(long timeMs);
+
+  /** Returns whether the producer has a transaction without a marker, in any epoch. */
+  boolean hasOpenTransaction(long producerId);
+
+  /**
+   * Appends a batch of the source without a check of its sequence. Only its leader epoch changes.
+   * It must start at {@link #getEndOffset}, fit {@link Log#getMaxBatchSizeBytes}, have a valid
+   * checksum and, if it is a control batch, have one transaction marker.
+   *
+   * @param producerExpired whether the batch is too old to be retried. Its producer then gets no
+   *     entry, unless the batch is transactional
+   */
+  AppendResult.Status appendCopy(ByteBuf source, int batchIndex, boolean producerExpired);
+
+  /**
+   * Appends batches without records up to {@code endOffset}, in place of those that the source has
+   * removed.
+   *
+   * @param sourceLeaderEpoch an epoch that the source ends at {@code endOffset} or later
+   */
+  AppendResult.Status fillGap(long endOffset, int sourceLeaderEpoch);
+
+  /**
+   * Appends an abort marker for each open transaction, at one offset each. It precedes a gap that
+   * may have had their markers, and whose end becomes the log's start.
+   */
+  AppendResult.Status abortOpenTransactions();
+}

@@ -1,0 +1,27 @@
+package io.tidelog.log.state;
+
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
+
+/**
+ * How far a partition has copied its link's source.
+ *
+ * @param leaderEpoch the source's epoch of the last copied batch, or -1. After a truncation of
+ *     unconfirmed batches it may be a later one, whose leader also had all remaining batches
+ * @param endOffset the batches below it are the link's, and all later ones are local
+ * @param completeTimeMs only snapshots store it, so a recovered value may be older
+ */
+@Since(FeatureLevel.LINKS)
+public record SourcePosition(int leaderEpoch, long endOffset, long completeTimeMs) {
+  public static final SourcePosition NONE = new SourcePosition(-1, 0, 0);
+
+  /** A negative {@code batchEpoch} keeps the epoch. */
+  SourcePosition withBatch(int batchEpoch, long batchEndOffset) {
+    return new SourcePosition(
+        batchEpoch < 0 ? leaderEpoch : batchEpoch, batchEndOffset, completeTimeMs);
+  }
+
+  SourcePosition withCompleteTime(long timeMs) {
+    return new SourcePosition(leaderEpoch, endOffset, timeMs);
+  }
+}
