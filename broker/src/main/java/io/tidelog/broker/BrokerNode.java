@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.membership.BrokerBackends;
@@ -150,7 +151,8 @@ public final class BrokerNode implements Node {
                 peers,
                 history));
     RpcPeerClient.serveRequests(rpcServer, scheduler, log);
-    forwarder = new RequestForwarder(settings, this::getView, rpcServer);
+    forwarder =
+        new RequestForwarder(settings, this::getView, rpcServer, new HomeSelector(settings));
     log.addListener(forwarder);
     var linkMemory =
         new ResponseMemory(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES) / 4);
@@ -162,6 +164,8 @@ public final class BrokerNode implements Node {
             KafkaSourceClient.createFactory(linkMemory),
             linkMemory.getLimitBytes());
     log.addListener(copiers);
+    var fenceCheck = new FenceCheck(this::getViewFreshness, log::confirmOwnership);
+    RpcOwnerClient.servePolls(rpcServer, rpcLoop.next(), log, fenceCheck);
     var apis = new ApiRegistry();
     controlPlane =
         new ControlPlane(
@@ -173,13 +177,14 @@ public final class BrokerNode implements Node {
             pacer,
             clock,
             log,
-            new FenceCheck(this::getViewFreshness, log::confirmOwnership),
+            fenceCheck,
             apis,
             forwarder,
             copiers,
             security,
             metrics,
-            history::recordProduceLatency);
+            history::recordProduceLatency,
+            /* reader= */ null);
     warmUp = new WarmUp(settings, BrokerNode::startScratchBroker);
     monitor =
         new BrokerMonitor(

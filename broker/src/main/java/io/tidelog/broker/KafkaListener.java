@@ -10,6 +10,7 @@ import io.tidelog.broker.discovery.UnresponsiveBrokerDetector;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.fetch.ListOffsetsHandler;
 import io.tidelog.broker.fetch.OffsetForLeaderEpochHandler;
+import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.forwarding.HomeService;
 import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.forwarding.RequestRouter;
@@ -48,6 +49,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The broker's Kafka port. Produce and Fetch run on the event loop of their connection; every other
@@ -78,6 +80,8 @@ public final class KafkaListener implements AutoCloseable {
   private final SocketServer server;
   private final FenceCheck fenceCheck;
   private final HomeService homes;
+  private final TrafficMetrics traffic;
+  private final @Nullable ReaderRole reader;
 
   /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
   public KafkaListener(
@@ -92,7 +96,9 @@ public final class KafkaListener implements AutoCloseable {
       WriteRelay relay,
       BrokerSecurity security,
       PrometheusRegistry metrics,
-      LongConsumer produceLatencyListener) {
+      LongConsumer produceLatencyListener,
+      @Nullable ReaderRole reader) {
+    this.reader = reader;
     this.fenceCheck = fenceCheck;
     executors = new RequestExecutors(security.getRequestQuota(), metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
@@ -112,15 +118,20 @@ public final class KafkaListener implements AutoCloseable {
             brokerId, log.getView(), detectorThread, this::releaseWaitingClients);
     metadataHandler =
         new MetadataHandler(
-            log::getView,
+            reader == null ? log::getView : reader.clientView(),
             security.getAccessControl(),
             apis.getTopicCreator(),
             detector,
-            forwarder.getHomeSelector());
+            new HomeSelector(settings),
+            reader != null);
 
     var directory =
-        new PartitionDirectory(log, brokerId, settings.getValue(ListenerSettings.PAUSE_MAX_MS));
-    var traffic = new TrafficMetrics(metrics, directory, produceLatencyListener);
+        new PartitionDirectory(
+            log,
+            reader == null ? log : reader.partitions(),
+            brokerId,
+            settings.getValue(ListenerSettings.PAUSE_MAX_MS));
+    traffic = new TrafficMetrics(metrics, directory, produceLatencyListener);
     var produceService =
         new ProduceService(
             settings,
@@ -155,7 +166,9 @@ public final class KafkaListener implements AutoCloseable {
 
     router = new RequestRouter(brokerId, forwarder, homes, fenceCheck);
     log.addListener(directory);
-    log.addListener(detector);
+    if (reader == null) {
+      log.addListener(detector);
+    }
     log.addListener(
         new Log.Listener() {
           @Override
@@ -199,6 +212,10 @@ public final class KafkaListener implements AutoCloseable {
     return server;
   }
 
+  public long getFetchedBytes() {
+    return traffic.getFetchedBytes();
+  }
+
   public HomeLoad getHomeLoad() {
     return homes.getLoad();
   }
@@ -230,12 +247,15 @@ public final class KafkaListener implements AutoCloseable {
 
   private void addGuardedEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
+    ApiHandler routed = router.wrapHandler(apiKey, handler);
+    if (reader != null && apiKey == ApiKeys.LIST_OFFSETS) {
+      routed = reader.wrapOffsetLookups().apply(routed);
+    }
     addEndpoint(
         apiKey,
         minVersion,
         maxVersion,
-        EncodingHandler.adaptHandler(
-            authorizer.guardHandler(apiKey, router.wrapHandler(apiKey, handler))));
+        EncodingHandler.adaptHandler(authorizer.guardHandler(apiKey, routed)));
   }
 
   private void addEndpoint(

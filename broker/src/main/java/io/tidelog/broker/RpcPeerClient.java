@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Carries requests between logs. Handoffs and tail reads use separate connections. */
-final class RpcPeerClient implements PeerClient {
+public final class RpcPeerClient implements PeerClient {
   private static final RpcMethod<PeerRequest, PeerResponse> METHOD =
       new RpcMethod<>("log.peerRequest", PeerRequest.class, PeerResponse.class);
 
@@ -26,7 +26,7 @@ final class RpcPeerClient implements PeerClient {
   private final RpcClient handoffClient;
   private final RpcClient readClient;
 
-  RpcPeerClient(Settings settings, EventLoop eventLoop) {
+  public RpcPeerClient(Settings settings, EventLoop eventLoop) {
     this.eventLoop = eventLoop;
     handoffClient = new RpcClient(eventLoop, settings);
     readClient = new RpcClient(eventLoop, settings);

@@ -30,6 +30,7 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.SnapshotImage;
@@ -310,9 +311,10 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     } catch (CodecException e) {
       return describeQueryFailure(e);
     }
-    // Every node reports its clock, and tolerates an answer that is older than this confirmation.
+    // These reports are frequent, and tolerate an answer that is older than this confirmation.
     boolean confirmed =
-        query instanceof ClockQuery && raftMember.wasConfirmedWithin(MAX_CLOCK_CONFIRMATION_AGE_MS);
+        (query instanceof ClockQuery || query instanceof ReaderQuery)
+            && raftMember.wasConfirmedWithin(MAX_CLOCK_CONFIRMATION_AGE_MS);
     return (confirmed ? CompletableFuture.completedFuture(null) : raftMember.confirmLeadership())
         .thenCompose(
             _ -> runQuery(query).exceptionallyCompose(ControllerService::describeQueryFailure));
@@ -322,7 +324,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     // The answer to a clock report is small and frequent. A scan may return the whole state.
     Executor encoder =
         switch (query) {
-          case ClockQuery<R> _ -> Runnable::run;
+          case ClockQuery<R> _, ReaderQuery _ -> Runnable::run;
           case ClusterQuery.GetUpdate _, HistoryQuery.DescribeHistory _ -> workers.scanner();
           default -> workers.encoder();
         };

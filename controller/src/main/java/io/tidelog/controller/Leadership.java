@@ -14,6 +14,7 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class Leadership implements AutoCloseable {
   private final Supervisor supervisor;
   private final BackupWriter backups;
   private final TrimFailures trimFailures;
+  private final ReaderRegistry readers;
 
   /** Of the policies in this term's FindJob queries, or 0. */
   private long minEraseDelayMs;
@@ -59,6 +61,7 @@ public final class Leadership implements AutoCloseable {
     this.workers = workers;
     this.backups = backups;
     deferredTasks = new DeferredTasks(scheduler);
+    readers = new ReaderRegistry(scheduler);
     trimFailures = new TrimFailures(state);
     polls = new UpdatePolls(scheduler, state, deferredTasks, workers);
     clocks = new ClockAgreement(scheduler, hostId, followerIds, state, submit);
@@ -131,6 +134,9 @@ public final class Leadership implements AutoCloseable {
   private <R> R answerQuery(Query<R> query) {
     if (query instanceof ClockQuery<R> clockQuery) {
       return clocks.answerQuery(clockQuery);
+    }
+    if (query instanceof ReaderQuery request) {
+      return query.getResultType().cast(readers.answerQuery(request));
     }
     if (query instanceof HistoryQuery.DescribeIndexes request) {
       return query.getResultType().cast(backups.describeIndexes(request));

@@ -2,6 +2,7 @@ package io.tidelog.log;
 
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Completions;
+import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -27,7 +28,45 @@ import org.slf4j.LoggerFactory;
  * its holder meanwhile, so a step that a holder refuses is repeated on the current view. It starts
  * on the caller's thread, and each later step runs on the thread that completed the previous one.
  */
-final class ChainReader {
+public final class ChainReader {
+  /** Where the chain and its links are. Thread-safe. */
+  public interface Source {
+    /** Returns the partition with its tails, or null if it was deleted. */
+    @Nullable Partition findChain();
+
+    History getHistory();
+
+    Scheduler getScheduler();
+
+    /** Sends a request to the holder of a WAL. */
+    CompletableFuture<PeerResponse> callHolder(PeerRequest request, long timeoutMs);
+  }
+
+  private record OwnerSource(LogContext context, long partitionId) implements Source {
+    @Override
+    public @Nullable Partition findChain() {
+      return context.getView().findPartition(partitionId);
+    }
+
+    @Override
+    public History getHistory() {
+      return context.dependencies.history();
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+      return context.scheduler;
+    }
+
+    @Override
+    public CompletableFuture<PeerResponse> callHolder(PeerRequest request, long timeoutMs) {
+      if (request instanceof PeerRequest.ReadTail) {
+        context.countEvent(LogEvent.TAIL_READ);
+      }
+      return context.callHolder(request, timeoutMs);
+    }
+  }
+
   /** Offsets up to {@code endOffset} that are all in {@code tail}, or all in objects. */
   private record Link(@Nullable Tail tail, long endOffset, long uploadedOffset) {}
 
@@ -37,25 +76,29 @@ final class ChainReader {
   private static final long RETRY_DELAY_MS = 25;
   private static final int MAX_RETRY_COUNT = 8;
 
-  private final LogContext context;
+  private final Source source;
   private final ReadablePartition partition;
   private final long partitionId;
   private int retryCount;
 
   ChainReader(LogContext context, ReadablePartition partition) {
-    this.context = context;
+    this(new OwnerSource(context, partition.getPartitionId()), partition);
+  }
+
+  public ChainReader(Source source, ReadablePartition partition) {
+    this.source = source;
     this.partition = partition;
     this.partitionId = partition.getPartitionId();
   }
 
-  CompletableFuture<ReadResult> readBatches(
+  public CompletableFuture<ReadResult> readBatches(
       long offset, long endOffset, int maxBytes, IntPredicate reservation) {
     var result = new CompletableFuture<ReadResult>();
     runStep(result, () -> readLink(offset, endOffset, maxBytes, reservation, result));
     return result;
   }
 
-  CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp) {
+  public CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp) {
     var result = new CompletableFuture<Optional<TimestampedOffset>>();
     long startOffset = partition.getLogStartOffset();
     long endOffset = partition.getHighWatermark();
@@ -92,9 +135,8 @@ final class ChainReader {
           result,
           Completions.cancelWith(
               result,
-              context
-                  .dependencies
-                  .history()
+              source
+                  .getHistory()
                   .readBatches(
                       partitionId,
                       offset,
@@ -113,7 +155,6 @@ final class ChainReader {
           result::completeExceptionally);
       return;
     }
-    context.countEvent(LogEvent.TAIL_READ);
     callHolder(
         new PeerRequest.ReadTail(
             tail.walEpoch(),
@@ -184,7 +225,7 @@ final class ChainReader {
         };
     Tail tail = link.tail();
     if (tail == null) {
-      History history = context.dependencies.history();
+      History history = source.getHistory();
       continueAfter(
           result,
           Completions.cancelWith(
@@ -211,7 +252,7 @@ final class ChainReader {
 
   /** Returns the link that has {@code offset}, or fails {@code result} if the owner changed. */
   private @Nullable Link findLink(long offset, long endOffset, CompletableFuture<?> result) {
-    Partition current = context.getView().findPartition(partitionId);
+    Partition current = source.findChain();
     if (current == null
         || current.leaderEpoch() != partition.getLeaderEpoch()
         || partition.getStatus() == ReadablePartition.Status.CLOSED) {
@@ -247,8 +288,9 @@ final class ChainReader {
     Consumer<Object> onFailure =
         reason -> {
           if (retryCount++ < MAX_RETRY_COUNT && !result.isDone()) {
-            context.scheduler.execute(
-                () -> context.scheduler.scheduleMs(RETRY_DELAY_MS, () -> runStep(result, retry)));
+            Scheduler scheduler = source.getScheduler();
+            scheduler.execute(
+                () -> scheduler.scheduleMs(RETRY_DELAY_MS, () -> runStep(result, retry)));
           } else {
             result.completeExceptionally(
                 new IOException(
@@ -258,7 +300,7 @@ final class ChainReader {
         };
     continueAfter(
         result,
-        context.callHolder(request, TAIL_TIMEOUT_MS),
+        source.callHolder(request, TAIL_TIMEOUT_MS),
         response -> {
           if (responseType.isInstance(response)) {
             onResponse.accept(responseType.cast(response));

@@ -2,7 +2,6 @@ package io.tidelog.log;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Setting;
-import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.Command;
@@ -217,11 +216,6 @@ final class LogContext {
 
   /** Sends a request to the holder of a WAL. */
   CompletableFuture<PeerResponse> callHolder(PeerRequest request, long timeoutMs) {
-    ClusterView view = getView();
-    Wal wal = view.wals().get(request.walEpoch());
-    Broker holder = wal == null ? null : view.brokers().get(wal.holderBrokerId());
-    return holder == null
-        ? PeerResponse.refuseRequest("walEpoch=%d has no holder", request.walEpoch())
-        : dependencies.peers().sendRequest(holder, request, timeoutMs);
+    return dependencies.peers().callHolder(getView(), request, timeoutMs);
   }
 }

@@ -20,6 +20,7 @@ import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.broker.security.AccessControl;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.Topic;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -79,13 +80,17 @@ public final class MetadataHandler implements EncodingHandler {
   private final LeaderProbes leaderProbes;
   private final UnresponsiveBrokerDetector detector;
   private final HomeSelector homeSelector;
+  private final boolean reader;
 
+  /** On a {@code reader}, the brokers of {@code viewSupplier} are the readers. */
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
       ApiRegistry.AutomaticTopicCreator topicCreator,
       UnresponsiveBrokerDetector detector,
-      HomeSelector homeSelector) {
+      HomeSelector homeSelector,
+      boolean reader) {
+    this.reader = reader;
     this.homeSelector = homeSelector;
     this.viewSupplier = viewSupplier;
     this.access = access;
@@ -217,7 +222,8 @@ public final class MetadataHandler implements EncodingHandler {
             homeId,
             homeId != Broker.NO_BROKER
                 && (request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
-                    || takeoverWindow.isOpen(view, System.nanoTime())));
+                    || takeoverWindow.isOpen(view, System.nanoTime())),
+            reader ? selectLane(request, view, homeId) : TopicMetadataCache.NO_LANE);
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
     TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(view);
     limitCacheSize(format);
@@ -272,6 +278,15 @@ public final class MetadataHandler implements EncodingHandler {
                     : cache.encodeArray(
                         topics.get().map(topic -> addOperations(context, body, topic)).toList()),
                 encodeSuffix(context, body, rebootstrap)));
+  }
+
+  /** The clients of one home need only one encoding. */
+  private static int selectLane(KafkaRequest request, ClusterView view, int homeId) {
+    return homeId != Broker.NO_BROKER
+        ? 0
+        : Homes.computeSlot(
+                request.client().getAddress().getAddress(), request.context().clientId())
+            % view.brokers().size();
   }
 
   /** Clears the caches of the other formats if all caches together exceed their limit. */

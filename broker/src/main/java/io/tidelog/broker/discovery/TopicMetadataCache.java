@@ -44,15 +44,26 @@ final class TopicMetadataCache {
    *
    * @param homeId replaces every leader, unless it is {@link Broker#NO_BROKER}
    * @param hidesOfflinePartitions whether the home also leads the partitions without an owner
+   * @param lane that of {@link ReaderAssignment} on a reader, and otherwise {@link #NO_LANE}
    */
   record Format(
-      short version, boolean omitsOfflineEpochs, int homeId, boolean hidesOfflinePartitions) {
+      short version,
+      boolean omitsOfflineEpochs,
+      int homeId,
+      boolean hidesOfflinePartitions,
+      int lane) {
+    Format(short version, boolean omitsOfflineEpochs, int homeId, boolean hidesOfflinePartitions) {
+      this(version, omitsOfflineEpochs, homeId, hidesOfflinePartitions, NO_LANE);
+    }
+
     int getLeaderId(int ownerId) {
       return homeId != Broker.NO_BROKER && (ownerId != Broker.NO_BROKER || hidesOfflinePartitions)
           ? homeId
           : ownerId;
     }
   }
+
+  static final int NO_LANE = -1;
 
   private static final int PARTITION_INDEX_OFFSET = 2;
   private static final int LEADER_EPOCH_OFFSET = 10;
@@ -62,6 +73,7 @@ final class TopicMetadataCache {
   /** {@code templates} has the distinct templates of the topic's partitions. */
   private record EncodedTopic(TopicView source, byte[] bytes, List<Template> templates) {}
 
+  /** On a reader, {@code walEpoch} is a reader's node id, which no WAL of its view has. */
   private record TemplateKey(long walEpoch, int replicationFactor) {}
 
   /** The encoding that partitions with the same key share, except for their index and epoch. */
@@ -245,11 +257,17 @@ final class TopicMetadataCache {
     Topic topic = source.topic();
     List<Partition> partitions = source.partitions();
     var partitionTemplates = new Template[partitions.size()];
+    int[] readerIds =
+        format.lane() == NO_LANE
+            ? null
+            : ReaderAssignment.assignPartitions(
+                source, snapshot.fleet.listedBrokerIds(), format.lane());
     int partitionBytes = 0;
     for (int index = 0; index < partitions.size(); index++) {
       var key =
           new TemplateKey(
-              partitions.get(index).walEpoch(), topic.replicationFactors().getFactor(index));
+              readerIds == null ? partitions.get(index).walEpoch() : readerIds[index],
+              topic.replicationFactors().getFactor(index));
       partitionTemplates[index] =
           templates.computeIfAbsent(key, _ -> createTemplate(snapshot, key));
       partitionBytes += partitionTemplates[index].bytes.length;
@@ -289,7 +307,9 @@ final class TopicMetadataCache {
   private Template createTemplate(Snapshot snapshot, TemplateKey key) {
     int leaderId =
         format.getLeaderId(
-            snapshot.fleet.leadersByWal().getOrDefault(key.walEpoch(), Broker.NO_BROKER));
+            format.lane() == NO_LANE
+                ? snapshot.fleet.leadersByWal().getOrDefault(key.walEpoch(), Broker.NO_BROKER)
+                : (int) key.walEpoch());
     boolean offline = leaderId == Broker.NO_BROKER;
     ReportedReplicas.Replicas replicas =
         snapshot.replicas.getReplicas(leaderId, key.replicationFactor());

@@ -14,6 +14,8 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * needs. Confined to one network loop.
  */
 final class FetchEvaluator {
+  /** How long a reader's poll of one owner delays the records of the others. */
+  private static final long REFRESH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final PartitionDirectory directory;
   private final HotReader hotReader;
 
@@ -79,7 +84,7 @@ final class FetchEvaluator {
       partition =
           entry.partitionId < 0
               ? null
-              : directory.getLog().findReadablePartition(entry.partitionId);
+              : directory.getFetchSource().findReadablePartition(entry.partitionId);
       session.entries.setPartition(entry, partition);
       if (partition == null) {
         entry.setError(getAbsenceError(session, request, entry));
@@ -88,6 +93,11 @@ final class FetchEvaluator {
     }
     if (request.mayBeFenced) {
       entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
+      return false;
+    }
+    CompletableFuture<?> refresh = partition.requestRefresh(request.startNs, entry.fetchOffset);
+    if (refresh != null) {
+      awaitRefresh(request, entry, partition, refresh);
       return false;
     }
     // The check is read first, so that the offsets and the status are not older than its result.
@@ -102,12 +112,7 @@ final class FetchEvaluator {
         partition.getHighWatermark());
     Connection connection = request.connection;
     if (partition.getStatus() != ReadablePartition.Status.ACTIVE) {
-      long deadlineNs = directory.getPauseDeadlineNs(partition);
-      if (connection.getTimeNs() - deadlineNs >= 0) {
-        entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
-      } else {
-        connection.wakeUpAt(deadlineNs);
-      }
+      awaitResumption(connection, entry, partition);
       return false;
     }
     Errors epochError = PartitionDirectory.checkLeaderEpoch(partition, entry.expectedLeaderEpoch);
@@ -124,7 +129,7 @@ final class FetchEvaluator {
         || entry.fetchOffset < entry.logStartOffset
         || entry.fetchOffset > entry.highWatermark) {
       if (!ownershipConfirmed) {
-        startOwnershipCheck(connection, entry);
+        startOwnershipCheck(connection, entry, partition);
         return false;
       }
       if (reachedRange != null) {
@@ -148,6 +153,32 @@ final class FetchEvaluator {
                     .getFirstWritableOffset(PartitionIds.getPartitionIndex(entry.partitionId)));
   }
 
+  private void awaitResumption(
+      Connection connection, FetchEntry entry, ReadablePartition partition) {
+    long deadlineNs = directory.getPauseDeadlineNs(partition);
+    if (connection.getTimeNs() - deadlineNs >= 0) {
+      entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
+    } else {
+      connection.wakeUpAt(deadlineNs);
+    }
+  }
+
+  private void awaitRefresh(
+      FetchRequest request,
+      FetchEntry entry,
+      ReadablePartition partition,
+      CompletableFuture<?> refresh) {
+    Connection connection = request.connection;
+    var _ = refresh.thenRun(connection::wakeUp);
+    long waitEndNs = partition.getPauseStartNs() + REFRESH_WAIT_NS;
+    if (connection.getTimeNs() - waitEndNs < 0) {
+      request.awaitsRefresh = true;
+      connection.wakeUpAt(waitEndNs);
+    } else {
+      awaitResumption(connection, entry, partition);
+    }
+  }
+
   /** Returns false if {@code read} failed permanently. */
   private static boolean checkColdRead(
       FetchRequest request, FetchEntry entry, @Nullable ColdRead read) {
@@ -169,10 +200,11 @@ final class FetchEvaluator {
   /**
    * A former owner has a stale end offset, and its OFFSET_OUT_OF_RANGE would reset the consumer.
    */
-  private void startOwnershipCheck(Connection connection, FetchEntry entry) {
+  private void startOwnershipCheck(
+      Connection connection, FetchEntry entry, ReadablePartition partition) {
     EntryDetails details = entry.getOrCreateDetails();
     if (details.ownershipCheck == null) {
-      details.ownershipCheck = directory.getLog().confirmOwnership();
+      details.ownershipCheck = directory.getFetchSource().confirmOffsets(partition);
       var _ = details.ownershipCheck.thenRun(connection::wakeUp);
     } else if (!details.ownershipCheck.getNow(true)) {
       // Without a WAL the check fails at once, so repeating it here would be a busy loop.

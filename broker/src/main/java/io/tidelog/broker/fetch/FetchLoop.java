@@ -66,7 +66,7 @@ final class FetchLoop {
   FetchLoop(Scheduler scheduler, PartitionDirectory directory, Pacer pacer) {
     this.scheduler = scheduler;
     this.pacer = pacer;
-    hotReader = directory.getLog().createHotReader();
+    hotReader = directory.getFetchSource().createHotReader();
     plan = new FetchPlan(hotReader, new FetchEvaluator(directory, hotReader));
     responseWriter = new FetchResponseWriter(hotReader, plan, new LeaderHints(directory));
     step = scheduler.createStep(CycleStage.FETCH, this::runStep);

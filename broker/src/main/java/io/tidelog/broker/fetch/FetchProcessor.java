@@ -56,7 +56,6 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private boolean resumingReads;
 
   private Errors sessionError = Errors.NONE;
-  private long startNs;
   private long deadlineNs;
 
   /** The end of maxWaitMs. Unlike deadlineNs, it also applies to a minBytes of 0. */
@@ -97,11 +96,11 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     sessionError = session.applyRequest(reader);
     long waitNs =
         sessionError != Errors.NONE ? 0 : TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs);
-    startNs = connection.getTimeNs();
+    request.startNs = connection.getTimeNs();
     readDeadlineNs =
-        (resumingReads ? lastResponseNs : startNs)
+        (resumingReads ? lastResponseNs : request.startNs)
             + Math.clamp(waitNs, 0, connection.getResources().idleTimeoutNs());
-    deadlineNs = request.minBytes <= 0 ? startNs : readDeadlineNs;
+    deadlineNs = request.minBytes <= 0 ? request.startNs : readDeadlineNs;
     hasRequest = true;
     return this;
   }
@@ -113,8 +112,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public void endWait() {
-    deadlineNs = startNs;
-    readDeadlineNs = startNs;
+    deadlineNs = request.startNs;
+    readDeadlineNs = request.startNs;
   }
 
   @Override
@@ -140,12 +139,21 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     if (!checkFence(nowNs)) {
       return false;
     }
-    session.collectChanges();
+    // Each further candidate would need a further poll, so the response might never be complete.
+    boolean defersChanges = request.awaitsRefresh;
+    if (defersChanges) {
+      request.awaitsRefresh = false;
+    } else {
+      session.collectChanges();
+    }
     int throttleMs = guard.checkThrottleTimeMs();
     List<FetchEntry> entries = sessionError == Errors.NONE ? session.getCandidates() : List.of();
     loop.plan.evaluateEntries(
         this, entries, throttleMs > 0, request.isFull() && lastResponseTruncated);
-    if (throttleMs == 0 && !isComplete(entries, nowNs)) {
+    if (throttleMs == 0 && (request.awaitsRefresh || !isComplete(entries, nowNs))) {
+      if (defersChanges && !request.awaitsRefresh) {
+        connection.wakeUp();
+      }
       return false;
     }
     writeResponse(output, entries, throttleMs, nowNs);
@@ -219,7 +227,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
    */
   long prefetchLevel(int level) {
     return switch (level) {
-      case 0 -> startNs + sessionIndex + (coldReads == null ? 0 : 1);
+      case 0 -> deadlineNs + sessionIndex + (coldReads == null ? 0 : 1);
       case 1 -> prefetchState() + (connection.isClosed() ? 1 : 0);
       case 2 ->
           connection.prefetchState()
@@ -254,7 +262,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   /** Returns false if the request must wait for evidence that this broker was not taken over. */
   private boolean checkFence(long nowNs) {
-    request.mayBeFenced = !service.fenceCheck.checkOwnership(startNs, nowNs);
+    request.mayBeFenced = !service.fenceCheck.checkOwnership(request.startNs, nowNs);
     if (request.mayBeFenced) {
       if (!awaitingFenceCheck) {
         awaitingFenceCheck = true;
@@ -280,8 +288,8 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       connection.wakeUpAt(deadlineNs);
       return false;
     }
-    if (plan.isAwaitingOwnership() && nowNs - startNs < OWNERSHIP_WAIT_NS) {
-      connection.wakeUpAt(startNs + OWNERSHIP_WAIT_NS);
+    if (plan.isAwaitingOwnership() && nowNs - request.startNs < OWNERSHIP_WAIT_NS) {
+      connection.wakeUpAt(request.startNs + OWNERSHIP_WAIT_NS);
       return false;
     }
     // As in Kafka, a request with a minBytes of 0 gets the first batch if one exists.

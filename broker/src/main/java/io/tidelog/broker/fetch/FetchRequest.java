@@ -38,6 +38,12 @@ final class FetchRequest {
   /** Whether the broker lacks evidence that it still owns its partitions. */
   boolean mayBeFenced;
 
+  /** When the request started. */
+  long startNs;
+
+  /** Whether the latest evaluation waits for a reader's poll of an owner. */
+  boolean awaitsRefresh;
+
   int sessionId;
   int sessionEpoch;
 

@@ -54,7 +54,7 @@ public final class FetchService implements Log.Listener {
         networkLoops.stream()
             .map(loop -> new FetchLoop(loop.getScheduler(), directory, pacer))
             .toList();
-    directory.getLog().addListener(this);
+    directory.getFetchSource().addListener(this);
   }
 
   public void registerMetrics(PrometheusRegistry registry) {

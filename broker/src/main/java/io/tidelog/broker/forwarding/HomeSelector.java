@@ -21,10 +21,21 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class HomeSelector {
   private final Map<String, ClientRouting> routingByListener;
   private final Set<String> ownerClientIds;
+  private final boolean reader;
 
   public HomeSelector(Settings settings) {
+    this(settings, false);
+  }
+
+  private HomeSelector(Settings settings, boolean reader) {
+    this.reader = reader;
     routingByListener = settings.getValue(ListenerAddressSettings.ROUTING);
     ownerClientIds = Set.copyOf(settings.getValue(ListenerAddressSettings.OWNER_CLIENT_IDS));
+  }
+
+  /** A reader is a home for the requests of every client, since its clients know no owner. */
+  public static HomeSelector forReader() {
+    return new HomeSelector(new Settings(Map.of()), true);
   }
 
   /**
@@ -77,6 +88,8 @@ public final class HomeSelector {
   }
 
   private ClientRouting getRouting(ClientState client) {
-    return routingByListener.getOrDefault(client.getListenerName(), ClientRouting.AUTO);
+    return reader
+        ? ClientRouting.HOME
+        : routingByListener.getOrDefault(client.getListenerName(), ClientRouting.AUTO);
   }
 }

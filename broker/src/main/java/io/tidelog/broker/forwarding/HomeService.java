@@ -75,6 +75,9 @@ public final class HomeService {
    * gets the processor of {@code local} itself.
    */
   public ApiEndpoint wrapEndpoint(ApiKeys apiKey, ApiEndpoint local) {
+    if (apiKey == ApiKeys.FETCH && isReader()) {
+      return local;
+    }
     return new ApiEndpoint(
         local.minVersion(),
         local.maxVersion(),
@@ -108,6 +111,10 @@ public final class HomeService {
 
   public HomeLoad getLoad() {
     return traffic.getLoad();
+  }
+
+  boolean isReader() {
+    return directory.isReader();
   }
 
   PartitionOutages getOutages() {
@@ -145,7 +152,10 @@ public final class HomeService {
 
   /** Saves two changes of thread for each request, and the network loops' pacing. */
   void moveToForwardingLoop(Connection connection) {
-    if (connection.getLoop().getIndex() != NetworkLoop.NO_INDEX && !connection.isClosed()) {
+    // A reader serves the same connection's Fetch requests itself, on a network loop.
+    if (connection.getLoop().getIndex() != NetworkLoop.NO_INDEX
+        && !connection.isClosed()
+        && !isReader()) {
       connection.moveToLoop(forwarder.getTunnels(connection.getClient()).getLoop().networkLoop());
     }
   }

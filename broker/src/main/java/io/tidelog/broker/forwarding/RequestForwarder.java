@@ -73,10 +73,13 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
   private Map<Integer, Broker> lastBrokers = Map.of();
 
   public RequestForwarder(
-      Settings settings, Supplier<ClusterView> viewSupplier, RpcServer rpcServer) {
+      Settings settings,
+      Supplier<ClusterView> viewSupplier,
+      RpcServer rpcServer,
+      HomeSelector homeSelector) {
     this.viewSupplier = viewSupplier;
     this.rpcServer = rpcServer;
-    homeSelector = new HomeSelector(settings);
+    this.homeSelector = homeSelector;
     responseMemory =
         new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES) / 2);
     int loopCount =

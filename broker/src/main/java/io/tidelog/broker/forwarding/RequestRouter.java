@@ -21,12 +21,14 @@ public final class RequestRouter implements RoutedRequest.Environment {
   private final RequestForwarder forwarder;
   private final FenceCheck fenceCheck;
   private final PartitionOutages outages;
+  private final boolean reader;
   private final Map<ApiKeys, RequestLayout<?, ?, ?, ?>> layouts =
       CoordinatorLayouts.createLayouts();
 
   public RequestRouter(
       int brokerId, RequestForwarder forwarder, HomeService homes, FenceCheck fenceCheck) {
     outages = homes.getOutages();
+    reader = homes.isReader();
     this.brokerId = brokerId;
     this.forwarder = forwarder;
     this.fenceCheck = fenceCheck;
@@ -69,7 +71,7 @@ public final class RequestRouter implements RoutedRequest.Environment {
    */
   @Override
   public boolean needsTunnel(KafkaRequest request) {
-    return request.body().apiKey() == ApiKeys.LIST_OFFSETS && request.client().isHomed();
+    return request.body().apiKey() == ApiKeys.LIST_OFFSETS && request.client().isHomed() && !reader;
   }
 
   @Override

@@ -57,6 +57,11 @@ public final class ApiRegistry {
     checkState(previous == null, "%s already has a handler", apiKey);
   }
 
+  /** Leaves {@code apiKey} out of ApiVersions. */
+  public void removeHandler(ApiKeys apiKey) {
+    checkState(registrations.remove(apiKey) != null, "%s has no handler", apiKey);
+  }
+
   /** Replaces the registered handler of {@code apiKey} with the result of {@code wrapper}. */
   public void wrapHandler(ApiKeys apiKey, UnaryOperator<ApiHandler> wrapper) {
     Registration previous = requireNonNull(registrations.remove(apiKey));

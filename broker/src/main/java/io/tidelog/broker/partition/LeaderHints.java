@@ -26,7 +26,9 @@ public final class LeaderHints {
    * one.
    */
   public void writePartitionTags(WireWriter writer, int tag, long partitionId, Errors error) {
-    if (error == Errors.NOT_LEADER_OR_FOLLOWER || error == Errors.FENCED_LEADER_EPOCH) {
+    // A hint would take the client of a reader to the owner.
+    if ((error == Errors.NOT_LEADER_OR_FOLLOWER || error == Errors.FENCED_LEADER_EPOCH)
+        && !directory.isReader()) {
       ClusterView view = directory.getLog().getView();
       Partition partition = view.findPartition(partitionId);
       Broker leader = partition == null ? null : view.brokers().get(view.getLeaderId(partition));

@@ -1,6 +1,7 @@
 package io.tidelog.broker.partition;
 
 import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadableLog;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** The listener's access to topics and owned partitions. Thread-safe. */
 public final class PartitionDirectory implements Log.Listener {
   private final Log log;
+  private final ReadableLog fetchSource;
   private final int brokerId;
   private final long maxPauseNs;
   private volatile WireTopicTable topics = WireTopicTable.EMPTY;
@@ -20,7 +22,13 @@ public final class PartitionDirectory implements Log.Listener {
   private WireTopicTable nextTopics = WireTopicTable.EMPTY;
 
   public PartitionDirectory(Log log, int brokerId, long maxPauseMs) {
+    this(log, log, brokerId, maxPauseMs);
+  }
+
+  /** {@code fetchSource} differs from {@code log} only on a reader. */
+  public PartitionDirectory(Log log, ReadableLog fetchSource, int brokerId, long maxPauseMs) {
     this.log = log;
+    this.fetchSource = fetchSource;
     this.brokerId = brokerId;
     maxPauseNs = TimeUnit.MILLISECONDS.toNanos(maxPauseMs);
   }
@@ -37,6 +45,14 @@ public final class PartitionDirectory implements Log.Listener {
 
   public Log getLog() {
     return log;
+  }
+
+  public ReadableLog getFetchSource() {
+    return fetchSource;
+  }
+
+  public boolean isReader() {
+    return !fetchSource.equals(log);
   }
 
   public int getBrokerId() {

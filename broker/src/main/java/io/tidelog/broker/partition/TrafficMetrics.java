@@ -114,6 +114,10 @@ public final class TrafficMetrics {
     bytesOut.inc(sizeBytes);
   }
 
+  public long getFetchedBytes() {
+    return bytesOut.getLongValue();
+  }
+
   public void recordColdBytes(int sizeBytes) {
     coldBytesOut.inc(sizeBytes);
   }

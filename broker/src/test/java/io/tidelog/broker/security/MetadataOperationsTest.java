@@ -63,7 +63,8 @@ class MetadataOperationsTest {
             access,
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
             new UnresponsiveBrokerDetector(0, view, Runnable::run, _ -> {}),
-            new HomeSelector(new Settings(Map.of())));
+            new HomeSelector(new Settings(Map.of())),
+            /* reader= */ false);
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
 
@@ -97,7 +98,8 @@ class MetadataOperationsTest {
             new AccessControl(new Settings(Map.of()), view::get),
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
             new UnresponsiveBrokerDetector(0, oldView, Runnable::run, _ -> {}),
-            new HomeSelector(new Settings(Map.of())));
+            new HomeSelector(new Settings(Map.of())),
+            /* reader= */ false);
     KafkaRequest request = createRequest(allTopics);
     request
         .getBody(MetadataRequest.class)

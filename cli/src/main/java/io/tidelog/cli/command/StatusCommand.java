@@ -90,6 +90,10 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void printText(StatusReport report) {
     System.out.println("Bootstrap     " + report.bootstrap());
+    if (report.readerBootstrap() != null) {
+      System.out.printf(
+          "Readers       %s, %d desired%n", report.readerBootstrap(), report.desiredReaderCount());
+    }
     if (report.console() != null) {
       System.out.println("Console       " + report.console());
     }

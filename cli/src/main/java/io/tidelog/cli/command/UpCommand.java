@@ -41,6 +41,13 @@ public final class UpCommand implements Runnable {
   private @Nullable Integer brokerCount;
 
   @Option(
+      names = "--readers",
+      paramLabel = "N",
+      description =
+          "The number of readers, which serve replays at an address of their own. Default: 0")
+  private @Nullable Integer readerCount;
+
+  @Option(
       names = "--controllers",
       paramLabel = "N",
       description = "The number of controllers of a new cluster: 1, 3 or 5. Default: 3")
@@ -93,6 +100,9 @@ public final class UpCommand implements Runnable {
 
     int initialBrokerCount = Objects.requireNonNullElse(brokerCount, DEFAULT_NODE_COUNT);
     ClusterDefinition.validateNodeCount(Role.BROKER, initialBrokerCount);
+    if (readerCount != null) {
+      ClusterDefinition.validateNodeCount(Role.READER, readerCount);
+    }
     if (autoscaleText != null) {
       AutoscaleRange range = AutoscaleRange.parseRange(autoscaleText);
       settings.putAll(range.toSettings());
@@ -113,6 +123,9 @@ public final class UpCommand implements Runnable {
     cluster.startCluster();
     if (brokerCount != null && brokerCount != cluster.getNodes(Role.BROKER).size()) {
       cluster.scaleBrokers(brokerCount);
+    }
+    if (readerCount != null) {
+      cluster.scaleReaders(readerCount);
     }
     printSummary(cluster, Duration.ofNanos(System.nanoTime() - startNs));
     if (!detach) {
@@ -138,6 +151,7 @@ public final class UpCommand implements Runnable {
                 initialBrokerCount,
                 Objects.requireNonNullElse(controllerCount, DEFAULT_NODE_COUNT),
                 settings)
+            .withNodeCount(Role.READER, Objects.requireNonNullElse(readerCount, 0))
             .withStandIns(Role.VOLUME_SERVICE, volumeServiceCount)
             .withStandIns(Role.OBJECT_SERVICE, objectServiceCount));
   }
@@ -176,17 +190,19 @@ public final class UpCommand implements Runnable {
   }
 
   private void printSummary(LocalCluster cluster, Duration elapsed) {
+    String readerBootstrap = cluster.getReaderBootstrap();
     System.out.printf(
         Locale.ROOT,
         """
         Tidelog is ready after %.1f s.
-          Bootstrap  %s
+          Bootstrap  %s%s
           Console    %s
           Directory  %s
         %s stops the cluster and keeps its data.
         """,
         elapsed.toMillis() / 1000.0,
         cluster.getBootstrap(),
+        readerBootstrap == null ? "" : "\n  Readers    " + readerBootstrap,
         cluster.getConsoleUrl(),
         cluster.getDirectory().path(),
         detach ? directoryOption.formatCommand("down") : "Ctrl-C");

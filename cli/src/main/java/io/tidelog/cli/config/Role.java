@@ -1,6 +1,7 @@
 package io.tidelog.cli.config;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** The kinds of node, in the order in which a cluster starts them. */
@@ -8,7 +9,18 @@ public enum Role {
   VOLUME_SERVICE,
   OBJECT_SERVICE,
   CONTROLLER,
-  BROKER;
+  BROKER,
+  READER;
+
+  /** Returns whether the node has a Kafka listener and no data directory. */
+  public boolean servesClients() {
+    return this == BROKER || this == READER;
+  }
+
+  /** Returns the roles that every local cluster has. */
+  public static List<Role> listRequiredRoles() {
+    return List.of(VOLUME_SERVICE, OBJECT_SERVICE, CONTROLLER, BROKER);
+  }
 
   /** Parses the name that {@link #toString} returns. */
   public static Role parseRole(String text) {

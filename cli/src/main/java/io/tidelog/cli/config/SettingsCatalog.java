@@ -6,6 +6,7 @@ import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerAddressSettings;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.broker.reader.ReaderSettings;
 import io.tidelog.broker.security.ListenerOverride;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cloud.device.DeviceSettings;
@@ -83,6 +84,7 @@ public final class SettingsCatalog {
           new Section("Broker: topic defaults", List.of(TopicDefaultSettings.class)),
           new Section("Broker: TLS, SASL and ACLs", List.of(SecuritySettings.class)),
           new Section("Broker: objects", List.of(HistorySettings.class)),
+          new Section("Reader", List.of(ReaderSettings.class)),
           new Section("Controller", List.of(ControllerSettings.class, SupervisorSettings.class)),
           new Section("Volume service", List.of(VolumeModelSettings.class)),
           new Section("Object service", List.of(ObjectServiceSettings.class)));

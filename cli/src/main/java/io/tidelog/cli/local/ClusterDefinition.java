@@ -119,9 +119,11 @@ public record ClusterDefinition(
           "Invalid number of controllers " + count + ": expected 1, 3 or 5.");
     }
     int maxCount = PortLayout.getMaxNodeCount(role);
-    if (count < 1 || count > maxCount) {
+    int minCount = role == Role.READER ? 0 : 1;
+    if (count < minCount || count > maxCount) {
       throw new ConfigurationException(
-          "Invalid number of " + role + "s " + count + ": expected 1 to " + maxCount + ".");
+          "Invalid number of %ss %d: expected %d to %d."
+              .formatted(role, count, minCount, maxCount));
     }
   }
 
@@ -183,6 +185,8 @@ public record ClusterDefinition(
   private ClusterDefinition withNodeIds(Role role, Stream<Integer> ids) {
     Map<Role, List<Integer>> changed = new TreeMap<>(nodeIds);
     changed.put(role, ids.distinct().sorted().toList());
+    // Release 0.3.0 cannot read a definition that names this role.
+    changed.remove(Role.READER, List.of());
     return new ClusterDefinition(formatVersion, basePort, changed, settings);
   }
 

@@ -52,7 +52,7 @@ public final class JvmOptions {
             "-Xms96m"));
     options.addAll(
         switch (role) {
-          case BROKER -> listBrokerOptions(settings);
+          case BROKER, READER -> listBrokerOptions(settings);
           case CONTROLLER -> CONTROLLER_OPTIONS;
           case VOLUME_SERVICE, OBJECT_SERVICE -> List.of("-Xmx1g", "-XX:MaxDirectMemorySize=4g");
         });

@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of processes on this machine. Its state is in its directory, so any thread or process
@@ -96,9 +97,17 @@ public final class LocalCluster {
 
   /** Returns the address on which every running broker accepts clients. */
   public String getBootstrap() {
-    return new NodeConfigurator(directory, getDefinition()).getBootstrapHost()
-        + ":"
-        + getDefinition().basePort();
+    return new NodeConfigurator(directory, getDefinition())
+        .getBootstrapAddress(Role.BROKER)
+        .toString();
+  }
+
+  /** Returns the address on which every running reader accepts clients, or null without readers. */
+  public @Nullable String getReaderBootstrap() {
+    ClusterDefinition definition = getDefinition();
+    return definition.listNodes(Role.READER).isEmpty()
+        ? null
+        : new NodeConfigurator(directory, definition).getBootstrapAddress(Role.READER).toString();
   }
 
   /** Returns the settings, secrets included, for clients of the controllers and the services. */
@@ -194,7 +203,7 @@ public final class LocalCluster {
     directory.setStopped(true);
     List<LocalNode> nodes = openNodes(directory.listLaunchedNodes());
     for (LocalNode node : nodes) {
-      if (node.getId().role() == Role.BROKER) {
+      if (node.getId().role().servesClients()) {
         node.requestKill();
       } else {
         node.requestTermination();
@@ -248,6 +257,17 @@ public final class LocalCluster {
     if (currentIds.size() > brokerCount) {
       drainBrokers(currentIds.subList(brokerCount, currentIds.size()), drainTimeout);
     }
+  }
+
+  /** Starts or stops readers until those with the ids below {@code readerCount} are running. */
+  public void scaleReaders(int readerCount) {
+    directory.requireStarted();
+    List<LocalNode> removedNodes =
+        getNodes(Role.READER).stream().filter(node -> node.getId().id() >= readerCount).toList();
+    directory.updateDefinition(definition -> definition.withNodeCount(Role.READER, readerCount));
+    removedNodes.forEach(LocalNode::requestTermination);
+    killAfterTimeout(removedNodes);
+    startNodes(getDefinition().listNodes(Role.READER), Integer.MAX_VALUE, LocalNode.READY_TIMEOUT);
   }
 
   public void drainBrokers(List<Integer> brokerIds) {

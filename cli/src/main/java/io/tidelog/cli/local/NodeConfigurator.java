@@ -7,6 +7,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.ObjectServiceSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.controller.client.ControllerClientSettings;
@@ -52,7 +53,7 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     entries.put(NodeSettings.NODE_ID.key(), String.valueOf(node.id()));
     entries.put(NodeSettings.ADVERTISED_HOST.key(), getHost(node));
     getDefaultPorts(node).forEach((key, port) -> entries.put(key, port.toString()));
-    if (node.role() == Role.BROKER) {
+    if (node.role().servesClients()) {
       entries.put(
           BrokerMemory.MEMORY_BYTES.key(),
           Long.toString(Math.min(BrokerMemory.REFERENCE_BYTES, BrokerMemory.getDefaultBytes())));
@@ -94,12 +95,12 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     Map<String, Integer> portByKey =
         new TreeMap<>(
             switch (node.role()) {
-              case BROKER ->
+              case BROKER, READER ->
                   Map.of(
                       ListenerSettings.KAFKA_PORT.key(),
                       ports.getProtocolPort(node),
                       ListenerSettings.BOOTSTRAP_PORT.key(),
-                      ports.basePort());
+                      ports.getBootstrapPort(node.role()));
               case OBJECT_SERVICE ->
                   Map.of(ObjectServiceSettings.PORT.key(), ports.getProtocolPort(node));
               case CONTROLLER, VOLUME_SERVICE -> Map.<String, Integer>of();
@@ -109,9 +110,10 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     return portByKey;
   }
 
-  /** Returns the host of the port that the brokers share. */
-  String getBootstrapHost() {
-    return findHost(Role.BROKER + "/", "");
+  /** Returns the address that all brokers, or all readers, share. */
+  Address getBootstrapAddress(Role role) {
+    return new Address(
+        findHost(role + "/", ""), new PortLayout(definition.basePort()).getBootstrapPort(role));
   }
 
   private String getHost(NodeId node) {

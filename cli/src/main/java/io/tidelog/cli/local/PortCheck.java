@@ -3,6 +3,7 @@ package io.tidelog.cli.local;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cli.config.ProcessSettings;
+import io.tidelog.cli.config.Role;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
@@ -26,7 +27,11 @@ final class PortCheck {
       NodeConfigurator configurator, List<NodeId> nodes, boolean includeBootstrap) {
     int basePort = configurator.definition().basePort();
     if (includeBootstrap) {
-      requireFreePort(configurator.getBootstrapHost(), basePort, "the bootstrap port", basePort);
+      requireFreePort(
+          configurator.getBootstrapAddress(Role.BROKER).host(),
+          basePort,
+          "the bootstrap port",
+          basePort);
     }
     for (NodeId node : nodes) {
       Map<String, String> entries = configurator.getNodeEntries(node);
@@ -34,7 +39,8 @@ final class PortCheck {
       for (String key : configurator.getDefaultPorts(node).keySet()) {
         int port = Integer.parseInt(requireNonNull(entries.get(key)).strip());
         // A node behind a prefix may run in another network namespace.
-        if (port != basePort && !entries.containsKey(ProcessSettings.LAUNCH_PREFIX.key())) {
+        if (port != configurator.getBootstrapAddress(node.role()).port()
+            && !entries.containsKey(ProcessSettings.LAUNCH_PREFIX.key())) {
           requireFreePort(host, port, key + " of " + node, basePort);
         }
       }

@@ -6,6 +6,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.BrokerNode;
+import io.tidelog.broker.reader.ReaderNode;
 import io.tidelog.cli.config.OptionalModule;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
@@ -48,12 +49,12 @@ final class NodeProcess {
 
   /** Returns once the node has retired. The node is closed when the JVM shuts down. */
   void runUntilRetired() {
-    if (role == Role.BROKER && settings.getValue(ProcessSettings.FAST_EXIT_ENABLED)) {
+    if (role.servesClients() && settings.getValue(ProcessSettings.FAST_EXIT_ENABLED)) {
       AddressSpaceHolder.startProcess();
     }
     Node node = startNode();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
-    if (role == Role.BROKER && settings.getValue(ProcessSettings.WATCHDOG_ENABLED)) {
+    if (role.servesClients() && settings.getValue(ProcessSettings.WATCHDOG_ENABLED)) {
       WatchdogLauncher.startWatchdog(settings);
     }
     node.getRetirement().join();
@@ -63,7 +64,7 @@ final class NodeProcess {
   /** Starts the node and its HTTP endpoints. */
   Node startNode() {
     int nodeId = settings.getValue(NodeSettings.NODE_ID);
-    if (role != Role.BROKER) {
+    if (!role.servesClients()) {
       PrivateDirectories.createDirectory(Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)));
     }
     if (role == Role.OBJECT_SERVICE) {
@@ -95,6 +96,7 @@ final class NodeProcess {
   private Node startRole(PrometheusRegistry registry) {
     return switch (role) {
       case BROKER -> BrokerNode.startNode(settings, registry);
+      case READER -> ReaderNode.startNode(settings, registry);
       case CONTROLLER -> RestartingController.startNode(settings, registry);
       case VOLUME_SERVICE ->
           settings.getValue(VolumeSettings.EMULATION_ENABLED)

@@ -1,6 +1,7 @@
 package io.tidelog.cli.status;
 
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.config.ProcessSettings;
@@ -22,6 +23,7 @@ import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +43,9 @@ import java.util.stream.Stream;
 public final class StatusCollector {
   private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REMOTE_TIMEOUT = Duration.ofSeconds(10);
+  private static final ReaderQuery.Readers NO_READERS =
+      new ReaderQuery.Readers(List.of(), false, 0);
+
   private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
 
   private StatusCollector() {}
@@ -50,6 +55,10 @@ public final class StatusCollector {
     var collector = new StatusCollector();
     Settings settings = cluster.getClientSettings();
     var usageFuture = collector.fetchUsage(isAnyRunning(cluster, Role.OBJECT_SERVICE), settings);
+    CompletableFuture<ReaderQuery.Readers> readersFuture =
+        isAnyRunning(cluster, Role.READER)
+            ? startRequest(() -> listReaders(settings, LOCAL_TIMEOUT))
+            : CompletableFuture.completedFuture(NO_READERS);
     List<LocalNode> localNodes = cluster.getNodes();
     var healthChecks = localNodes.stream().map(node -> startRequest(node::checkHealth)).toList();
     List<Problem> problems = new ArrayList<>();
@@ -76,6 +85,8 @@ public final class StatusCollector {
     }
     return new StatusReport(
         cluster.getBootstrap(),
+        cluster.getReaderBootstrap(),
+        readersFuture.join().desiredCount(),
         cluster.getConsoleUrl(),
         nodes,
         health.map(HealthSample::cluster).map(StatusReport.Totals::of).orElse(null),
@@ -92,6 +103,7 @@ public final class StatusCollector {
     var collector = new StatusCollector();
     var usageFuture = collector.fetchUsage(includeUsage, settings);
     var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
+    var readersFuture = startRequest(() -> listReaders(settings, REMOTE_TIMEOUT));
     HealthSample sample = takeSample(settings, REMOTE_TIMEOUT);
     List<Problem> problems = ProblemFinder.findProblems(sample, false);
     ClusterStatus status = sample.cluster();
@@ -118,16 +130,27 @@ public final class StatusCollector {
                         broker.partitionCount(),
                         sample.getUnuploadedBytes(broker)))
             .toList();
-    String bootstrap =
-        nodes.stream()
-            .filter(node -> node.state() == State.RUNNING)
-            .limit(3)
-            .map(NodeStatus::address)
-            .collect(Collectors.joining(","));
+    ReaderQuery.Readers readers = readersFuture.join();
+    List<NodeStatus> readerNodes =
+        readers.readers().stream()
+            .map(
+                reader ->
+                    new NodeStatus(
+                        Role.READER.toString(),
+                        reader.readerId(),
+                        null,
+                        State.RUNNING,
+                        reader.kafkaAddress().toString(),
+                        null,
+                        null,
+                        null))
+            .toList();
     return new StatusReport(
-        bootstrap,
+        formatBootstrap(nodes),
+        readerNodes.isEmpty() ? null : formatBootstrap(readerNodes),
+        readers.desiredCount(),
         null,
-        Stream.concat(controllersFuture.join().stream(), nodes.stream()).toList(),
+        Stream.of(controllersFuture.join(), nodes, readerNodes).flatMap(List::stream).toList(),
         StatusReport.Totals.of(status),
         StatusReport.WalSummary.listWals(status),
         usageFuture.join().orElse(null),
@@ -143,6 +166,23 @@ public final class StatusCollector {
       case DRAINED -> State.STOPPED;
       case FENCED -> State.UNRESPONSIVE;
     };
+  }
+
+  private static String formatBootstrap(List<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(node -> node.state() == State.RUNNING)
+        .limit(3)
+        .map(NodeStatus::address)
+        .collect(Collectors.joining(","));
+  }
+
+  private static ReaderQuery.Readers listReaders(Settings settings, Duration leaderTimeout) {
+    try (var admin = new ClusterAdmin(settings, leaderTimeout)) {
+      return admin.runQuery(new ReaderQuery.ListReaders());
+    } catch (OperationException e) {
+      // The health sample reports a missing leader, and one of release 0.3.0 has no readers.
+      return NO_READERS;
+    }
   }
 
   private static List<NodeStatus> describeRemoteControllers(Settings settings) {
@@ -195,7 +235,7 @@ public final class StatusCollector {
             };
     Setting<Integer> portSetting =
         switch (role) {
-          case BROKER -> ListenerSettings.KAFKA_PORT;
+          case BROKER, READER -> ListenerSettings.KAFKA_PORT;
           case OBJECT_SERVICE -> ObjectServiceSettings.PORT;
           case CONTROLLER, VOLUME_SERVICE -> NodeSettings.RPC_PORT;
         };

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The output of {@code tidelog status}. Component names are the JSON field names, on which scripts
  * depend.
  *
+ * @param readerBootstrap null without readers
+ * @param desiredReaderCount how many readers their load needs; 0 without readers or a leader
  * @param console null for a remote cluster
  * @param cluster null if no controller leader answered
  * @param wals empty if no controller leader answered
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record StatusReport(
     String bootstrap,
+    @Nullable String readerBootstrap,
+    int desiredReaderCount,
     @Nullable String console,
     List<NodeStatus> nodes,
     @Nullable Totals cluster,
@@ -52,8 +56,8 @@ public record StatusReport(
    * One node.
    *
    * @param pid null if the node is not running or is remote
-   * @param address a broker's Kafka address, an object service's S3 address, or else the RPC
-   *     address
+   * @param address a broker's or reader's Kafka address, an object service's S3 address, or else
+   *     the RPC address
    * @param httpAddress of /metrics and /health; null for a remote node
    * @param partitionCount null unless the node is a broker and a controller leader answered;
    *     likewise unuploadedBytes

@@ -27,7 +27,7 @@ class NodeConfiguratorTest {
     List<Integer> ports =
         definition.listNodes().stream()
             .flatMap(node -> configurator.getDefaultPorts(node).values().stream())
-            .filter(port -> port != 9092)
+            .filter(port -> port != 9092 && port != 9093)
             .toList();
     assertEquals(ports.size(), Set.copyOf(ports).size());
     assertTrue(ports.stream().allMatch(port -> port > 9092 && port <= 9092 + 999), ports::toString);

@@ -9,6 +9,7 @@ import io.tidelog.history.context.HistoryContext;
 import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.ViewComparison;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.HistoryQuery;
@@ -82,7 +83,10 @@ final class IndexCache {
   CompletableFuture<PartitionIndex> getIndex(
       long partitionId, Predicate<PartitionIndex> sufficient) {
     Entry entry = findEntry(partitionId);
-    if (entry == null || predatesLeader(entry.index()) || !sufficient.test(entry.index())) {
+    if (entry == null
+        || predatesLeader(entry.index())
+        || isCompactedElsewhere(partitionId)
+        || !sufficient.test(entry.index())) {
       return loadIndex(partitionId);
     }
     long timeNs = scheduler.getTimeNs();
@@ -164,6 +168,16 @@ final class IndexCache {
         && !partition.tails().isEmpty()
         && !index.tails().isEmpty()
         && index.tails().getLast().leaderEpoch() < partition.tails().getLast().leaderEpoch();
+  }
+
+  /**
+   * The owner, or another reader, may have served a later compaction. Nor do the horizons of
+   * tombstones wait for a reader that reaches no controller, so it never uses a cached index.
+   */
+  private boolean isCompactedElsewhere(long partitionId) {
+    ClusterView current = view.get();
+    Topic topic = current.findTopic(partitionId);
+    return topic != null && topic.mayBeCompacted() && !isOwned(current.findPartition(partitionId));
   }
 
   private void sendQuery() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * order. No append, duplicate, sequence error, out-of-range error or end offset may be reported to
  * a client before its commit is confirmed.
  */
-public interface Log {
+public interface Log extends ReadableLog {
   /** The state of a commit. */
   enum CommitStatus {
     PENDING,
@@ -56,17 +56,16 @@ public interface Log {
   /** Thread-safe. */
   Scheduler getScheduler();
 
-  /** Thread-safe. */
-  HotReader createHotReader();
-
-  /** Returns the partition if its status is ACTIVE or PAUSED. Thread-safe. */
-  @Nullable ReadablePartition findReadablePartition(long partitionId);
-
   /**
    * Awaits a new commit. If it is confirmed, a partition that was ACTIVE before this call and is
    * ACTIVE afterwards had no other owner before this call. Thread-safe.
    */
   CompletableFuture<Boolean> confirmOwnership();
+
+  @Override
+  default CompletableFuture<Boolean> confirmOffsets(ReadablePartition partition) {
+    return confirmOwnership();
+  }
 
   /** Returns the view on which the log has acted. Thread-safe. */
   ClusterView getView();
@@ -82,9 +81,6 @@ public interface Log {
 
   /** Records for the metrics that a limit on state has refused a client. Thread-safe. */
   void recordStateRefusal();
-
-  /** Thread-safe. */
-  void addListener(Listener listener);
 
   /** Returns the partition if its status is ACTIVE or PAUSED. */
   @Nullable LeaderPartition findPartition(long partitionId);

@@ -3,6 +3,8 @@ package io.tidelog.log.api;
 import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.LostRange;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What any thread may read of one partition during one leader epoch on this broker. The log
@@ -20,6 +22,17 @@ public interface ReadablePartition extends PartitionReader {
   }
 
   long getPartitionId();
+
+  /**
+   * Returns null if this object is at least as new as the owner's state at {@code timeNs}, as it
+   * always is on the owner. A reader otherwise asks the owner, and the future completes after that
+   * attempt. Meanwhile the partition counts as PAUSED.
+   *
+   * @param fetchOffset at the end of the partition, it makes a reader follow new batches
+   */
+  default @Nullable CompletableFuture<?> requestRefresh(long timeNs, long fetchOffset) {
+    return null;
+  }
 
   /** Returns a small index, which another partition may get once this one is CLOSED. */
   int getSlot();

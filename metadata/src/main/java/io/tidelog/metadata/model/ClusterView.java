@@ -91,6 +91,21 @@ public record ClusterView(
         mergeAcls(update));
   }
 
+  /** Returns this view without WALs, and with other brokers, each of which is a home. */
+  public ClusterView withOnlyBrokers(Map<Integer, Broker> newBrokers) {
+    return new ClusterView(
+        version,
+        clusterId,
+        newBrokers,
+        Map.of(),
+        topicsByNumber,
+        topicsByName,
+        topicsById,
+        entries,
+        new Homes(List.copyOf(newBrokers.keySet()), List.of(), Map.of()),
+        acls);
+  }
+
   /** See {@link Homes#selectHome}. */
   public @Nullable Broker selectHome(int slot, Predicate<Broker> isUsable) {
     return homes.selectHome(slot, brokers, isUsable);

@@ -23,6 +23,7 @@ import io.tidelog.metadata.protocol.HistoryQuery;
 import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.IOException;
@@ -177,7 +178,7 @@ public final class ClusterState {
       case ClusterQuery<R> clusterQuery ->
           query.getResultType().cast(new ClusterQueries(tables).answerQuery(clusterQuery));
       case HistoryQuery<R> historyQuery -> tables.history.answerQuery(historyQuery);
-      case ClockQuery<R> _ ->
+      case ClockQuery<R> _, ReaderQuery _ ->
           throw new IllegalArgumentException("Only a controller leader answers " + query);
     };
   }

@@ -21,7 +21,7 @@ class RollingRestartTest {
       LocalCluster cluster = testCluster.getCluster();
       var topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 24);
       try (var _ = topic.startLoad(Duration.ofMillis(4))) {
-        for (Role role : Role.values()) {
+        for (Role role : Role.listRequiredRoles()) {
           List<Long> previousPids = listPids(cluster, role);
           runCommand(0, "restart", role, "--all", "--dir", testCluster.getDirectory());
           assertTrue(Collections.disjoint(previousPids, listPids(cluster, role)));

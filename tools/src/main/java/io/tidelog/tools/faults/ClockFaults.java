@@ -45,10 +45,10 @@ final class ClockFaults {
 
   List<FaultType> listFaultTypes() {
     var faultTypes = new ArrayList<FaultType>();
-    for (Role role : Role.values()) {
+    for (Role role : Role.listRequiredRoles()) {
       int weight =
           switch (role) {
-            case BROKER -> 3;
+            case BROKER, READER -> 3;
             case CONTROLLER -> 2;
             case VOLUME_SERVICE, OBJECT_SERVICE -> 1;
           };

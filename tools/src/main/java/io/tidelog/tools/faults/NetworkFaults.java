@@ -32,10 +32,10 @@ final class NetworkFaults {
 
   List<FaultType> listFaultTypes() {
     var faultTypes = new ArrayList<FaultType>();
-    for (Role role : Role.values()) {
+    for (Role role : Role.listRequiredRoles()) {
       int weight =
           switch (role) {
-            case BROKER -> 6;
+            case BROKER, READER -> 6;
             case CONTROLLER -> 3;
             case VOLUME_SERVICE, OBJECT_SERVICE -> 1;
           };

@@ -41,10 +41,10 @@ final class ProcessFaults {
 
   List<FaultType> listFaultTypes() {
     var faultTypes = new ArrayList<FaultType>();
-    for (Role role : Role.values()) {
+    for (Role role : Role.listRequiredRoles()) {
       int weight =
           switch (role) {
-            case BROKER -> 8;
+            case BROKER, READER -> 8;
             case CONTROLLER -> 4;
             case VOLUME_SERVICE, OBJECT_SERVICE -> 2;
           };

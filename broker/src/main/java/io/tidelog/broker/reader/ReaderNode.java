@@ -1,0 +1,337 @@
+package io.tidelog.broker.reader;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.BrokerMemory;
+import io.tidelog.broker.ControlPlane;
+import io.tidelog.broker.KafkaListener;
+import io.tidelog.broker.ReaderRole;
+import io.tidelog.broker.RpcOwnerClient;
+import io.tidelog.broker.RpcPeerClient;
+import io.tidelog.broker.forwarding.HomeSelector;
+import io.tidelog.broker.forwarding.RequestForwarder;
+import io.tidelog.broker.limits.HeapShare;
+import io.tidelog.broker.membership.BrokerBackends;
+import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.network.ListenerDefinition;
+import io.tidelog.broker.network.NetworkLoops;
+import io.tidelog.broker.network.Pacer;
+import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.broker.security.BrokerSecurity;
+import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.common.Address;
+import io.tidelog.common.ClusterClock;
+import io.tidelog.common.Node;
+import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ControllerSession;
+import io.tidelog.controller.client.SessionClient;
+import io.tidelog.controller.client.ViewFreshness;
+import io.tidelog.history.HistoryStores;
+import io.tidelog.history.ObjectHistory;
+import io.tidelog.log.BrokerLog;
+import io.tidelog.log.LogDependencies;
+import io.tidelog.log.ViewChange;
+import io.tidelog.log.remote.RemoteLog;
+import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Reader;
+import io.tidelog.rpc.EventLoopScheduler;
+import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles a reader: a broker that never registers, and so gets no WAL and owns no partition. Its
+ * empty log only holds the view. Fetch is served from a {@link RemoteLog}, and everything else is
+ * forwarded as by any broker that is not the owner.
+ */
+public final class ReaderNode implements Node {
+  private static final Logger LOG = LoggerFactory.getLogger(ReaderNode.class);
+
+  private static final int CONNECTION_COUNT = 640;
+
+  /** Within this time, every reader has learned of a change of the list. */
+  private static final long LIST_DELAY_MS = 3 * ControllerSession.HEARTBEAT_INTERVAL_MS;
+
+  private final EventLoopGroup controllerLoop = Transport.createGroup("controller-client", 1);
+  private final EventLoopGroup rpcLoop = Transport.createGroup("rpc", 1);
+  private final EventLoopGroup historyLoop = Transport.createGroup("history", 1);
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("history-worker", true));
+  private final Scheduler sessionScheduler =
+      new EventLoopScheduler(controllerLoop.next(), new Object());
+  private final CompletableFuture<String> clusterId = new CompletableFuture<>();
+  private final CompletableFuture<Void> retirement = new CompletableFuture<>();
+  private final Settings settings;
+  private final NetworkLoops networkLoops;
+  private final SessionClient controller;
+  private final RpcServer rpcServer;
+  private final ObjectStore store;
+  private final ObjectHistory history;
+  private final BrokerLog log;
+  private final BrokerSecurity security;
+  private final RequestForwarder forwarder;
+  private final ControlPlane controlPlane;
+  private final KafkaListener listener;
+  private final ReaderLoad load;
+  private final ReaderSession session;
+  private volatile boolean listening;
+  private volatile boolean stopping;
+
+  // Confined to the log's scheduler.
+  private boolean listenerStarted;
+  private boolean upgradeReported;
+
+  /** The node.id of {@code settings} is the reader's Kafka node id. */
+  private ReaderNode(Settings settings, PrometheusRegistry metrics) {
+    this.settings = settings;
+    var backends = new BrokerBackends.Configured(settings);
+    security = new BrokerSecurity(settings, this::getView, metrics);
+    var pacer = new Pacer(settings, System.nanoTime());
+    networkLoops = new NetworkLoops(settings, pacer);
+    Scheduler scheduler = networkLoops.getLogScheduler();
+    controller = backends.openController(controllerLoop.next());
+    rpcServer = new RpcServer(rpcLoop, settings);
+    store = backends.openObjectStore("cold-read", CONNECTION_COUNT, clusterId);
+    var clock = new LocalClock();
+    history =
+        ObjectHistory.startHistory(
+            settings,
+            new EventLoopScheduler(historyLoop.next(), new Object()),
+            workers,
+            new HistoryStores(store, store, store),
+            controller,
+            this::getView,
+            () -> ControllerSession.NO_EPOCH,
+            clock,
+            metrics);
+    var peers = new RpcPeerClient(settings, rpcLoop.next());
+    log =
+        new BrokerLog(
+            new LogDependencies(
+                settings.getValue(NodeSettings.NODE_ID),
+                settings,
+                scheduler,
+                workers,
+                workers,
+                Unpooled::directBuffer,
+                new HostWithoutVolumes(),
+                controller,
+                peers,
+                history));
+    var remoteLog =
+        new RemoteLog(
+            new EventLoopScheduler(rpcLoop.next(), new Object()),
+            this::getView,
+            new RpcOwnerClient(settings, rpcLoop.next()),
+            peers,
+            history,
+            HeapShare.getBytes(4));
+    log.addListener(remoteLog);
+    forwarder = new RequestForwarder(settings, this::getView, rpcServer, HomeSelector.forReader());
+    log.addListener(forwarder);
+    var apis = new ApiRegistry();
+    var rpcClient = new RpcClient(rpcLoop.next(), settings);
+    controlPlane =
+        new ControlPlane(
+            settings, scheduler, clock, log, controller, rpcServer, rpcClient, security, apis);
+    var readerApis = new ReaderApis(this::getView, this::getClientView, forwarder);
+    readerApis.adaptHandlers(apis);
+    listener =
+        new KafkaListener(
+            settings,
+            networkLoops,
+            pacer,
+            clock,
+            log,
+            new FenceCheck(this::getViewFreshness, remoteLog::confirmView),
+            apis,
+            forwarder,
+            /* relay= */ (_, _, _) -> false,
+            security,
+            metrics,
+            _ -> {},
+            new ReaderRole(remoteLog, this::getClientView, readerApis::wrapOffsetLookups));
+    load =
+        new ReaderLoad(
+            listener::getFetchedBytes,
+            () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+            settings.getValue(ReaderSettings.CAPACITY_BYTES_PER_SECOND),
+            Runtime.getRuntime().availableProcessors(),
+            System.nanoTime());
+    session =
+        new ReaderSession(
+            sessionScheduler,
+            controller,
+            this::describeReader,
+            this::isServing,
+            this::applyUpdate,
+            this::redirectConsumers);
+    ReaderMetrics.registerMetrics(metrics, remoteLog, session, load);
+    remoteLog.startTicks();
+  }
+
+  /** Binds the ports and follows the controllers. Throws ConfigurationException. */
+  public static ReaderNode startNode(Settings settings, PrometheusRegistry metrics) {
+    int readerId = settings.getValue(NodeSettings.NODE_ID);
+    if (readerId > Reader.MAX_READER_ID) {
+      throw new ConfigurationException(
+          "Invalid setting node.id=%d: a reader's is at most %d"
+              .formatted(readerId, Reader.MAX_READER_ID));
+    }
+    var node =
+        new ReaderNode(
+            new BrokerMemory(settings)
+                .getScaledSettings()
+                .withValue(NodeSettings.NODE_ID, Integer.toString(Reader.FIRST_NODE_ID + readerId)),
+            metrics);
+    node.rpcServer.startListening();
+    node.sessionScheduler.execute(node.session::startSession);
+    return node;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isServing() && session.isListed();
+  }
+
+  /** Leaves the list, and serves until the other readers no longer name this one. */
+  @Override
+  public CompletableFuture<Void> prepareShutdown() {
+    stopping = true;
+    return CompletableFuture.runAsync(
+            listener.getServer()::disconnectClients,
+            CompletableFuture.delayedExecutor(LIST_DELAY_MS, TimeUnit.MILLISECONDS))
+        .thenRunAsync(
+            () -> {}, CompletableFuture.delayedExecutor(LIST_DELAY_MS, TimeUnit.MILLISECONDS));
+  }
+
+  @Override
+  public CompletableFuture<Void> getRetirement() {
+    return retirement.applyToEither(controlPlane.getFailure(), _ -> null);
+  }
+
+  @Override
+  public void close() {
+    controller.close();
+    listener.close();
+    forwarder.close();
+    controlPlane.close();
+    security.close();
+    history.close();
+    rpcServer.close();
+    store.close();
+    workers.shutdownNow();
+    List.of(controllerLoop, rpcLoop, historyLoop, networkLoops).forEach(Transport::closeGroup);
+  }
+
+  private boolean isServing() {
+    long nowNs = System.nanoTime();
+    return listening
+        && !stopping
+        && history.hasStoreAccess()
+        && !listener.isStalled(nowNs)
+        && !security.isStalled(nowNs);
+  }
+
+  private ClusterView getView() {
+    return log.getView();
+  }
+
+  private ClusterView getClientView() {
+    return getView().withOnlyBrokers(session.getReaders());
+  }
+
+  private ViewFreshness getViewFreshness() {
+    return session.getViewFreshness();
+  }
+
+  private Reader describeReader() {
+    load.updateLoad(System.nanoTime());
+    String host = settings.getValue(NodeSettings.ADVERTISED_HOST);
+    return new Reader(
+        settings.getValue(NodeSettings.NODE_ID) - Reader.FIRST_NODE_ID,
+        new Address(host, listener.getPort()),
+        new Address(host, settings.getValue(NodeSettings.RPC_PORT)),
+        settings.getValue(NodeSettings.ZONE),
+        ListenerDefinition.getAdvertisedAddresses(settings),
+        load.getBytesPerSecond(),
+        load.getLoadPercent());
+  }
+
+  private CompletableFuture<Void> applyUpdate(ClusterUpdate update) {
+    ViewChange change = log.prepareUpdate(update);
+    var applied = new CompletableFuture<Void>();
+    log.getScheduler()
+        .execute(
+            () -> {
+              log.applyChange(ControllerSession.NO_EPOCH, change);
+              startListenerOnce();
+              applied.complete(null);
+            });
+    return applied;
+  }
+
+  private void startListenerOnce() {
+    if (listenerStarted || getView().clusterId().isEmpty()) {
+      return;
+    }
+    if (forwarder.isEnabled()) {
+      listenerStarted = true;
+      var _ = clusterId.completeAsync(getView()::clusterId, historyLoop);
+      log.getScheduler()
+          .onCompletion(
+              listener.startAccepting(), _ -> listening = true, retirement::completeExceptionally);
+    } else if (!upgradeReported) {
+      upgradeReported = true;
+      LOG.error(
+          "Readers need feature level 2. Upgrade every node, then run `tidelog finish-upgrade`");
+    }
+  }
+
+  /** A client would otherwise ignore a new reader until its metadata expires, after minutes. */
+  private void redirectConsumers() {
+    sessionScheduler.scheduleMs(LIST_DELAY_MS / 2, listener.getServer()::requestMetadataRefresh);
+  }
+
+  /** A reader stamps and expires nothing, so its clock takes no part in the cluster's time. */
+  private static final class LocalClock implements ClusterClock {
+    @Override
+    public long getTimeMs() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getAgreedTimeMs() {
+      return 0;
+    }
+  }
+
+  private static final class HostWithoutVolumes implements VolumeHost {
+    @Override
+    public String getHostId() {
+      return "";
+    }
+
+    @Override
+    public CompletableFuture<BlockVolume> openVolume(String volumeId) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("A reader cannot open volumeId=" + volumeId));
+    }
+  }
+}

@@ -1,0 +1,380 @@
+package io.tidelog.log.remote;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.buffer.ByteBuf;
+import io.tidelog.common.Completions;
+import io.tidelog.common.Scheduler;
+import io.tidelog.history.api.History;
+import io.tidelog.history.api.ReadResult;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.history.api.TimestampedOffset;
+import io.tidelog.log.ChainReader;
+import io.tidelog.log.PeerRequest;
+import io.tidelog.log.PeerResponse;
+import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.log.remote.OwnerPoll.KnownState;
+import io.tidelog.log.remote.OwnerPoll.OwnerState;
+import io.tidelog.metadata.model.AbortedTransaction;
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.Topic;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reader's copy of what the owner publishes of one partition. It outlives moves, and is CLOSED
+ * when its lost ranges change, because its cached batches may then be lost. Thread-safe; only the
+ * {@link RemoteLog}'s scheduler changes the copy.
+ */
+final class RemotePartition implements ReadablePartition, ChainReader.Source {
+  /** An outage that no consumer has noticed for this long counts from its next request. */
+  private static final long PAUSE_RESET_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The partition's part in one poll, which all who asked before that poll share. */
+  static final class Refresh {
+    /** Completes with whether the copy has the owner's answer. */
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+    // The partition's monitor guards these until the poll is sent.
+    boolean readsFence;
+    long sendTimeNs;
+  }
+
+  /** {@code partition} is null until the first answer. */
+  private record Copy(@Nullable Partition partition, long highWatermark, long lastStableOffset) {}
+
+  private final RemoteLog log;
+  private final Topic topic;
+  private final long partitionId;
+  private final int slot;
+  private final TailCache.PartitionTail tail;
+
+  /**
+   * Has a transaction before {@code copy} has its marker, and until {@code copy} has it uploaded.
+   */
+  private final ConcurrentNavigableMap<Long, AbortedTransaction> abortedByMarkerOffset =
+      new ConcurrentSkipListMap<>();
+
+  private volatile Copy copy = new Copy(null, -1, -1);
+  private volatile boolean closed;
+  private volatile long pauseStartNs;
+  private volatile long requestTimeNs;
+  private volatile long tailRequestTimeNs;
+
+  /** Whether the copy is at least as new as the owner's state at {@code refreshTimeNs}. */
+  @GuardedBy("this")
+  private boolean refreshed;
+
+  @GuardedBy("this")
+  private long refreshTimeNs;
+
+  @GuardedBy("this")
+  private boolean paused;
+
+  @GuardedBy("this")
+  private boolean watched;
+
+  @GuardedBy("this")
+  private @Nullable Refresh queuedRefresh;
+
+  @GuardedBy("this")
+  private @Nullable Refresh sentRefresh;
+
+  RemotePartition(
+      RemoteLog log, Topic topic, long partitionId, int slot, TailCache.PartitionTail tail) {
+    this.log = log;
+    this.topic = topic;
+    this.partitionId = partitionId;
+    this.slot = slot;
+    this.tail = tail;
+    requestTimeNs = getScheduler().getTimeNs();
+  }
+
+  @Override
+  public synchronized @Nullable CompletableFuture<Boolean> requestRefresh(
+      long timeNs, long fetchOffset) {
+    long nowNs = getScheduler().getTimeNs();
+    paused &= nowNs - requestTimeNs < PAUSE_RESET_NS;
+    requestTimeNs = nowNs;
+    if (copy.partition() != null && fetchOffset >= copy.lastStableOffset()) {
+      watchTail();
+    }
+    if (refreshed && refreshTimeNs - timeNs > 0) {
+      return null;
+    }
+    if (!paused) {
+      paused = true;
+      pauseStartNs = nowNs;
+    }
+    return sentRefresh != null && sentRefresh.sendTimeNs - timeNs > 0
+        ? sentRefresh.result
+        : queueRefresh(false);
+  }
+
+  /** Returns the result of a poll that has not been sent yet. */
+  synchronized CompletableFuture<Boolean> queueRefresh(boolean readsFence) {
+    if (queuedRefresh == null) {
+      queuedRefresh = new Refresh();
+      log.submitRefresh(this);
+    }
+    queuedRefresh.readsFence |= readsFence;
+    return queuedRefresh.result;
+  }
+
+  /** Returns the queued refresh, if any, for a poll that is sent after {@code sendTimeNs}. */
+  synchronized @Nullable Refresh takeRefresh(long sendTimeNs) {
+    Refresh refresh = queuedRefresh;
+    if (refresh != null) {
+      refresh.sendTimeNs = sendTimeNs;
+      sentRefresh = refresh;
+      queuedRefresh = null;
+    }
+    return refresh;
+  }
+
+  void completeRefresh(Refresh refresh, boolean succeeded) {
+    synchronized (this) {
+      sentRefresh = refresh.equals(sentRefresh) ? null : sentRefresh;
+    }
+    refresh.result.complete(succeeded);
+  }
+
+  synchronized KnownState describeCopy(boolean onlyIfChanged) {
+    return new KnownState(
+        partitionId, getLeaderEpoch(), copy.highWatermark(), onlyIfChanged, watched);
+  }
+
+  /**
+   * Applies the answer to a poll that was sent after {@code sendTimeNs}. Returns false if the copy
+   * cannot take it.
+   */
+  boolean applyState(OwnerState state, long sendTimeNs) {
+    Copy previous = copy;
+    Partition partition = state.partition();
+    if (closed || partition.leaderEpoch() < getLeaderEpoch()) {
+      return false;
+    }
+    if (previous.partition() != null && !partition.lostRanges().equals(getLostRanges())) {
+      log.closePartition(this);
+      return false;
+    }
+    state
+        .abortedTransactions()
+        .forEach(aborted -> abortedByMarkerOffset.put(aborted.markerOffset(), aborted));
+    tail.addBatches(state.batches());
+    copy = new Copy(partition, state.highWatermark(), state.lastStableOffset());
+    // Key compaction rewrites only objects, so uploaded offsets are never read from the cache.
+    long uploadedOffset = partition.tails().getFirst().startOffset();
+    abortedByMarkerOffset.headMap(uploadedOffset).clear();
+    tail.removeBatches(uploadedOffset);
+    synchronized (this) {
+      refreshed = true;
+      refreshTimeNs = sendTimeNs;
+      paused = false;
+    }
+    if (state.highWatermark() != previous.highWatermark()) {
+      log.publishChange(slot);
+    }
+    return true;
+  }
+
+  /** Makes the consumers that wait at the tail check the partition, and so watch it again. */
+  void endWatch() {
+    synchronized (this) {
+      watched = false;
+    }
+    log.publishChange(slot);
+  }
+
+  /** Makes each waiting request ask the owner again. */
+  synchronized void invalidateCopy() {
+    refreshed = false;
+  }
+
+  void closeCopy() {
+    closed = true;
+    tail.removeBatches(Long.MAX_VALUE);
+  }
+
+  long getRequestTimeNs() {
+    return requestTimeNs;
+  }
+
+  long getTailRequestTimeNs() {
+    return tailRequestTimeNs;
+  }
+
+  private synchronized void watchTail() {
+    tailRequestTimeNs = getScheduler().getTimeNs();
+    if (!watched) {
+      watched = true;
+      log.submitWatch(this);
+    }
+  }
+
+  /**
+   * A lost range holds a batch without records, which must not move a consumer past the range. If
+   * the result has such a batch, the owner therefore confirms the lost ranges after the read too.
+   */
+  @Override
+  public CompletableFuture<ReadResult> readCold(
+      long offset, long endOffset, int maxBytes, IntPredicate reservation) {
+    var result = new CompletableFuture<ReadResult>();
+    var _ =
+        Completions.cancelWith(
+                result,
+                new ChainReader(this, this).readBatches(offset, endOffset, maxBytes, reservation))
+            .thenCompose(
+                read ->
+                    (hasEmptyBatch(read.batches())
+                            ? queueRefresh(false)
+                            : CompletableFuture.completedFuture(true))
+                        .thenAccept(confirmed -> completeRead(result, read, confirmed)))
+            .exceptionally(
+                failure -> {
+                  result.completeExceptionally(Completions.unwrapFailure(failure));
+                  return null;
+                });
+    return result;
+  }
+
+  private void completeRead(
+      CompletableFuture<ReadResult> result, ReadResult read, boolean confirmed) {
+    if (!confirmed || !result.complete(read)) {
+      read.batches().release();
+      result.completeExceptionally(
+          new IOException("The owner of partitionId=" + partitionId + " did not confirm a read"));
+    }
+  }
+
+  private static boolean hasEmptyBatch(ByteBuf batches) {
+    for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
+      int sizeBytes = RecordBatches.getSizeBytes(batches, index);
+      if (sizeBytes == RecordBatches.HEADER_SIZE_BYTES) {
+        return true;
+      }
+      index += sizeBytes;
+    }
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<PeerResponse> callHolder(PeerRequest request, long timeoutMs) {
+    if (!(request instanceof PeerRequest.ReadTail read)) {
+      return log.callHolder(request, timeoutMs);
+    }
+    return tail.readBatches(read, missing -> log.callHolder(missing, timeoutMs))
+        .whenComplete(
+            (response, _) -> {
+              if (!(response instanceof PeerResponse.TailBatches batches)) {
+                // The tail may have been uploaded, and the repeated read needs to know that.
+                var _ = queueRefresh(false);
+              } else if (batches.nextOffset() >= read.endOffset()
+                  && read.key().leaderEpoch() == getLeaderEpoch()) {
+                // A consumer of a busy partition never asks for the high watermark itself.
+                watchTail();
+              }
+            });
+  }
+
+  @Override
+  public @Nullable Partition findChain() {
+    return copy.partition();
+  }
+
+  @Override
+  public History getHistory() {
+    return log.getHistory();
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return log.getScheduler();
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimestampedOffset>> findOffset(long timestamp) {
+    return new ChainReader(this, this).findOffset(timestamp);
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimestampedOffset>> findMaxTimestamp() {
+    return findOffset(RecordBatches.HIGHEST_TIMESTAMP);
+  }
+
+  @Override
+  public long getPartitionId() {
+    return partitionId;
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
+  }
+
+  /** See {@link ChangedSlots}. */
+  @Override
+  public long getVersion() {
+    return 1;
+  }
+
+  @Override
+  public int getLeaderEpoch() {
+    Partition partition = findChain();
+    return partition == null ? -1 : partition.leaderEpoch();
+  }
+
+  @Override
+  public Status getStatus() {
+    return closed ? Status.CLOSED : Status.ACTIVE;
+  }
+
+  @Override
+  public long getPauseStartNs() {
+    return pauseStartNs;
+  }
+
+  @Override
+  public long getLogStartOffset() {
+    Partition partition = findChain();
+    return partition == null ? -1 : partition.logStartOffset();
+  }
+
+  @Override
+  public List<LostRange> getLostRanges() {
+    Partition partition = findChain();
+    return partition == null ? List.of() : partition.lostRanges();
+  }
+
+  /** A reader's clients are not told of moves, so only a deleted topic's epoch is refused. */
+  @Override
+  public boolean isUnspecifiedEpoch(int leaderEpoch) {
+    return leaderEpoch < 0
+        || leaderEpoch >= topic.firstLeaderEpoch()
+        || (leaderEpoch == 0 && topic.ignoresEpochZero());
+  }
+
+  @Override
+  public long getHighWatermark() {
+    return copy.highWatermark();
+  }
+
+  @Override
+  public long getLastStableOffset() {
+    return copy.lastStableOffset();
+  }
+
+  @Override
+  public List<AbortedTransaction> getAbortedTransactions(long startOffset, long endOffset) {
+    return abortedByMarkerOffset.tailMap(startOffset).values().stream()
+        .filter(aborted -> aborted.firstOffset() < endOffset)
+        .toList();
+  }
+}
