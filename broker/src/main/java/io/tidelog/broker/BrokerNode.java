@@ -169,7 +169,17 @@ public final class BrokerNode implements Node {
     var apis = new ApiRegistry();
     controlPlane =
         new ControlPlane(
-            settings, scheduler, clock, log, controller, rpcServer, rpcClient, security, apis);
+            settings,
+            scheduler,
+            clock,
+            log,
+            controller,
+            rpcServer,
+            rpcClient,
+            security,
+            apis,
+            copiers,
+            metrics);
     listener =
         new KafkaListener(
             settings,

@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
@@ -15,9 +16,11 @@ import io.tidelog.broker.control.PlatformaticListings;
 import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.group.LinkedPositions;
 import io.tidelog.broker.group.StartOffsets;
 import io.tidelog.broker.group.StreamsGroupApis;
 import io.tidelog.broker.limits.StallDetector;
+import io.tidelog.broker.link.LinkControl;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.TransactionApis;
@@ -25,6 +28,7 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.link.ProgressReader;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -48,6 +52,7 @@ public final class ControlPlane implements AutoCloseable {
   private final Executor executor = stallDetector.monitorExecutor(thread);
   private final GroupService groups;
   private final CoordinatorStateSampler stateSampler;
+  private final LinkControl links;
 
   /**
    * Fills {@code registry}, adds handlers to {@code rpcServer} and listens to {@code log}, which
@@ -64,7 +69,9 @@ public final class ControlPlane implements AutoCloseable {
       RpcServer rpcServer,
       RpcClient rpcClient,
       BrokerSecurity security,
-      ApiRegistry registry) {
+      ApiRegistry registry,
+      ProgressReader linkProgress,
+      PrometheusRegistry metrics) {
     var groupSettings = new GroupSettings(settings);
     var logAccess = new LogAccess(log, scheduler);
     var controller =
@@ -118,6 +125,19 @@ public final class ControlPlane implements AutoCloseable {
             new EndOffsetLookup(logAccess, rpcServer, rpcClient),
             groupSettings.getStartOffsetMode());
     registry.wrapHandler(ApiKeys.OFFSET_FETCH, startOffsets::wrapHandler);
+    var positions = new LinkedPositions(groups, logAccess::getView, executor);
+    links =
+        new LinkControl(
+            settings.getValue(NodeSettings.NODE_ID),
+            logAccess,
+            controller,
+            rpcClient,
+            topicCreator,
+            positions,
+            security.getAccessControl());
+    links.addHandlers(rpcServer, linkProgress, metrics);
+    log.addListener(links);
+    registry.wrapHandler(ApiKeys.OFFSET_FETCH, handler -> positions.wrapHandler(handler, links));
     new StreamsGroupApis(
             groups,
             new CreateTopicsHandler(controller, topicCreator)::createTopics,
@@ -152,6 +172,7 @@ public final class ControlPlane implements AutoCloseable {
 
   @Override
   public void close() {
+    links.close();
     groups.close();
     thread.close();
   }

@@ -19,6 +19,7 @@ import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
 import io.tidelog.cli.history.HistoryCommands;
+import io.tidelog.cli.link.LinkCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.cli.node.OptimizeCommand;
 import io.tidelog.cli.quorum.QuorumCommands;
@@ -65,6 +66,7 @@ public final class TidelogCommand {
           MoveCommand.class,
           FinishUpgradeCommand.class,
           ConfirmTimeCommand.class,
+          LinkCommands.class,
           HistoryCommands.class,
           QuorumCommands.class,
           InspectWalCommand.class,

@@ -1,8 +1,11 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicDefaultEntries;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -34,8 +37,18 @@ public final class TopicConfigs {
     return configs.isEmpty() ? DEFAULTS : new LogConfig(configs, topic.configs().keySet());
   }
 
+  /** Returns the value of every public setting for a topic without overrides. */
+  public static Map<String, String> describeDefaults(ClusterView view) {
+    Map<String, String> defaults = new TreeMap<>();
+    for (ConfigDef.ConfigKey key : listDefinitions()) {
+      defaults.put(key.name, String.valueOf(ConfigDef.convertToString(key.defaultValue, key.type)));
+    }
+    defaults.putAll(TopicDefaultEntries.resolveDefaults(view.entries()));
+    return defaults;
+  }
+
   /** Throws {@link InvalidConfigurationException} unless a topic may have these overrides. */
-  static void validateOverrides(Map<String, String> overrides) {
+  public static void validateOverrides(Map<String, String> overrides) {
     overrides.forEach(
         (key, value) -> {
           // These lists name every replica. No response can carry a longer string.

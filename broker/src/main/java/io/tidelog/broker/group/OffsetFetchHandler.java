@@ -70,17 +70,36 @@ final class OffsetFetchHandler implements ApiHandler {
                         group,
                         OffsetFetchRequest.useTopicIds(request.getVersion())),
             (group, error) -> OffsetFetchResponse.groupError(group, error, request.getVersion()))
-        .thenApply(
-            results -> {
-              if (request.hasTrait(ClientTrait.RETRIES_ONLY_UNSTABLE_OFFSET_FETCH)) {
-                for (int position = 0; position < groups.size(); position++) {
-                  markPartitionsForRetry(groups.get(position), results.get(position));
-                  preventAdminCrash(groups.get(position), results.get(position));
-                  preventOffsetReset(results.get(position));
-                }
-              }
-              return new OffsetFetchResponse.Builder(results).build(request.getVersion()).data();
-            });
+        .thenApply(results -> buildResponse(request, logAccess.getView(), groups, results));
+  }
+
+  /** Returns a response in which every group has {@code error}. */
+  static OffsetFetchResponseData buildRefusal(
+      KafkaRequest request, ClusterView view, Errors error) {
+    List<OffsetFetchRequestGroup> groups = request.getBody(OffsetFetchRequest.class).groups();
+    return buildResponse(
+        request,
+        view,
+        groups,
+        groups.stream()
+            .map(group -> OffsetFetchResponse.groupError(group, error, request.getVersion()))
+            .toList());
+  }
+
+  private static OffsetFetchResponseData buildResponse(
+      KafkaRequest request,
+      ClusterView view,
+      List<OffsetFetchRequestGroup> groups,
+      List<OffsetFetchResponseGroup> results) {
+    results.forEach(LinkedPositions::removeCopyMarks);
+    if (request.hasTrait(ClientTrait.RETRIES_ONLY_UNSTABLE_OFFSET_FETCH)) {
+      for (int position = 0; position < groups.size(); position++) {
+        markPartitionsForRetry(groups.get(position), results.get(position));
+        preventAdminCrash(view, groups.get(position), results.get(position));
+        preventOffsetReset(results.get(position));
+      }
+    }
+    return new OffsetFetchResponse.Builder(results).build(request.getVersion()).data();
   }
 
   /**
@@ -102,16 +121,15 @@ final class OffsetFetchHandler implements ApiHandler {
    * for a coordinator lookup. Only the admin call requests all topics. A consumer needs no lookup
    * while its group has no coordinator, because this broker forwards its retries.
    */
-  private void preventAdminCrash(
-      OffsetFetchRequestGroup requested, OffsetFetchResponseGroup result) {
+  private static void preventAdminCrash(
+      ClusterView view, OffsetFetchRequestGroup requested, OffsetFetchResponseGroup result) {
     if (hasRetriableError(result)
-        && (requested.topics() == null || isAwaitingCoordinator(requested.groupId()))) {
+        && (requested.topics() == null || isAwaitingCoordinator(view, requested.groupId()))) {
       result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
   }
 
-  private boolean isAwaitingCoordinator(String groupId) {
-    ClusterView view = logAccess.getView();
+  private static boolean isAwaitingCoordinator(ClusterView view, String groupId) {
     return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.REQUEST_FORWARDING
         && TopicLookup.findLeader(view, CoordinatorTopic.GROUPS.findPartitionId(view, groupId))
             == null;

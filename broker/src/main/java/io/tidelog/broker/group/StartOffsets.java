@@ -93,7 +93,7 @@ public final class StartOffsets {
             offsets -> commitIfAbsent(request, view, group.groupId(), offsets), request.executor());
   }
 
-  private static OffsetFetchRequestGroup resolveTopics(
+  static OffsetFetchRequestGroup resolveTopics(
       KafkaRequest request, ClusterView view, OffsetFetchRequestGroup group) {
     boolean byId = OffsetFetchRequest.useTopicIds(request.getVersion());
     List<OffsetFetchRequestTopics> topics = new ArrayList<>();

@@ -1,10 +1,17 @@
 package io.tidelog.broker.network;
 
 import io.tidelog.broker.compatibility.ClientTrait;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 
 /**
  * A parsed request. Its body is on the heap, so a handler may keep it.
@@ -24,6 +31,23 @@ public record KafkaRequest(
   public KafkaRequest(
       RequestContext context, AbstractRequest body, Executor executor, ClientState client) {
     this(context, body, executor, client, System.nanoTime(), () -> false);
+  }
+
+  /** Creates a request of the broker itself, for an operation that does not authorize it. */
+  public static KafkaRequest createInternalRequest(AbstractRequest body, Executor executor) {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var context =
+        new RequestContext(
+            new RequestHeader(body.apiKey(), body.version(), "tidelog", 0),
+            "internal",
+            address.getAddress(),
+            KafkaPrincipal.ANONYMOUS,
+            ListenerName.forSecurityProtocol(SecurityProtocol.PLAINTEXT),
+            SecurityProtocol.PLAINTEXT,
+            ClientInformation.EMPTY,
+            /* fromPrivilegedListener= */ false);
+    return new KafkaRequest(
+        context, body, executor, new ClientState(address, context.listenerName()));
   }
 
   public <T extends AbstractRequest> T getBody(Class<T> type) {

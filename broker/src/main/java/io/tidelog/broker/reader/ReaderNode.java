@@ -149,7 +149,17 @@ public final class ReaderNode implements Node {
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
     controlPlane =
         new ControlPlane(
-            settings, scheduler, clock, log, controller, rpcServer, rpcClient, security, apis);
+            settings,
+            scheduler,
+            clock,
+            log,
+            controller,
+            rpcServer,
+            rpcClient,
+            security,
+            apis,
+            _ -> CompletableFuture.completedFuture(List.of()),
+            metrics);
     var readerApis = new ReaderApis(this::getView, this::getClientView, forwarder);
     readerApis.adaptHandlers(apis);
     listener =

@@ -218,7 +218,7 @@ final class AclHandlers {
   }
 
   /** The constructors of AclBinding have already refused the values that only filters may have. */
-  private static AclBinding validateAcl(AclBinding acl) {
+  static AclBinding validateAcl(AclBinding acl) {
     if (acl.isUnknown()) {
       throw new IllegalArgumentException(
           "The resource type, pattern type, operation or permission is unknown");

@@ -70,7 +70,7 @@ final class QuotaHandlers {
             });
   }
 
-  private static void validateEntity(ClientQuotaEntity entity) {
+  static void validateEntity(ClientQuotaEntity entity) {
     if (entity.entries().isEmpty()) {
       throw new InvalidRequestException("The quota entity is empty");
     }
@@ -95,7 +95,7 @@ final class QuotaHandlers {
             });
   }
 
-  private static List<ClientQuotaRecord> toRecords(
+  static List<ClientQuotaRecord> toRecords(
       ClientQuotaEntity entity, List<ClientQuotaAlteration> alterations) {
     Collection<ClientQuotaAlteration.Op> operations = alterations.getFirst().ops();
     if (alterations.size() > 1

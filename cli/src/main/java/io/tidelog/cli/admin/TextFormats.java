@@ -20,7 +20,19 @@ public final class TextFormats {
       Pattern.compile(
           " \\((Service: S3|SDK Attempt).*|LIST prefix=\\S* failed: |Call of \\S+ at \\S+ failed: |(\\w+\\.)+\\w+Exception: |\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+:\\d+$");
 
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\t]]");
+
   private TextFormats() {}
+
+  /**
+   * Replaces the characters with which a client's text could forge a line or control a terminal.
+   */
+  public static String escapeControls(String line) {
+    return CONTROL_CHARACTER
+        .matcher(line)
+        .replaceAll(match -> "\\\\u%04x".formatted(match.group().codePointAt(0)));
+  }
 
   /** Returns why a request failed, in an operator's terms. */
   public static String formatCause(Throwable error) {

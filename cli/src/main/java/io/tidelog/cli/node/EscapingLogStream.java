@@ -1,9 +1,9 @@
 package io.tidelog.cli.node;
 
+import io.tidelog.cli.admin.TextFormats;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * each line of a stack trace, with one call of {@code println}.
  */
 final class EscapingLogStream extends PrintStream {
-  private static final Pattern CONTROL_CHARACTER =
-      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\t]]");
 
   EscapingLogStream(OutputStream output) {
     super(output, true, StandardCharsets.UTF_8);
@@ -21,10 +19,7 @@ final class EscapingLogStream extends PrintStream {
 
   @Override
   public void println(@Nullable String line) {
-    super.println(
-        CONTROL_CHARACTER
-            .matcher(String.valueOf(line))
-            .replaceAll(match -> "\\\\u%04x".formatted(match.group().codePointAt(0))));
+    super.println(TextFormats.escapeControls(String.valueOf(line)));
   }
 
   @Override

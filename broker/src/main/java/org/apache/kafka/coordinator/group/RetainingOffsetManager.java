@@ -100,6 +100,10 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       return new CoordinatorResult<>(
           commit.createRecords(groups, this, time.milliseconds()), new OffsetCommitResponseData());
     }
+    if (request instanceof CopiedOffsetCommit commit) {
+      return new CoordinatorResult<>(
+          commit.createRecords(this, time.milliseconds()), new OffsetCommitResponseData());
+    }
     if (request.retentionTimeMs() == OffsetCommitRequest.DEFAULT_RETENTION_TIME) {
       return super.commitOffset(context, request);
     }

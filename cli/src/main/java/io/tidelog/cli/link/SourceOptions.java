@@ -1,0 +1,117 @@
+package io.tidelog.cli.link;
+
+import io.tidelog.common.Address;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Quantities;
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkCredentials;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code link create} and {@code link update}. */
+final class SourceOptions {
+  @Option(
+      names = "--source",
+      paramLabel = "HOST:PORT",
+      description = "The source's bootstrap servers, separated by commas.")
+  private @Nullable String bootstrapServers;
+
+  @Option(
+      names = "--topics",
+      paramLabel = "REGEX",
+      description =
+          "Copies the topics whose whole name matches, also those created later. Default: all")
+  private @Nullable String topicPattern;
+
+  @Option(
+      names = "--source-config",
+      paramLabel = "FILE",
+      description = "A Kafka client's properties file with the source's TLS and SASL settings.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--max-rate",
+      paramLabel = "BYTES",
+      description =
+          "The most bytes a second that all brokers copy together, such as 200MB. Default: 0, no limit")
+  private @Nullable String maxRate;
+
+  @Option(
+      names = "--start-at-end",
+      negatable = true,
+      description = "Skips the records that the source already has, except in compacted topics.")
+  private @Nullable Boolean startsAtEnd;
+
+  @Option(
+      names = "--exclude",
+      paramLabel = "SUBJECT",
+      split = ",",
+      arity = "0..1",
+      description = "Does not copy these: positions, acls, quotas.")
+  private @Nullable List<Link.Subject> excludedSubjects;
+
+  Link.Options createOptions() {
+    if (bootstrapServers == null) {
+      throw new ConfigurationException("Missing required option --source HOST:PORT.");
+    }
+    return applyTo(new Link.Options(bootstrapServers, ".*", 0, false, Set.of()));
+  }
+
+  /** Returns {@code current} with the options that were given. Throws ConfigurationException. */
+  Link.Options applyTo(Link.Options current) {
+    return new Link.Options(
+        bootstrapServers == null ? current.bootstrapServers() : parseServers(bootstrapServers),
+        topicPattern == null ? current.topicPattern() : checkPattern(topicPattern),
+        maxRate == null ? current.maxBytesPerSecond() : parseRate(maxRate),
+        startsAtEnd == null ? current.startsAtEnd() : startsAtEnd,
+        excludedSubjects == null ? current.excludedSubjects() : new TreeSet<>(excludedSubjects));
+  }
+
+  /** Returns null without {@code --source-config}. */
+  @Nullable LinkCredentials readCredentials() {
+    return configFile == null
+        ? null
+        : SourceConfigFile.readCredentials(
+            configFile,
+            key ->
+                System.err.println(
+                    "Ignoring " + key + " in " + configFile + ": only security settings apply."));
+  }
+
+  static String checkPattern(String pattern) {
+    try {
+      return Pattern.compile(pattern).pattern();
+    } catch (PatternSyntaxException e) {
+      throw new ConfigurationException(
+          "Invalid --topics '%s': %s. Expected a regular expression, such as 'orders.*'."
+              .formatted(pattern, e.getDescription()));
+    }
+  }
+
+  private static String parseServers(String text) {
+    try {
+      return Arrays.stream(text.split(",", -1))
+          .map(server -> Address.parseAddress(server.strip()).toString())
+          .collect(Collectors.joining(","));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException("Invalid --source '" + text + "': " + e.getMessage() + ".");
+    }
+  }
+
+  private static long parseRate(String text) {
+    try {
+      return Quantities.parseQuantity("rate.bytes", text, 0, Long.MAX_VALUE);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "Invalid --max-rate '" + text + "': " + e.getMessage() + ".");
+    }
+  }
+}

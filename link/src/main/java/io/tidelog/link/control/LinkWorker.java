@@ -1,0 +1,381 @@
+package io.tidelog.link.control;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.link.control.LinkStatus.TopicStatus;
+import io.tidelog.link.control.TopicSynchronizer.Scope;
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink;
+import io.tidelog.metadata.protocol.LinkCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Time;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Manages one link: the periodic synchronization and the operator's requests. It stores nothing
+ * that another broker would need to continue. Thread-safe. Calls block.
+ */
+final class LinkWorker {
+  private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
+
+  /** Each periodic step waits this many times as long as it took, up to {@link #MAX_INTERVAL}. */
+  private static final int IDLE_FACTOR = 10;
+
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(15);
+
+  /** After a drain that has failed, writes continue for this long before the next one. */
+  private static final Duration DRAIN_BACKOFF = Duration.ofSeconds(10);
+
+  private static final Duration SOURCE_CHECK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Logger LOG = LoggerFactory.getLogger(LinkWorker.class);
+
+  private final class PeriodicStep {
+    private final Consumer<LinkContext> action;
+    private long dueNs;
+
+    PeriodicStep(Consumer<LinkContext> action) {
+      this.action = action;
+      dueNs = time.nanoseconds();
+    }
+
+    void runIfDue(LinkContext context) {
+      long startNs = time.nanoseconds();
+      if (startNs - dueNs >= 0) {
+        action.accept(context);
+        long endNs = time.nanoseconds();
+        dueNs =
+            endNs
+                + Math.clamp(
+                    IDLE_FACTOR * (endNs - startNs),
+                    MIN_INTERVAL.toNanos(),
+                    MAX_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  private final Time time;
+  private final TopicSynchronizer topics = new TopicSynchronizer();
+  private final OffsetMonitor offsets = new OffsetMonitor();
+
+  /** Held while topics are changed or promoted. */
+  private final ReentrantLock topicLock = new ReentrantLock(/* fair= */ true);
+
+  // Confined to the caller of runDueSteps.
+  private final PeriodicStep sampleStep;
+  private final PeriodicStep positionStep;
+  private final List<PeriodicStep> copySteps;
+
+  private volatile @Nullable LinkStatus lastStatus;
+  private volatile String stepError = "";
+  private volatile List<String> accessProblems = List.of();
+  private volatile List<String> groupProblems = List.of();
+  private volatile int groupCount;
+
+  /** Guarded by {@link #topicLock}. */
+  private long nextDrainNs;
+
+  LinkWorker(Time time) {
+    this.time = time;
+    nextDrainNs = time.nanoseconds();
+    sampleStep = new PeriodicStep(this::measureStatus);
+    positionStep = new PeriodicStep(this::copyPositions);
+    copySteps =
+        List.of(
+            new PeriodicStep(context -> trySynchronizeTopics(context, Scope.LAYOUTS)),
+            new PeriodicStep(context -> trySynchronizeTopics(context, Scope.LAYOUTS_AND_CONFIGS)),
+            new PeriodicStep(offsets::copyLogStarts),
+            new PeriodicStep(this::copyAccess));
+  }
+
+  @Nullable LinkStatus getLastStatus() {
+    return lastStatus;
+  }
+
+  /**
+   * Resumes the writes that a promotion by an earlier manager, or a failed one, has left paused.
+   */
+  void cancelAbandonedDrain(LinkContext context) {
+    if (topicLock.tryLock()) {
+      try {
+        context.listTopics().stream()
+            .map(LinkContext::getTopicLink)
+            .filter(link -> link.state() == TopicLink.State.DRAINING)
+            .mapToLong(TopicLink::stateVersion)
+            .max()
+            .ifPresent(
+                version ->
+                    context
+                        .target()
+                        .submitCommand(
+                            new LinkCommand.CancelDrain(context.link().linkId(), version)));
+      } finally {
+        topicLock.unlock();
+      }
+    }
+  }
+
+  void runDueSteps(LinkContext context) {
+    sampleStep.runIfDue(context);
+    LinkStatus status = lastStatus;
+    if (status == null
+        || !status.sourceError().isEmpty()
+        || context.link().phase() == Link.Phase.PAUSED) {
+      return;
+    }
+    List<PeriodicStep> steps =
+        new ArrayList<>(context.link().phase() == Link.Phase.RUNNING ? copySteps : List.of());
+    steps.add(positionStep);
+    String error = "";
+    for (PeriodicStep step : steps) {
+      try {
+        step.runIfDue(context);
+      } catch (LinkException e) {
+        error = e.getMessage();
+      }
+    }
+    stepError = error;
+  }
+
+  /** Runs {@code changeLink} and the first pass for its pattern before any periodic pass. */
+  List<String> applyPattern(Supplier<LinkContext> changeLink) {
+    LinkContext context;
+    topicLock.lock();
+    try {
+      context = changeLink.get();
+      if (context.link().phase() != Link.Phase.RUNNING) {
+        return List.of();
+      }
+      topics.synchronizeTopics(context, Scope.NEW_PATTERN);
+    } finally {
+      topicLock.unlock();
+    }
+    copyAccess(context);
+    copyPositions(context);
+    List<Topic> linked = context.listTopics().stream().filter(Topic::isUnpromoted).toList();
+    List<String> report = new ArrayList<>();
+    report.add(
+        "Link '%s' copies %d topics with %d partitions, and the positions of %d groups."
+            .formatted(
+                context.link().name(),
+                linked.size(),
+                LinkContext.listPartitions(linked).size(),
+                groupCount));
+    listNotCopied().forEach(problem -> report.add("Not copied: " + problem));
+    return report;
+  }
+
+  /** Links the source's newest topics and partitions first, so that the lag includes them. */
+  LinkStatus readCurrentStatus(LinkContext context) {
+    LinkStatus status = lastStatus;
+    if (context.link().phase() == Link.Phase.RUNNING
+        && (status == null || status.sourceError().isEmpty())) {
+      try {
+        context.verifySource(Duration.ofSeconds(2));
+        trySynchronizeTopics(context, Scope.LAYOUTS);
+      } catch (LinkException e) {
+        stepError = e.getMessage();
+      }
+    }
+    return measureStatus(context);
+  }
+
+  List<String> promoteTopics(LinkContext context, @Nullable String pattern) {
+    Link link = context.link();
+    if (link.phase() == Link.Phase.PAUSED) {
+      throw LinkException.createRefusal(
+          "Link '%s' is paused. Resume it, or promote the copy as it is with --force."
+              .formatted(link.name()));
+    }
+    if (link.phase() != Link.Phase.RUNNING) {
+      return List.of("Link '%s' is already promoted.".formatted(link.name()));
+    }
+    try {
+      context.verifySource(SOURCE_CHECK_TIMEOUT);
+    } catch (LinkException e) {
+      throw LinkException.createRefusal(e.getMessage() + " If it is lost, promote with --force.");
+    }
+    copyAccess(context);
+    copyPositions(context);
+    List<String> report;
+    topicLock.lock();
+    try {
+      time.sleep(Math.max(0, TimeUnit.NANOSECONDS.toMillis(nextDrainNs - time.nanoseconds())));
+      topics.synchronizeTopics(context, Scope.LAYOUTS_AND_CONFIGS);
+      requireLinkedTopics(pattern);
+      var promoter = new Promoter(context.target(), link.name(), pattern);
+      if (promoter.getTopics().isEmpty() && pattern != null) {
+        return List.of("These topics are already promoted.");
+      }
+      promoter.observeSource(context);
+      try {
+        report = new ArrayList<>(promoter.drainAndPromote(context));
+      } catch (LinkException e) {
+        nextDrainNs = time.nanoseconds() + (e.isRetriable() ? DRAIN_BACKOFF.toNanos() : 0);
+        throw e;
+      }
+    } finally {
+      topicLock.unlock();
+    }
+    LOG.info("Link {}: {}", link.name(), report.getFirst());
+    listNotCopied().forEach(problem -> report.add("Not copied: " + problem));
+    return report;
+  }
+
+  /** Needs no lock: the controller refuses the drained promotion of a topic that this one takes. */
+  List<String> promoteByForce(LinkContext context, @Nullable String pattern) {
+    var promoter = new Promoter(context.target(), context.link().name(), pattern);
+    Link.Phase phase = context.link().phase();
+    if (promoter.getTopics().isEmpty()
+        && (pattern != null || phase == Link.Phase.PROMOTED || phase == Link.Phase.FAILED_OVER)) {
+      return List.of("These topics are already promoted.");
+    }
+    LinkStatus status = lastStatus;
+    if ((status == null || status.sourceError().isEmpty())
+        && measureStatus(context).sourceError().isEmpty()) {
+      copyPositions(context);
+    }
+    List<String> report = promoter.promoteByForce(offsets::getSourceEnd);
+    LOG.warn("Link {}: {}", context.link().name(), String.join(" ", report.subList(0, 2)));
+    return report;
+  }
+
+  private void requireLinkedTopics(@Nullable String pattern) {
+    Predicate<String> isSelected =
+        pattern == null ? _ -> true : LinkContext.compilePattern(pattern);
+    topics
+        .getUnlinkedTopics()
+        .forEach(
+            (name, problem) -> {
+              if (isSelected.test(name)) {
+                throw LinkException.createRefusal(
+                    "Topic %s is not copied. %s Correct that, or leave it out with --topics."
+                        .formatted(name, problem));
+              }
+            });
+  }
+
+  /** Does nothing during a promotion, which has its own pass. */
+  private void trySynchronizeTopics(LinkContext context, Scope scope) {
+    try {
+      if (topicLock.tryLock(1, TimeUnit.SECONDS)) {
+        try {
+          // The lock's previous holder may have changed the link.
+          if (context
+              .link()
+              .equals(
+                  LinkEntries.findLink(
+                      context.target().getView().entries(), context.link().name()))) {
+            topics.synchronizeTopics(context, scope);
+          }
+        } finally {
+          topicLock.unlock();
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void copyAccess(LinkContext context) {
+    accessProblems = AccessSynchronizer.synchronizeAccess(context);
+  }
+
+  private void copyPositions(LinkContext context) {
+    if (!PositionCopier.copiesPositions(context.link())) {
+      groupProblems = List.of();
+      return;
+    }
+    try {
+      List<String> groupIds = context.source().listGroups();
+      groupCount = groupIds.size();
+      Map<String, List<String>> groupsByProblem = new TreeMap<>();
+      context
+          .target()
+          .copyPositions(context.link().name(), groupIds, /* replacesOwnPositions= */ false)
+          .forEach(
+              (groupId, problem) ->
+                  groupsByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(groupId));
+      groupProblems =
+          groupsByProblem.entrySet().stream()
+              .map(
+                  entry ->
+                      "Group "
+                          + LinkException.abbreviateList(entry.getValue())
+                          + ": "
+                          + entry.getKey())
+              .toList();
+    } catch (LinkException e) {
+      groupProblems = List.of("Groups: " + e.getMessage());
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private LinkStatus measureStatus(LinkContext context) {
+    Link link = context.link();
+    OffsetMonitor.Sample sample = offsets.measureOffsets(context);
+    var status =
+        new LinkStatus(
+            link.name(),
+            link.phase(),
+            link.options().bootstrapServers(),
+            link.options().topicPattern(),
+            link.options().maxBytesPerSecond(),
+            sample.topics().stream().mapToLong(TopicStatus::lagRecords).sum(),
+            sample.unknownPartitionCount(),
+            sample.topics().stream().mapToLong(TopicStatus::strandedRecords).sum(),
+            sample.sourceError(),
+            groupCount,
+            listAlerts(link, sample),
+            listNotCopied(),
+            sample.topics());
+    LinkStatus previous = lastStatus;
+    lastStatus = status;
+    status.alerts().stream()
+        .filter(alert -> previous == null || !previous.alerts().contains(alert))
+        .forEach(alert -> LOG.warn("Link {}: {}", link.name(), alert));
+    return status;
+  }
+
+  private List<String> listAlerts(Link link, OffsetMonitor.Sample sample) {
+    List<String> alerts = new ArrayList<>();
+    if (link.phase() == Link.Phase.RUNNING) {
+      String error = sample.sourceError().isEmpty() ? stepError : sample.sourceError();
+      if (!error.isEmpty()) {
+        alerts.add(error);
+      }
+    }
+    sample.topics().stream()
+        .filter(topic -> topic.state() == TopicLink.State.FAILED)
+        .forEach(topic -> alerts.add("Topic " + topic.name() + " has failed: " + topic.error()));
+    List<String> grown =
+        sample.topics().stream()
+            .filter(topic -> topic.strandedRecords() > 0)
+            .map(TopicStatus::name)
+            .toList();
+    if (!grown.isEmpty() && link.phase() != Link.Phase.FAILED_OVER) {
+      alerts.add(
+          "The source has grown beyond the promotion in %s. Those records are not in this cluster."
+              .formatted(LinkException.abbreviateList(grown)));
+    }
+    return alerts;
+  }
+
+  private List<String> listNotCopied() {
+    return Stream.of(topics.listProblems(), groupProblems, accessProblems)
+        .flatMap(List::stream)
+        .toList();
+  }
+}
