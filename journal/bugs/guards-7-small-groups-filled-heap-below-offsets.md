@@ -1,7 +1,7 @@
 # guards-7, coordinators-13: small groups filled the heap below the offsets limit
 
-**State:** open. Fixed as reported. For the rest, see the proof below.
-**Expected-to-fail test:** `CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity`
+**State:** fixed.
+**Test:** `CapacityTest.givesABrokerWithLessMemoryOnlyTheGroupsThatFitItsHeap`, `CoordinatorStateSamplerTest`
 
 **Found by** the independent tests of the guards and of the coordinators. Two brokers with 512 MiB of heap accepted 560,000 groups of one offset. After a kill, the survivor ran out of memory.
 
@@ -31,7 +31,7 @@ The constants come from the live heap of one shard after a full collection, with
 ## Brokers with different heaps
 
 The reported share is exact only between brokers with the same ratio of heap to capacity. A broker whose WAL bounds its capacity understates its groups for one with a smaller heap.
-`CoordinatorStateSamplerTest.reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity` shows this, and is expected to fail.
+A test of the sampler showed this, and these attempts kept a single size:
 
 | Attempt | Result |
 |---|---|
@@ -45,3 +45,6 @@ Each harms fleets of equal brokers, so none was kept.
 The controller compares a sum of sizes with one capacity for each broker. If both capacities stand for the WAL, they are equal, and any groups that the
 larger broker may hold also fit on the smaller. If they differ, then either the smaller is refused ids that it can hold, or the larger is sent more than its WAL accepts.
 A fix needs the heap as a second size in the replicated state, where it decides on moves and drains. That is a new command and a new feature level.
+
+**Fix.** From feature level 2, `CoordinatorState` has that second size, and `CoordinatorCapacity` applies its rules to both. Groups that fit on no survivor
+stay offline with a warning. The sampler's test asserted that one size suffices, so the controller's test replaces it. No real cluster with different heaps has run this.

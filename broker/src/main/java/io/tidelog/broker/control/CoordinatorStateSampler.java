@@ -66,6 +66,17 @@ public final class CoordinatorStateSampler {
     return converted;
   }
 
+  /** Scales the heap estimates down if they exceed the capacity, for the same reason. */
+  static Map<Long, Long> limitHeapSizes(Map<Long, StateSize> sizes, long capacityBytes) {
+    long totalBytes = sizes.values().stream().mapToLong(StateSize::heapBytes).sum();
+    double factor = Math.min(1, (double) capacityBytes / (double) Math.max(1, totalBytes));
+    Map<Long, Long> limited = new HashMap<>();
+    sizes.forEach(
+        (partitionId, size) ->
+            limited.put(partitionId, (long) (factor * (double) size.heapBytes())));
+    return limited;
+  }
+
   private void takeSample() {
     // A broker at its limit can still take over from another one at its limit.
     long capacityBytes = Math.min(heapCapacityBytes / 2, 2 * log.getMaxKeyedSizeBytes());
@@ -91,7 +102,9 @@ public final class CoordinatorStateSampler {
     state =
         new CoordinatorState(
             convertSizes(sizes, new StateSize(capacityBytes, heapCapacityBytes)),
-            capacityBytes == 0 ? Map.of() : Map.of(brokerId, capacityBytes));
+            capacityBytes == 0 ? Map.of() : Map.of(brokerId, capacityBytes),
+            new CoordinatorState.Heap(
+                limitHeapSizes(sizes, heapCapacityBytes), Map.of(brokerId, heapCapacityBytes)));
     log.getScheduler().scheduleTick(INTERVAL_MS, this::takeSample);
   }
 }

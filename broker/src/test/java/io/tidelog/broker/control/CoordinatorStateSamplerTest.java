@@ -1,9 +1,7 @@
 package io.tidelog.broker.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.CoordinatorState;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -36,15 +34,11 @@ class CoordinatorStateSamplerTest {
             .sum());
   }
 
-  /** Both brokers have the same WAL, and the source has eight times the heap of the target. */
   @Test
-  @ExpectedFailure(bug = "guards-7")
-  void reportsGroupsThatExceedTheHeapOfASmallerBrokerAboveItsCapacity() {
-    var sourceCapacity = new StateSize(CAPACITY.storedBytes(), 8 * CAPACITY.heapBytes());
-    var smallGroups = new StateSize(40 << 20, 2 * CAPACITY.heapBytes());
+  void reportsTheHeapOfGroupsUpToTheBrokersCapacity() {
+    Map<Long, StateSize> sizes = Map.of(1L, new StateSize(10, 3000), 2L, new StateSize(10, 1000));
 
-    long reportedBytes =
-        CoordinatorStateSampler.convertSizes(Map.of(1L, smallGroups), sourceCapacity).get(1L);
-    assertTrue(reportedBytes > CAPACITY.storedBytes(), "reportedBytes=" + reportedBytes);
+    assertEquals(Map.of(1L, 3000L, 2L, 1000L), CoordinatorStateSampler.limitHeapSizes(sizes, 8000));
+    assertEquals(Map.of(1L, 1500L, 2L, 500L), CoordinatorStateSampler.limitHeapSizes(sizes, 2000));
   }
 }

@@ -67,6 +67,9 @@ public final class FeatureLevel {
   /** A partition's state may have batches that its producer table has yet to record. */
   public static final int DEFERRED_BATCHES = 2;
 
+  /** The placement of coordinators also counts their heap. */
+  public static final int COORDINATOR_HEAP = 2;
+
   /** A link may copy topics from another cluster. */
   public static final int LINKS = 2;
 

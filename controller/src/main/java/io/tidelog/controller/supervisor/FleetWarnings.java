@@ -33,11 +33,12 @@ final class FleetWarnings {
           "After another failure, the brokers would have memory for %d of the %d partitions."
               .formatted(capacityAfterFailure, partitionCount));
     }
-    var coordinators = new CoordinatorCapacity(context.getFleet(), context.getPartitions());
-    if (coordinators.computeUsableBytes(brokers) < coordinators.getTotalBytes()) {
+    CoordinatorCapacity.Shortage shortage =
+        new CoordinatorCapacity(context.getFleet(), context.getPartitions()).findShortage(brokers);
+    if (shortage != null) {
       warnings.add(
           "The active brokers have memory for %d of the %d bytes of groups, offsets and transactional ids. Start more brokers."
-              .formatted(coordinators.computeUsableBytes(brokers), coordinators.getTotalBytes()));
+              .formatted(shortage.usableBytes(), shortage.totalBytes()));
     }
     if (!silentBrokers.isEmpty()) {
       warnings.add(

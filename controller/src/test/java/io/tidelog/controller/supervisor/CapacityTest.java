@@ -151,6 +151,36 @@ class CapacityTest {
     fleet.runUntil(fleet::isAvailable);
   }
 
+  /** All brokers have room for the stored bytes, but broker 0 has heap for only five partitions. */
+  @Test
+  void givesABrokerWithLessMemoryOnlyTheGroupsThatFitItsHeap() {
+    SimulatedFleet fleet = createFleet(3, CAPACITY);
+    WalRedundancyTest.finishUpgrade(fleet);
+    List<Long> partitionIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 12);
+    for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+      broker.coordinatorState =
+          new CoordinatorState(
+              partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> 1L << 20)),
+              Map.of(broker.brokerId, 64L << 20),
+              new CoordinatorState.Heap(
+                  partitionIds.stream().collect(Collectors.toMap(id -> id, _ -> 10L << 20)),
+                  Map.of(broker.brokerId, broker.brokerId == 0 ? 50L << 20 : 400L << 20)));
+    }
+    fleet.scheduler.runFor(3000);
+    assertEquals(
+        Status.INSUFFICIENT_CAPACITY,
+        fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(1, 2))).status());
+
+    fleet.getBroker(1).killProcess();
+    fleet.replaceLeader();
+    fleet.runUntil(() -> fleet.fencedCount == 1 && fleet.isAvailable());
+    fleet.getBroker(2).killProcess();
+    fleet.scheduler.runFor(60_000);
+
+    assertEquals(5, fleet.state.getPartitions().getOwnedIds(fleet.getWal(0).walEpoch()).size());
+    assertTrue(fleet.describeCluster().warnings().toString().contains("52428800 of the 125829120"));
+  }
+
   @Test
   void refusesAScaleInThatCannotFit() {
     SimulatedFleet fleet = createFleet(4, CAPACITY);

@@ -121,15 +121,17 @@ final class BrokerTransitions {
         drainedIds,
         Placement.sumCapacity(remainingBrokers),
         partitions.getPartitionCount());
-    var coordinators = new CoordinatorCapacity(fleet, partitions);
-    long usableBytes = coordinators.computeUsableBytes(remainingBrokers);
-    requireCondition(
-        drainedBrokers.isEmpty() || usableBytes >= coordinators.getTotalBytes(),
-        Status.INSUFFICIENT_CAPACITY,
-        "Draining brokerIds=%s would leave memory for %d of the %d bytes of groups, offsets and transactional ids",
-        drainedIds,
-        usableBytes,
-        coordinators.getTotalBytes());
+    CoordinatorCapacity.Shortage shortage =
+        new CoordinatorCapacity(fleet, partitions).findShortage(remainingBrokers);
+    if (shortage != null) {
+      requireCondition(
+          drainedBrokers.isEmpty(),
+          Status.INSUFFICIENT_CAPACITY,
+          "Draining brokerIds=%s would leave memory for %d of the %d bytes of groups, offsets and transactional ids",
+          drainedIds,
+          shortage.usableBytes(),
+          shortage.totalBytes());
+    }
     for (Broker broker : drainedBrokers) {
       setPhase(broker, Broker.Phase.DRAINING);
       partitions.unpinBroker(broker.brokerId());
