@@ -33,9 +33,11 @@ final class Checkpointer {
   /** A takeover shortens a producer's idle time by at most twice this interval. */
   private static final int TIME_RECORD_INTERVAL_SECONDS = 5;
 
-  // One step of a rotation occupies the log's thread for well under a millisecond.
+  // A step runs in each cycle of the log's thread, and takes about 15 ns per byte of producer
+  // state.
   private static final int ROTATION_STEP_TAIL_COUNT = 32;
-  private static final int ROTATION_STEP_BYTES = 256 << 10;
+  private static final int ROTATION_STEP_BYTES = 24 << 10;
+  private static final int MAX_ROTATION_STEP_BYTES = 256 << 10;
 
   // Each step is padded to a block, which would multiply the size of small snapshots.
   private static final int MIN_ROTATION_STEP_BYTES = 6 << 10;
@@ -267,11 +269,7 @@ final class Checkpointer {
   private void continueRotation() {
     List<byte[]> records = new ArrayList<>();
     int stepBytes = 0;
-    while (!rotationQueue.isEmpty()
-        && (records.size() < ROTATION_STEP_TAIL_COUNT
-            || stepBytes < MIN_ROTATION_STEP_BYTES
-            || Frames.getFrameSizeBytes(stepBytes) - stepBytes > stepBytes / MAX_PADDING_DIVISOR)
-        && stepBytes < ROTATION_STEP_BYTES) {
+    while (!rotationQueue.isEmpty() && !isStepComplete(records.size(), stepBytes)) {
       WalTail tail = rotationQueue.removeFirst();
       if (tail.getPhase() != WalTail.Phase.RELEASED) {
         records.add(encodeRecord(tail.toSnapshot()));
@@ -294,6 +292,17 @@ final class Checkpointer {
           index == records.size() - 1 ? this::continueRotation : () -> {});
     }
     writer.submitFrames();
+  }
+
+  /**
+   * Steps are small so that appends are not delayed, unless those already wait for the rotation.
+   */
+  private boolean isStepComplete(int tailCount, int stepBytes) {
+    return stepBytes >= MAX_ROTATION_STEP_BYTES
+        || ((tailCount >= ROTATION_STEP_TAIL_COUNT
+                || (stepBytes >= ROTATION_STEP_BYTES && !isStateRingNearlyFull()))
+            && stepBytes >= MIN_ROTATION_STEP_BYTES
+            && Frames.getFrameSizeBytes(stepBytes) - stepBytes <= stepBytes / MAX_PADDING_DIVISOR);
   }
 
   private void moveStart() {
