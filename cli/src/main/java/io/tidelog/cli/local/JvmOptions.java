@@ -69,6 +69,9 @@ public final class JvmOptions {
     options.add("-XX:+UseTransparentHugePages");
     // A pause delays every request, so there are few, and they use more threads.
     options.add("-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
+    // Collections are seconds apart, so a survivor is long-lived, and each pause would copy it
+    // again.
+    options.add("-XX:MaxTenuringThreshold=1");
     // The JVM would refuse an initial size above the operator's own limit.
     if (settings.getValue(ProcessSettings.JVM_OPTIONS).stream()
         .noneMatch(option -> option.startsWith("-Xmx"))) {
