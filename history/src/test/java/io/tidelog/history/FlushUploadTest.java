@@ -1,5 +1,6 @@
 package io.tidelog.history;
 
+import io.tidelog.cloud.object.FakeObjectStore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -43,6 +44,20 @@ class FlushUploadTest {
 
     fixture.store.setUnavailable(false);
     fixture.scheduler.runUntil(upload::isDone, 3000);
+    fixture.verifyPartition(model);
+  }
+
+  /** The store reads the body of a late PUT, and then answers only after its timeout. */
+  @Test
+  void repeatsAStalledPutBeforeTheStoresTimeout() {
+    fixture.appendBatches(model, 50, 100);
+    fixture.store.setFaultProbability(FakeObjectStore.Fault.LATE_PUT, 1);
+    CompletableFuture<Long> upload = startUpload(writer, model.createSlice(0, 0, 50));
+    fixture.scheduler.runFor(100);
+    fixture.store.clearFaults();
+
+    fixture.scheduler.runUntil(upload::isDone, FakeObjectStore.TIMEOUT_MS / 2);
+    fixture.scheduler.runFor(700_000);
     fixture.verifyPartition(model);
   }
 

@@ -74,6 +74,8 @@ public final class ObjectContent {
 
     private final LongSupplier rateLimit;
 
+    private volatile Runnable readListener = () -> {};
+
     private Body(LongSupplier rateLimit) {
       this.rateLimit = rateLimit;
     }
@@ -86,6 +88,11 @@ public final class ObjectContent {
     @Override
     public long getSizeBytes() {
       return usage.sizeBytes();
+    }
+
+    /** {@code listener} runs before each read from one of the streams. */
+    public void setReadListener(Runnable listener) {
+      readListener = listener;
     }
 
     public ObjectFooter.Kind getKind() {
@@ -104,6 +111,7 @@ public final class ObjectContent {
 
         @Override
         public int read(byte[] target, int targetIndex, int length) throws IOException {
+          readListener.run();
           synchronized (Body.this) {
             if (revoked) {
               throw new IOException("The PUT of " + usage.objectId() + " has ended");

@@ -52,17 +52,30 @@ public final class ObjectWriter {
    * the future completes.
    */
   public CompletableFuture<Void> writeObject(ObjectContent content) {
-    return writeObject(content, () -> Long.MAX_VALUE);
+    return writeNewObject(content, () -> Long.MAX_VALUE, store::putObjectIfAbsent);
   }
 
-  /** See {@link ObjectStore.ObjectBody#getMaxBytesPerSecond} for {@code rateLimit}. */
-  public CompletableFuture<Void> writeObject(ObjectContent content, LongSupplier rateLimit) {
+  /**
+   * Also ends a first attempt that {@code watchdog} finds stalled. See {@link
+   * ObjectStore.ObjectBody#getMaxBytesPerSecond} for {@code rateLimit}.
+   */
+  public CompletableFuture<Void> writeObject(
+      ObjectContent content, LongSupplier rateLimit, PutWatchdog watchdog) {
+    return writeNewObject(
+        content,
+        rateLimit,
+        (key, body) -> watchdog.watchPut(body, () -> store.putObjectIfAbsent(key, body)));
+  }
+
+  private CompletableFuture<Void> writeNewObject(
+      ObjectContent content,
+      LongSupplier rateLimit,
+      BiFunction<String, ObjectContent.Body, CompletableFuture<Void>> firstPut) {
     var attempted = new AtomicBoolean();
     return sendObject(
         content,
         rateLimit,
-        (key, body) ->
-            attempted.getAndSet(true) ? repeatPut(key, body) : store.putObjectIfAbsent(key, body),
+        (key, body) -> attempted.getAndSet(true) ? repeatPut(key, body) : firstPut.apply(key, body),
         Set.of());
   }
 
@@ -99,7 +112,7 @@ public final class ObjectWriter {
 
   private CompletableFuture<Void> sendObject(
       ObjectContent content,
-      BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put,
+      BiFunction<String, ObjectContent.Body, CompletableFuture<Void>> put,
       Set<Kind> finalKinds) {
     return sendObject(content, () -> Long.MAX_VALUE, put, finalKinds);
   }
@@ -108,7 +121,7 @@ public final class ObjectWriter {
   private CompletableFuture<Void> sendObject(
       ObjectContent content,
       LongSupplier rateLimit,
-      BiFunction<String, ObjectStore.ObjectBody, CompletableFuture<Void>> put,
+      BiFunction<String, ObjectContent.Body, CompletableFuture<Void>> put,
       Set<Kind> finalKinds) {
     String key = context.formatKey(content.getUsage().objectId());
     var attemptCount = new AtomicInteger();

@@ -9,6 +9,7 @@ import io.tidelog.history.format.ObjectBuilder;
 import io.tidelog.history.format.ObjectContent;
 import io.tidelog.history.format.PendingExtent;
 import io.tidelog.history.io.ObjectWriter;
+import io.tidelog.history.io.PutWatchdog;
 import io.tidelog.history.upload.FlushPlanner.PlannedObject;
 import io.tidelog.metadata.history.Extent;
 import io.tidelog.metadata.history.IndexCodec;
@@ -43,6 +44,7 @@ final class CommitWriter {
 
   private final HistoryContext context;
   private final ObjectWriter writer;
+  private final PutWatchdog watchdog;
   private final FlushPlanner.Commit commit;
   private final long holderEpoch;
   private final long compressionDeadlineNs;
@@ -60,6 +62,7 @@ final class CommitWriter {
   CommitWriter(
       HistoryContext context,
       ObjectWriter writer,
+      PutWatchdog watchdog,
       FlushPlanner.Commit commit,
       long holderEpoch,
       long compressionDeadlineNs,
@@ -68,6 +71,7 @@ final class CommitWriter {
     this.schedule = schedule;
     this.context = context;
     this.writer = writer;
+    this.watchdog = watchdog;
     this.commit = commit;
     this.holderEpoch = holderEpoch;
     this.compressionDeadlineNs = compressionDeadlineNs;
@@ -164,7 +168,8 @@ final class CommitWriter {
           writer.writeObject(
               content,
               schedule.createRateLimit(
-                  content.getUsage().sizeBytes(), object.startPosition(), object.endPosition()));
+                  content.getUsage().sizeBytes(), object.startPosition(), object.endPosition()),
+              watchdog);
       writes.add(write);
       if (content.computeCompressedBytes() <= MAX_UNAWAITED_HEAP_BYTES) {
         return CompletableFuture.completedFuture(null);

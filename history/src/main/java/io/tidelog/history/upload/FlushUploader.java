@@ -7,6 +7,7 @@ import io.tidelog.history.context.AsyncLoops;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.history.io.ObjectWriter;
+import io.tidelog.history.io.PutWatchdog;
 import io.tidelog.metadata.history.CorruptDataException;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.HistoryCommand;
@@ -33,6 +34,7 @@ public final class FlushUploader {
   private final HistoryContext context;
   private final ObjectStore store;
   private final ClusterClock clock;
+  private final PutWatchdog watchdog;
 
   private final int objectBytes;
   private final Map<Long, FlushSchedule> schedulesByHolderEpoch = new ConcurrentHashMap<>();
@@ -44,6 +46,7 @@ public final class FlushUploader {
 
     this.context = context;
     this.store = store;
+    watchdog = new PutWatchdog(context);
     objectBytes = context.settings().getValue(HistorySettings.OBJECT_BYTES);
     lastFlushStartTimeNs =
         context.scheduler().getTimeNs() - TimeUnit.MILLISECONDS.toNanos(DEFAULT_FLUSH_INTERVAL_MS);
@@ -118,6 +121,7 @@ public final class FlushUploader {
                           new CommitWriter(
                               context,
                               writer,
+                              watchdog,
                               commit,
                               holderEpoch,
                               compressionDeadlineNs,
