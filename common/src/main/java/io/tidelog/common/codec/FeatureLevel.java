@@ -40,6 +40,9 @@ public final class FeatureLevel {
   /** A WAL may have several volumes, and a broker a second writable WAL. */
   public static final int REPLICATED_WAL = 2;
 
+  /** A recovered WAL that only awaits its upload may lose its holder and its attachments. */
+  public static final int DETACHED_WALS = 2;
+
   /** ACLs are not entries, and an update has only the changed ones. */
   public static final int ACL_TABLE = 2;
 

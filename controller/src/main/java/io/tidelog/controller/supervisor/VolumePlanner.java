@@ -1,5 +1,10 @@
 package io.tidelog.controller.supervisor;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.protocol.Command;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
@@ -36,6 +41,9 @@ final class VolumePlanner {
   /** The higher limit for a volume that would otherwise have no recoverer. */
   private static final int MAX_RECOVERY_ATTACHMENT_COUNT = 25;
 
+  /** The limit for the recoverer of a WAL that only awaits its upload. */
+  private static final int MAX_UPLOAD_ATTACHMENT_COUNT = 23;
+
   /**
    * The lower limit for the standbys of a WAL that only awaits its upload. Such WALs accumulate in
    * an outage of the object store.
@@ -62,6 +70,8 @@ final class VolumePlanner {
   private static final int MAX_CHOICES_PER_RECONCILIATION = 32;
 
   private record AttachmentKey(long volumeNumber) {}
+
+  private record FreeingKey(String hostId) {}
 
   private final LeaderContext context;
   private final FailureDetector detector;
@@ -232,7 +242,7 @@ final class VolumePlanner {
         spareByHostId.put(broker.hostId(), spare);
         if (driver.hasRejectedAttachment(broker.hostId())
             && driver.isAttachmentOverdue(spare, broker.hostId())) {
-          detachOneStandby(broker.hostId());
+          freeAttachment(broker.hostId(), true);
         }
       }
       if (detector.isResponsive(broker) && (spare == null || needsSecondSpare(spare))) {
@@ -264,28 +274,67 @@ final class VolumePlanner {
         && context.getFleet().getSpareVolumes(spare.writerHostId()).size() == 1;
   }
 
-  /** Frees an attachment slot of a host that cannot attach its own spare volume. */
-  private void detachOneStandby(String hostId) {
+  /**
+   * Frees an attachment slot of a host, and returns whether one is being freed. The old records of a
+   * WAL without partitions matter less than a takeover, and an outage has any number of such WALs.
+   */
+  @CanIgnoreReturnValue
+  private boolean freeAttachment(String hostId, boolean forOwnVolume) {
     FleetTable fleet = context.getFleet();
-    if (fleet.getVolumes().stream()
-        .anyMatch(volume -> volume.attachments().get(hostId) == Attachment.DETACHING)) {
-      return;
+    var key = new FreeingKey(hostId);
+    if (context.isPending(key)
+        || fleet.getVolumes().stream()
+            .anyMatch(volume -> volume.attachments().get(hostId) == Attachment.DETACHING)) {
+      return true;
     }
-    fleet.getWals().stream()
-        .filter(
-            wal ->
-                wal.holderBrokerId() != Broker.NO_BROKER
-                    && !fleet.getHolder(wal).hostId().equals(hostId))
-        .filter(wal -> wal.isWritable() || awaitsOnlyUpload(wal))
-        .sorted(Comparator.comparing(Wal::isWritable))
-        .map(this::selectReferenceVolume)
-        .filter(volume -> volume.isAttached(hostId))
-        .findFirst()
-        .ifPresent(
-            volume ->
-                context.submitCommand(
-                    new UpdateAttachment(
-                        volume.volumeNumber(), hostId, Attachment.ATTACHED, Attachment.DETACHING)));
+    Map<Boolean, List<Wal>> walsByHeld =
+        fleet.getWals().stream()
+            .filter(wal -> wal.holderBrokerId() != Broker.NO_BROKER && !wal.isLost())
+            .filter(wal -> selectReferenceVolume(wal).isAttached(hostId))
+            .collect(
+                Collectors.partitioningBy(wal -> fleet.getHolder(wal).hostId().equals(hostId)));
+    List<Wal> standbyWals = requireNonNull(walsByHeld.get(false));
+    Function<Wal, Command> detachStandby =
+        wal ->
+            new UpdateAttachment(
+                selectReferenceVolume(wal).volumeNumber(),
+                hostId,
+                Attachment.ATTACHED,
+                Attachment.DETACHING);
+    Optional<Command> command =
+        Stream.of(
+                standbyWals.stream().filter(this::awaitsOnlyUpload).map(detachStandby),
+                requireNonNull(walsByHeld.get(true)).stream()
+                    .filter(this::isDetachable)
+                    .<Command>map(
+                        wal -> new SupervisorCommand.DetachWal(wal.walEpoch(), wal.holderEpoch())),
+                standbyWals.stream()
+                    .filter(wal -> forOwnVolume && wal.isWritable())
+                    .map(detachStandby))
+            .flatMap(commands -> commands)
+            .findFirst();
+    command.ifPresent(selected -> context.submitCommand(key, selected));
+    return command.isPresent();
+  }
+
+  private boolean isDetachable(Wal wal) {
+    return wal.phase() == Wal.Phase.REVOKED
+        && !wal.awaitsRecovery()
+        && awaitsOnlyUpload(wal)
+        && context.getFeatureLevel() >= FeatureLevel.DETACHED_WALS;
+  }
+
+  /** Makes room for the first standby of {@code volume} on one of the hosts at their limit. */
+  private void freeRecoveryAttachment(Volume volume) {
+    Map<String, Integer> counts = getAttachmentCounts();
+    for (Broker broker : zones.listCandidates(volume)) {
+      if (detector.isResponsive(broker)
+          && !volume.attachments().containsKey(broker.hostId())
+          && counts.getOrDefault(broker.hostId(), 0) >= MAX_RECOVERY_ATTACHMENT_COUNT
+          && freeAttachment(broker.hostId(), false)) {
+        return;
+      }
+    }
   }
 
   private boolean awaitsOnlyUpload(Wal wal) {
@@ -475,12 +524,16 @@ final class VolumePlanner {
       if (remainingChoiceCount <= 0 && !needsRecoverer) {
         return;
       }
-      String hostId =
-          chooseStandbyHost(volume, needsRecoverer ? MAX_RECOVERY_ATTACHMENT_COUNT : standbyLimit);
+      int recovererLimit =
+          awaitsOnlyUpload ? MAX_UPLOAD_ATTACHMENT_COUNT : MAX_RECOVERY_ATTACHMENT_COUNT;
+      String hostId = chooseStandbyHost(volume, needsRecoverer ? recovererLimit : standbyLimit);
       if (hostId != null) {
         remainingChoiceCount--;
         addStandby(volume, hostId);
         return;
+      }
+      if (needsRecoverer && !awaitsOnlyUpload) {
+        freeRecoveryAttachment(volume);
       }
     }
     long attachedCount = activeStandbyHostIds.stream().filter(volume::isAttached).count();

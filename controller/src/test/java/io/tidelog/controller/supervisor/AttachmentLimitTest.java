@@ -1,17 +1,20 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import java.util.List;
+import io.tidelog.cloud.service.FakeVolumeService;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Broker;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** In an object store outage, each takeover leaves a WAL whose volume stays attached. */
 class AttachmentLimitTest {
-  private final SimulatedFleet fleet = new SimulatedFleet(1, 3, Map.of());
+  private SimulatedFleet fleet = new SimulatedFleet(1, 3, Map.of());
 
   @ParameterizedTest
   @CsvSource({"60, 3", "40, 1"})
@@ -25,10 +28,16 @@ class AttachmentLimitTest {
     fleet.runUntil(fleet::isSettled);
   }
 
-  @Test
-  @ExpectedFailure(bug = "fleet-11")
-  void continuesTakeoversBeyondTheAttachmentLimitOfAllHosts() {
-    runTakeovers(3 * 27, 3);
+  @ParameterizedTest
+  @CsvSource({"81, 3, 1", "60, 1, 3"})
+  void continuesTakeoversBeyondTheAttachmentLimitOfAllHosts(
+      int takeoverCount, int victimCount, int serviceCount) {
+    fleet = new SimulatedFleet(1, 3, Map.of(FakeVolumeService.NODE_COUNT_KEY, "" + serviceCount));
+    WalRedundancyTest.finishUpgrade(fleet);
+    runTakeovers(takeoverCount, victimCount);
+
+    fleet.objectStoreAvailable = true;
+    fleet.runUntil(fleet::isSettled);
   }
 
   private void runTakeovers(int takeoverCount, int victimCount) {

@@ -67,6 +67,14 @@ public sealed interface SupervisorCommand extends Command {
   record AssignRecoverer(long walEpoch, long holderEpoch, int brokerId, long brokerEpoch)
       implements SupervisorCommand {}
 
+  /**
+   * Takes a recovered WAL that owns no partition from its holder, and starts to detach its volumes
+   * from all hosts, if {@code holderEpoch} is still current.
+   */
+  @Tag(473)
+  @Since(FeatureLevel.DETACHED_WALS)
+  record DetachWal(long walEpoch, long holderEpoch) implements SupervisorCommand {}
+
   /** Sets {@code followerEpoch} of each listed WAL that exists. A follower only reads. */
   @Tag(420)
   record AssignFollowers(Map<Long, Long> brokerEpochByWalEpoch) implements SupervisorCommand {}

@@ -335,6 +335,8 @@ public final class ClusterState {
       }
       case SupervisorCommand.AssignRecoverer assign ->
           new WalTransitions(tables).assignRecoverer(assign);
+      case SupervisorCommand.DetachWal(long walEpoch, long holderEpoch) ->
+          new WalTransitions(tables).detachWal(walEpoch, holderEpoch);
       case SupervisorCommand.AssignFollowers assign ->
           new WalTransitions(tables).assignFollowers(assign.brokerEpochByWalEpoch());
       case SupervisorCommand.RecordCoordinatorState record ->

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import java.util.TreeMap;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
@@ -229,14 +230,7 @@ final class WalTransitions {
 
   void assignRecoverer(AssignRecoverer command) {
     Broker broker = fleet.requireBroker(command.brokerId(), command.brokerEpoch());
-    Wal wal = requireRevokedWal(command.walEpoch());
-    requireCondition(
-        wal.holderEpoch() == command.holderEpoch(),
-        Status.STALE_EPOCH,
-        "walEpoch=%d has holderEpoch=%d, not %d",
-        wal.walEpoch(),
-        wal.holderEpoch(),
-        command.holderEpoch());
+    Wal wal = requireRevokedWal(command.walEpoch(), command.holderEpoch());
     requireCondition(
         broker.isRunning() && (wal.isLost() || fleet.isQuorumAttached(wal, broker.hostId())),
         Status.INVALID,
@@ -244,6 +238,33 @@ final class WalTransitions {
         broker.brokerId(),
         wal.volumeId());
     replaceHolder(wal, broker.brokerId(), wal.endPosition());
+  }
+
+  void detachWal(long walEpoch, long holderEpoch) {
+    Wal wal = requireRevokedWal(walEpoch, holderEpoch);
+    requireCondition(
+        !wal.awaitsRecovery() && !wal.isLost() && partitions.getOwnedIds(walEpoch).isEmpty(),
+        Status.INVALID,
+        "walEpoch=%d is unrecovered or lost, or owns partitions",
+        walEpoch);
+    replaceHolder(wal, Broker.NO_BROKER, wal.endPosition());
+    for (Volume volume : fleet.getWalVolumes(wal)) {
+      Map<String, Volume.Attachment> attachments = new TreeMap<>(volume.attachments());
+      attachments.replaceAll((_, _) -> Volume.Attachment.DETACHING);
+      fleet.putVolume(volume.withAttachments(attachments));
+    }
+  }
+
+  private Wal requireRevokedWal(long walEpoch, long holderEpoch) {
+    Wal wal = requireRevokedWal(walEpoch);
+    requireCondition(
+        wal.holderEpoch() == holderEpoch,
+        Status.STALE_EPOCH,
+        "walEpoch=%d has holderEpoch=%d, not %d",
+        walEpoch,
+        wal.holderEpoch(),
+        holderEpoch);
+    return wal;
   }
 
   void promoteFollower(long walEpoch) {
