@@ -333,7 +333,8 @@ public final class BrokerNode implements Node {
         stateUsage.partitionCount(),
         listener.getHomeLoad(),
         statistics.recoveredBytes(),
-        log.getFullWalEpoch());
+        log.getFullWalEpoch(),
+        statistics.uploadState());
   }
 
   private ViewFreshness getViewFreshness() {

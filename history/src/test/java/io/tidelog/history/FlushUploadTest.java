@@ -1,12 +1,12 @@
 package io.tidelog.history;
 
-import io.tidelog.cloud.object.FakeObjectStore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.history.HistoryFixture.Member;
 import io.tidelog.history.api.TailSlice;
 import io.tidelog.history.format.BlockPayload;

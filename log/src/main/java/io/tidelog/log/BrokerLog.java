@@ -14,6 +14,7 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.PartitionLoad;
+import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.WalLayout;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class BrokerLog implements Log {
   private final Map<Long, HeldWal> heldWalsByHolderEpoch = new TreeMap<>();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final CommitTracker commitTracker = new CommitTracker();
+  private final UploadStateTracker uploadStates = new UploadStateTracker();
 
   private final LogContext context;
   private final Scheduler scheduler;
@@ -60,7 +62,8 @@ public final class BrokerLog implements Log {
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile int maxBatchSizeBytes = Integer.MAX_VALUE;
   private volatile long maxKeyedSizeBytes;
-  private volatile LogStatistics statistics = new LogStatistics(0, 0, 0, 0, 0, 0, 0, List.of(), 0);
+  private volatile LogStatistics statistics =
+      new LogStatistics(0, 0, 0, 0, 0, 0, 0, List.of(), 0, UploadState.CURRENT);
   private volatile StateUsage stateUsage = StateUsage.EMPTY;
   private volatile List<PartitionLoad> partitionLoads = List.of();
   private volatile long lastTickNs;
@@ -196,7 +199,8 @@ public final class BrokerLog implements Log {
             .filter(RecoveredWal::isUnloaded)
             .map(held -> held.getWal().holderEpoch())
             .toList(),
-        listRecoveredWals().stream().mapToLong(RecoveredWal::getRecoveredBytes).sum());
+        listRecoveredWals().stream().mapToLong(RecoveredWal::getRecoveredBytes).sum(),
+        uploadStates.getState());
   }
 
   /** Any thread may call this. */
@@ -231,6 +235,7 @@ public final class BrokerLog implements Log {
     List.copyOf(heldWalsByHolderEpoch.values()).forEach(held -> held.close(false));
     heldWalsByHolderEpoch.clear();
     followers.closeFollowers();
+    context.uploadBuffers.freeAllBuffers();
     // Closes the partitions, to which the timers of coordinators would otherwise still append.
     applyEffects();
   }
@@ -501,6 +506,8 @@ public final class BrokerLog implements Log {
       walStalled =
           (writerWal != null && writerWal.isStalled())
               || (predecessorWal != null && predecessorWal.isStalled());
+      uploadStates.updateState(heldWalsByHolderEpoch.values(), writerWal, scheduler.getTimeNs());
+      context.uploadBuffers.freeIdleBuffers();
       publishStateUsage();
       publishStatistics();
     }

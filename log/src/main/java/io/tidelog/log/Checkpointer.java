@@ -26,6 +26,7 @@ final class Checkpointer {
   private static final long MAX_QUEUED_DESCRIPTOR_BYTES = 16 << 20;
   private static final int MAX_ENCODING_BUFFER_BYTES = 1 << 20;
   private static final long MAX_QUEUED_BYTES = 256 << 20;
+  private static final long MIN_BACKLOG_HEAP_BYTES = 128 << 20;
 
   /** In unpacked descriptors, so that it bounds the time to replay a small state's batches. */
   private static final long MIN_ROTATION_INTERVAL_BYTES = 8 << 20;
@@ -49,6 +50,10 @@ final class Checkpointer {
   private final StateWriter writer;
   private final Runnable onSpaceFreed;
   private final long ringSizeBytes;
+
+  /** The limit of the backlog's state in a ring that is larger than the heap. */
+  private final long maxBacklogHeapBytes;
+
   private final Descriptors descriptors = new Descriptors();
   private final ArrayDeque<WalTail> rotationQueue = new ArrayDeque<>();
 
@@ -89,6 +94,7 @@ final class Checkpointer {
     this.writer = new StateWriter(walWriter, committer::getConfirmedPosition);
     this.onSpaceFreed = onSpaceFreed;
     this.ringSizeBytes = walWriter.getLayout().stateRing().getSizeBytes();
+    maxBacklogHeapBytes = Math.max(MIN_BACKLOG_HEAP_BYTES, context.hotCacheBytes / 4);
   }
 
   /** Describes the batch that was just applied to {@code tail}. */
@@ -184,7 +190,8 @@ final class Checkpointer {
    */
   boolean exceedsBacklogLimit(long dataBytes) {
     if (dataBytes <= ringSizeBytes / 8 && stateSizeBytes <= ringSizeBytes / 3) {
-      return false;
+      return stateSizeBytes > maxBacklogHeapBytes
+          && tails.getTotals().backlogStateBytes > maxBacklogHeapBytes;
     }
     TailUsage totals = tails.getTotals();
     long backlogBytes = totals.backlogStateBytes;
@@ -194,8 +201,13 @@ final class Checkpointer {
         Math.max(
             Math.min(2 * partitionBytes, ringSizeBytes / 3), partitionBytes - ringSizeBytes / 64);
     long roomBytes = ringSizeBytes * 11 / 24 - reservedBytes;
-    return backlogBytes > Math.max(roomBytes, ringSizeBytes / 16)
+    return backlogBytes > Math.min(Math.max(roomBytes, ringSizeBytes / 16), maxBacklogHeapBytes)
         || (backlogBytes > ringSizeBytes / 8 && totals.packedRunBytes > ringSizeBytes / 8);
+  }
+
+  /** Returns whether the backlog's state has half of the least room that it may get. */
+  boolean isBacklogStateHalfFull() {
+    return tails.getTotals().backlogStateBytes > ringSizeBytes / 32;
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.tidelog.log;
 
-import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Completions;
 import io.tidelog.history.api.TailSlice;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +20,8 @@ final class Flush {
   private final Map<TailKey, SegmentSlice.Builder> buildersByKey = new LinkedHashMap<>();
   private final FlushCandidates candidates;
   private final long endSegmentNumber;
-  private final List<CompletableFuture<SegmentBatches>> segments;
-  private final long pinnedBytes;
+  private final List<CompletableFuture<SegmentBatches>> segments = new ArrayList<>();
+  private long pinnedBytes;
 
   @SuppressWarnings("UnusedVariable") // See Log.prefetchPartitions.
   private int prefetchResult;
@@ -38,18 +38,16 @@ final class Flush {
       SegmentSource source) {
     this.candidates = candidates;
     this.endSegmentNumber = endSegmentNumber;
-    segments =
-        segmentRuns.stream()
-            .filter(run -> run.segmentNumber() < endSegmentNumber)
-            .map(run -> source.acquireForUpload(run.segmentNumber()))
-            .toList();
-    pinnedBytes =
-        segments.stream()
-            .filter(segment -> segment.state() == Future.State.SUCCESS)
-            .map(segment -> segment.resultNow().buffer())
-            .filter(ByteBuf::isDirect)
-            .mapToLong(ByteBuf::capacity)
-            .sum();
+    for (SegmentRun run : segmentRuns) {
+      if (run.segmentNumber() < endSegmentNumber) {
+        segments.add(source.acquireForUpload(run.segmentNumber()));
+        if (source.isInMemory(run.segmentNumber())
+            && segments.getLast().state() == Future.State.SUCCESS
+            && segments.getLast().resultNow().buffer().isDirect()) {
+          pinnedBytes += segments.getLast().resultNow().buffer().capacity();
+        }
+      }
+    }
   }
 
   /** Returns the size of the hot cache's segments among those that it retains. */

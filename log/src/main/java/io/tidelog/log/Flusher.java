@@ -41,12 +41,18 @@ final class Flusher {
   private static final long MAX_FILL_TIME_MS = 30_000;
   private static final long NO_SAMPLE = -1;
 
+  /** A flush is stalled once it exceeds the time that it was given by this much. */
+  private static final long STALL_TIMEOUT_MS = 5_000;
+
   /** The time for building the slices, the commit, and the view that shows it. */
   private static final long FLUSH_OVERHEAD_MS = 1000;
 
   // A backlog is uploaded at this multiple of the rate of the appends, and at least at this rate.
   private static final int BACKLOG_RATE_FACTOR = 4;
   private static final long MIN_BACKLOG_BYTES_PER_SECOND = 96 << 20;
+
+  /** A flush of a writer's backlog takes what that rate uploads in this time. */
+  private static final int BACKLOG_FLUSH_SECONDS = 2;
 
   private final LogContext context;
   private final Wal wal;
@@ -62,10 +68,15 @@ final class Flusher {
 
   private Urgency urgency = Urgency.ACTIVE;
   private boolean flushing;
+  private boolean lastFlushTimely;
   private long flushEndSegmentNumber;
   private long lastCommitVersion;
   private long lastFlushTimeNs;
   private long retryTimeNs;
+
+  /** Present from the first attempt to upload until a commit, or a failure to read the WAL. */
+  private @Nullable Long stallTimeNs;
+
   private int readFailureCount;
   private @Nullable Throwable lastReadError;
   private long sampleSegmentNumber = NO_SAMPLE;
@@ -108,6 +119,7 @@ final class Flusher {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
       readFailureCount = 0;
+      stallTimeNs = null;
       lastFlushTimeNs = nowNs;
       sampleSegmentNumber = NO_SAMPLE;
       fillTimeMs = MAX_FILL_TIME_MS;
@@ -140,25 +152,25 @@ final class Flusher {
 
   /** A flush that is on time ends when the next one is two thirds full, and keeps its own rate. */
   private void adjustRate(UnuploadedSegments backlog) {
-    long backlogBytes =
-        (backlog.lastSegmentNumber()
-                - Math.min(backlog.firstSegmentNumber(), backlog.lastSegmentNumber()))
-            * ring.segmentSizeBytes();
+    boolean nearlyFull =
+        ring.segmentCount() - backlog.countEarlierSegments()
+            < Math.min(ring.segmentCount() / 3, 2 * maxSegmentCount);
     boolean late =
         4 * (backlog.lastSegmentNumber() - flushEndSegmentNumber) >= 3 * flushSegmentCount;
     History history = context.dependencies.history();
-    if (urgency == Urgency.AWAITED
-        || (urgency == Urgency.ACTIVE && backlogBytes > ring.getSizeBytes() / 3 * 2)) {
+    if (urgency == Urgency.AWAITED || (urgency == Urgency.ACTIVE && nearlyFull)) {
       history.setFlushRate(wal.holderEpoch(), Long.MAX_VALUE);
     } else if (urgency == Urgency.INACTIVE) {
       history.setFlushRate(wal.holderEpoch(), MIN_BACKLOG_BYTES_PER_SECOND);
     } else if (late) {
-      long appendBytesPerSecond =
-          flushSegmentCount * ring.segmentSizeBytes() * 1000 / Math.max(1, fillTimeMs);
-      history.setFlushRate(
-          wal.holderEpoch(),
-          Math.max(MIN_BACKLOG_BYTES_PER_SECOND, BACKLOG_RATE_FACTOR * appendBytesPerSecond));
+      history.setFlushRate(wal.holderEpoch(), computeBacklogRate());
     }
+  }
+
+  private long computeBacklogRate() {
+    long appendBytesPerSecond =
+        flushSegmentCount * ring.segmentSizeBytes() * 1000 / Math.max(1, fillTimeMs);
+    return Math.max(MIN_BACKLOG_BYTES_PER_SECOND, BACKLOG_RATE_FACTOR * appendBytesPerSecond);
   }
 
   /** During an outage, the flush of each earlier WAL retains its part of the hot cache. */
@@ -170,8 +182,7 @@ final class Flusher {
   private void planFlush(UnuploadedSegments backlog, boolean active, boolean full) {
     flushing = true;
     long startTimeNs = context.scheduler.getTimeNs();
-    long limitSegmentNumber =
-        backlog.firstSegmentNumber() + Math.max(maxSegmentCount, 2 * flushSegmentCount);
+    long limitSegmentNumber = backlog.firstSegmentNumber() + 2 * maxSegmentCount;
     var candidates = new FlushCandidates(tails.listUnuploadedTails(limitSegmentNumber));
     context.scheduler.onCompletion(
         CompletableFuture.supplyAsync(
@@ -212,13 +223,22 @@ final class Flusher {
       return fullEndNumber;
     }
     // Half of the memory for rereading is for the next flush, whose reads overlap this upload.
-    long segmentCount = Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
+    long sharedCount = Math.min(flushSegmentCount, context.getColdSegmentCount(ring) / 2);
+    // The cache is too small for a writer's backlog anyway. A flush that may stall gets none of it.
+    long segmentCount =
+        urgency == Urgency.ACTIVE && lastFlushTimely
+            ? Math.clamp(
+                computeBacklogRate() * BACKLOG_FLUSH_SECONDS / ring.segmentSizeBytes(),
+                sharedCount,
+                maxSegmentCount)
+            : sharedCount;
     long readEndNumber = firstNumber + 2 * segmentCount;
     // Small flushes are slower than a fast writer, whose cached segments would be evicted too.
     boolean reachesCache = segments.isInMemory(readEndNumber);
     return segments.reserveSegments(
         runs.stream().filter(run -> run.segmentNumber() < readEndNumber).toList(),
-        reachesCache ? fullEndNumber : firstNumber + segmentCount);
+        reachesCache ? fullEndNumber : firstNumber + segmentCount,
+        segmentCount > sharedCount);
   }
 
   /** A fast writer fills several segments within one tick, which does not make its flush late. */
@@ -257,6 +277,11 @@ final class Flusher {
         flush.createSlices(context.dependencies.worker()),
         slices -> {
           readFailureCount = 0;
+          if (stallTimeNs == null) {
+            stallTimeNs =
+                context.scheduler.getTimeNs()
+                    + TimeUnit.MILLISECONDS.toNanos(availableMs * 2 / 3 + STALL_TIMEOUT_MS);
+          }
           context.scheduler.onCompletion(
               context
                   .dependencies
@@ -266,8 +291,12 @@ final class Flusher {
                 context.countEvent(LogEvent.FLUSH_COMMITTED);
                 context.corruptWalEpochs.remove(wal.walEpoch());
                 lastCommitVersion = version;
+                lastFlushTimely = !isStalled();
+                stallTimeNs = null;
                 flushing = false;
                 releaseFlush(flush);
+                // The view may have shown the commit before this result arrived.
+                flushIfDue(tails.getUnuploadedSegments(), urgency);
               },
               error -> failFlush(flush, error));
           adjustRate(tails.getUnuploadedSegments());
@@ -275,8 +304,21 @@ final class Flusher {
         error -> {
           readFailureCount = isCorruption(error) ? 0 : readFailureCount + 1;
           lastReadError = error;
+          stallTimeNs = null;
           failFlush(flush, error);
         });
+  }
+
+  /** Returns whether more than the current flush and the next one remain to be uploaded. */
+  boolean hasBacklog() {
+    return tails.getUnuploadedSegments().countEarlierSegments() > 2 * flushSegmentCount;
+  }
+
+  /** Returns whether a flush is overdue, and waits for the object store or the controller. */
+  boolean isStalled() {
+    return stallTimeNs != null
+        && context.scheduler.getTimeNs() - stallTimeNs >= 0
+        && !context.corruptWalEpochs.contains(wal.walEpoch());
   }
 
   /** Returns the last error if the flushes of 30 s have all failed to read the volume, or null. */
@@ -296,6 +338,7 @@ final class Flusher {
       context.countEvent(LogEvent.FLUSH_FAILED);
     }
     retryTimeNs = context.scheduler.getTimeNs() + RETRY_DELAY_NS;
+    lastFlushTimely = false;
     flushing = false;
     segments.releaseReservations();
     releaseFlush(flush);

@@ -61,6 +61,11 @@ abstract sealed class HeldWal implements WalOpener.Listener, TailManager.Holder
 
   abstract long getUnuploadedBytes();
 
+  /** See {@link Flusher#isStalled}. */
+  boolean isUploadStalled() {
+    return isReady() && getTailManager().isUploadStalled();
+  }
+
   /** See {@link TailManager#reconcilePartition}. The WAL must be ready. */
   abstract void reconcilePartition(long partitionId, @Nullable Partition partition);
 

@@ -159,7 +159,8 @@ final class HotCache {
    * is evicted only at a hard limit, starting with the WALs whose upload needs their volume anyway.
    */
   private void evictStoppedCaches(int additionalBytes) {
-    while (context.getSegmentBytes() + additionalBytes > budgetBytes * 3 / 2) {
+    while (context.getSegmentBytes() + context.uploadBudget.getUsedBytes() + additionalBytes
+        > budgetBytes * 3 / 2) {
       HotCache cache =
           context.stoppedCaches.stream()
               .filter(HotCache::hasUnpinnedSegment)

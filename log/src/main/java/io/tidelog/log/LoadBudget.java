@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 
 /**
- * Limits the heap that reads from volumes take for one purpose, over all WALs of a broker. It
+ * Limits the memory that reads from volumes take for one purpose, over all WALs of a broker. It
  * grants reservations in order, and one of any size while it is unused. Confined to the log's
  * thread.
  */

@@ -43,6 +43,10 @@ final class LogContext {
   /** Separate from the readers' budget, because a flush keeps its segments during an outage. */
   final LoadBudget uploadBudget;
 
+  /** The part of the hot cache's memory that the flushes of a writer's backlog may borrow. */
+  final LoadBudget borrowBudget;
+
+  final UploadBufferPool uploadBuffers;
   final LoadBudget recoveryBudget;
 
   /** Runs one task at a time on the worker, for copies of up to the largest batch. */
@@ -87,6 +91,8 @@ final class LogContext {
     heldPartitions = new HeldPartitions();
     readerSegments = new ReaderSegmentCache(new LoadBudget(getColdBytes() / 2, scheduler));
     uploadBudget = new LoadBudget(getColdBytes(), scheduler);
+    borrowBudget = new LoadBudget(hotCacheBytes * 3 / 4, scheduler);
+    uploadBuffers = new UploadBufferPool(dependencies);
     recoveryBudget = new LoadBudget(getColdBytes(), scheduler);
     var largeCopyLock = new Object();
     largeCopyWorker =
@@ -118,6 +124,8 @@ final class LogContext {
     heldPartitions = parent.heldPartitions;
     readerSegments = parent.readerSegments;
     uploadBudget = parent.uploadBudget;
+    borrowBudget = parent.borrowBudget;
+    uploadBuffers = parent.uploadBuffers;
     recoveryBudget = parent.recoveryBudget;
     largeCopyWorker = parent.largeCopyWorker;
     eventCounts = parent.eventCounts;
@@ -125,8 +133,15 @@ final class LogContext {
     fullWalEpoch = parent.fullWalEpoch;
   }
 
+  /** Returns the memory that counts against the hot cache's budget. */
   long getSegmentBytes() {
-    return segmentBytes;
+    return segmentBytes + borrowBudget.getUsedBytes();
+  }
+
+  /** The hot cache shrinks only when it opens a segment, so each loan may exceed it by little. */
+  boolean canBorrow(int sizeBytes) {
+    return borrowBudget.hasCapacity(sizeBytes)
+        && getSegmentBytes() + sizeBytes <= hotCacheBytes * 5 / 4;
   }
 
   void addSegmentBytes(long deltaBytes) {
@@ -164,6 +179,7 @@ final class LogContext {
     return flushPinnedBytes
         + readerSegments.getUsedBytes()
         + uploadBudget.getUsedBytes()
+        + borrowBudget.getUsedBytes()
         + recoveryBudget.getUsedBytes();
   }
 

@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.tidelog.metadata.model.UploadState;
 import java.util.List;
 
 /**
@@ -21,4 +22,5 @@ public record LogStatistics(
     long stateBytes,
     long chargedBytes,
     List<Long> unloadedHolderEpochs,
-    long recoveredBytes) {}
+    long recoveredBytes,
+    UploadState uploadState) {}

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import java.util.Arrays;
 import java.util.Map;
@@ -50,21 +48,9 @@ record SegmentBatches(
     return this;
   }
 
-  /**
-   * Returns this heap segment with its own reference count, whose last release runs {@code
-   * onReleased}.
-   */
-  SegmentBatches shareArray(Runnable onReleased) {
-    ByteBuf shared =
-        new UnpooledHeapByteBuf(
-            UnpooledByteBufAllocator.DEFAULT, buffer.array(), buffer.capacity()) {
-          @Override
-          protected void deallocate() {
-            super.deallocate();
-            onReleased.run();
-          }
-        };
-    return new SegmentBatches(shared, batchIndexes, batchCount, explicitKeys);
+  /** Returns this segment in {@code copy}, which has the same content. */
+  SegmentBatches withBuffer(ByteBuf copy) {
+    return new SegmentBatches(copy, batchIndexes, batchCount, explicitKeys);
   }
 
   /** Returns the indexes of the tail's batches that end in (startOffset, endOffset]. */

@@ -2,6 +2,7 @@ package io.tidelog.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.Frames;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * memory. Confined to the log's thread.
  */
 final class SegmentLoader implements SegmentSource {
-  private static final int READ_PARALLELISM = 2;
+  private static final int READ_PARALLELISM = 3;
   private static final long INITIAL_TIMEOUT_MS = 10_000;
 
   /** A segment that has not been read yet. Each of the results gets a reference to its buffer. */
@@ -118,7 +120,7 @@ final class SegmentLoader implements SegmentSource {
   }
 
   @Override
-  public long reserveSegments(List<SegmentRun> runs, long endNumber) {
+  public long reserveSegments(List<SegmentRun> runs, long endNumber, boolean mayBorrow) {
     reservedSegments.values().removeIf(CompletableFuture::isCompletedExceptionally);
     for (SegmentRun run : runs) {
       long number = run.segmentNumber();
@@ -129,7 +131,13 @@ final class SegmentLoader implements SegmentSource {
         break; // The segment may grow before the next flush.
       }
       Load load = createLoad(run);
-      if (!context.uploadBudget.hasCapacity(load.sizeBytes())) {
+      LoadBudget budget =
+          mayBorrow
+                  && context.canBorrow(load.sizeBytes())
+                  && !context.uploadBudget.hasCapacity(load.sizeBytes())
+              ? context.borrowBudget
+              : context.uploadBudget;
+      if (!budget.hasCapacity(load.sizeBytes())) {
         if (number != runs.getFirst().segmentNumber()) {
           return Math.min(number, endNumber);
         }
@@ -138,8 +146,7 @@ final class SegmentLoader implements SegmentSource {
       }
       reservedSegments.put(number, load.addResult());
       uploadLoads.add(
-          new ReservedLoad(
-              load, context.uploadBudget.reserveMemory(load.sizeBytes(), this::scheduleNextLoad)));
+          new ReservedLoad(load, budget.reserveMemory(load.sizeBytes(), this::scheduleNextLoad)));
     }
     return endNumber;
   }
@@ -235,12 +242,42 @@ final class SegmentLoader implements SegmentSource {
           startNextLoad();
         };
     context.scheduler.onCompletion(
-        readSegment(number),
-        segment -> finishLoad.accept(() -> completeLoad(reserved, segment, forReaders)),
+        forReaders ? readSegment(number, null) : readOffHeap(reserved.load()),
+        segment -> {
+          finishLoad.accept(() -> completeLoad(reserved, segment, forReaders));
+          segment.buffer().release();
+        },
         error -> finishLoad.accept(() -> failLoad(reserved, classifyFailure(number, error))));
   }
 
-  private CompletableFuture<SegmentBatches> readSegment(long number) {
+  /**
+   * A flush keeps its segments for seconds, which on the heap would prolong the collector's pauses.
+   * Only a spanning frame, a second replica's copy and a reader's cached one pass through the heap.
+   */
+  @SuppressWarnings("ReferenceEquality") // The equals method compares contents.
+  private CompletableFuture<SegmentBatches> readOffHeap(Load load) {
+    Executor worker = context.dependencies.worker();
+    UploadBufferPool pool = context.uploadBuffers;
+    return CompletableFuture.supplyAsync(() -> pool.acquireBuffer(ring.segmentSizeBytes()), worker)
+        .thenComposeAsync(
+            target ->
+                readSegment(load.number(), target)
+                    .thenApplyAsync(
+                        segment -> {
+                          ByteBuf source = segment.buffer();
+                          if (source == target) {
+                            return segment.retainBuffer();
+                          }
+                          return segment.withBuffer(
+                              pool.acquireBuffer(Math.max(source.capacity(), target.capacity()))
+                                  .setBytes(0, source, 0, source.capacity()));
+                        },
+                        worker)
+                    .whenComplete((_, _) -> target.release()),
+            context.scheduler);
+  }
+
+  private CompletableFuture<SegmentBatches> readSegment(long number, @Nullable ByteBuf target) {
     // A batch has failed its checks within a valid frame, whose copy the readers may have cached.
     boolean comparesCopies = context.corruptWalEpochs.contains(walEpoch);
     if (comparesCopies) {
@@ -248,7 +285,8 @@ final class SegmentLoader implements SegmentSource {
     }
     SegmentBatches cached = context.readerSegments.findSegment(holderEpoch, number);
     if (cached != null) {
-      return CompletableFuture.completedFuture(cached.shareArray(() -> {}));
+      return CompletableFuture.completedFuture(
+          cached.withBuffer(SharedBuffers.shareMemory(cached.buffer(), () -> {})));
     }
     context.countEvent(LogEvent.SEGMENT_LOADED);
     var builder = new SegmentBatches.Builder();
@@ -260,6 +298,7 @@ final class SegmentLoader implements SegmentSource {
             comparesCopies
                 ? RingReader.CopySelection.COMPARE_ALL
                 : RingReader.CopySelection.FIRST_VALID,
+            target,
             (_, frame, payloadIndex, payloadSizeBytes) ->
                 DataEntries.visitEntries(
                     frame,
@@ -273,7 +312,13 @@ final class SegmentLoader implements SegmentSource {
   private void completeLoad(ReservedLoad reserved, SegmentBatches segment, boolean forReaders) {
     LoadBudget.Reservation reservation = reserved.reservation();
     SegmentBatches charged =
-        segment.shareArray(() -> context.scheduler.execute(reservation::releaseMemory));
+        segment.withBuffer(
+            SharedBuffers.shareMemory(
+                segment.buffer().retain(),
+                () -> {
+                  segment.buffer().release();
+                  context.scheduler.execute(reservation::releaseMemory);
+                }));
     if (forReaders && reserved.load().number() >= firstNeededNumber) {
       context.readerSegments.addSegment(holderEpoch, reserved.load().number(), charged);
     }

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -18,6 +20,12 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 final class SegmentRunList implements Iterable<SegmentRun> {
   /** The stored form of the packed runs, whose first difference is relative to {@code base}. */
   record PackedRuns(SegmentRun base, byte[] varints) {}
+
+  /** The packed run at {@code index} follows {@code previous}. */
+  private record SeekPoint(int index, SegmentRun previous) {}
+
+  /** About 300 runs, which the log's thread decodes in 10 microseconds. */
+  private static final int SEEK_INTERVAL_BYTES = 2048;
 
   private static final SegmentRun NO_RUN = new SegmentRun(0, 0, 0, 0, 0);
   private static final byte[] NO_BYTES = {};
@@ -39,7 +47,14 @@ final class SegmentRunList implements Iterable<SegmentRun> {
   private long previousMaxTimestamp;
 
   private byte[] varints = NO_BYTES;
-  private int varintsLength;
+
+  // The packed runs are in [varintsStart, varintsEnd).
+  private int varintsStart;
+  private int varintsEnd;
+
+  /** Entry points into the packed runs of a long backlog, in offset order. */
+  private List<SeekPoint> seekPoints = List.of();
+
   private long packedBatchBytes;
 
   /** Restores a list from {@link #getPackedRuns} and the runs that follow those. */
@@ -67,20 +82,29 @@ final class SegmentRunList implements Iterable<SegmentRun> {
     copy.base = base;
     copy.previousEndOffset = previousEndOffset;
     copy.varints = varints;
-    copy.varintsLength = varintsLength;
+    copy.varintsStart = varintsStart;
+    copy.varintsEnd = varintsEnd;
     return copy;
   }
 
   /** Returns the runs that overlap the offsets. Consume it before the list changes. */
   Stream<SegmentRun> streamRuns(long rangeStartOffset, long rangeEndOffset) {
-    return StreamSupport.stream(spliterator(), false)
+    var start = new SeekPoint(varintsStart, base);
+    for (SeekPoint point : seekPoints) {
+      if (point.index() > varintsStart && point.previous().endOffset() <= rangeStartOffset) {
+        start = point;
+      }
+    }
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(iterateRuns(start), Spliterator.ORDERED), false)
         .takeWhile(run -> Math.max(rangeStartOffset, run.startOffset()) < rangeEndOffset)
         .filter(run -> run.endOffset() > rangeStartOffset);
   }
 
   PackedRuns getPackedRuns() {
     return new PackedRuns(
-        varintsLength == 0 ? NO_RUN : base, Arrays.copyOf(varints, varintsLength));
+        varintsStart == varintsEnd ? NO_RUN : base,
+        Arrays.copyOfRange(varints, varintsStart, varintsEnd));
   }
 
   List<SegmentRun> getUnpackedRuns() {
@@ -92,7 +116,7 @@ final class SegmentRunList implements Iterable<SegmentRun> {
   }
 
   SegmentRun getFirstRun() {
-    return varintsLength == 0 ? getLastRun() : unpackRun(ByteBuffer.wrap(varints), base);
+    return varintsStart == varintsEnd ? getLastRun() : unpackRun(wrapVarints(varintsStart), base);
   }
 
   SegmentRun getLastRun() {
@@ -105,7 +129,7 @@ final class SegmentRunList implements Iterable<SegmentRun> {
   }
 
   int getPackedSizeBytes() {
-    return varintsLength;
+    return varintsEnd - varintsStart;
   }
 
   /** Adds batches that follow the last run, and are in its segment or a later one. */
@@ -138,8 +162,7 @@ final class SegmentRunList implements Iterable<SegmentRun> {
       segmentNumber = NO_SEGMENT;
       sizeBytes = 0;
     }
-    var input = ByteBuffer.wrap(varints, 0, varintsLength);
-    int removedLength = 0;
+    ByteBuffer input = wrapVarints(varintsStart);
     while (input.hasRemaining()) {
       SegmentRun run = unpackRun(input, base);
       if (run.endOffset() > offset) {
@@ -147,20 +170,24 @@ final class SegmentRunList implements Iterable<SegmentRun> {
       }
       base = run;
       packedBatchBytes -= run.sizeBytes();
-      removedLength = input.position();
+      varintsStart = input.position();
     }
-    if (removedLength > 0) {
-      varints = Arrays.copyOfRange(varints, removedLength, varintsLength);
-      varintsLength = varints.length;
+    // Copying after each flush would take time in proportion to the whole backlog.
+    if (varintsStart > getPackedSizeBytes()) {
+      resizeVarints(getPackedSizeBytes());
     }
   }
 
   /** Returns the runs in offset order. The list must not change during the iteration. */
   @Override
   public Iterator<SegmentRun> iterator() {
+    return iterateRuns(new SeekPoint(varintsStart, base));
+  }
+
+  private Iterator<SegmentRun> iterateRuns(SeekPoint start) {
     return new Iterator<>() {
-      private final ByteBuffer input = ByteBuffer.wrap(varints, 0, varintsLength);
-      private SegmentRun run = base;
+      private final ByteBuffer input = wrapVarints(start.index());
+      private SegmentRun run = start.previous();
       private boolean finished = isEmpty();
 
       @Override
@@ -192,17 +219,43 @@ final class SegmentRunList implements Iterable<SegmentRun> {
   }
 
   private void packLastRun() {
-    if (varints.length - varintsLength < MAX_PACKED_RUN_BYTES) {
-      varints =
-          Arrays.copyOf(varints, varintsLength + varintsLength / 4 + 2 * MAX_PACKED_RUN_BYTES);
+    if (varints.length - varintsEnd < MAX_PACKED_RUN_BYTES) {
+      resizeVarints(getPackedSizeBytes() + getPackedSizeBytes() / 4 + 2 * MAX_PACKED_RUN_BYTES);
     }
-    ByteBuffer output = ByteBuffer.wrap(varints).position(varintsLength);
+    ByteBuffer output = ByteBuffer.wrap(varints).position(varintsEnd);
     ByteUtils.writeVarlong(segmentNumber - previousSegmentNumber, output);
     ByteUtils.writeVarlong(endOffset - previousEndOffset, output);
     ByteUtils.writeVarlong(maxTimestamp - previousMaxTimestamp, output);
     ByteUtils.writeVarint(sizeBytes, output);
-    varintsLength = output.position();
+    varintsEnd = output.position();
     packedBatchBytes += sizeBytes;
+    if (varintsEnd - (seekPoints.isEmpty() ? varintsStart : seekPoints.getLast().index())
+        >= SEEK_INTERVAL_BYTES) {
+      seekPoints =
+          Stream.concat(seekPoints.stream(), Stream.of(new SeekPoint(varintsEnd, getLastRun())))
+              .toList();
+    }
+  }
+
+  /** Moves the packed runs to the start of a new array. */
+  private void resizeVarints(int capacityBytes) {
+    int shift = varintsStart;
+    byte[] resized = new byte[capacityBytes];
+    System.arraycopy(varints, shift, resized, 0, getPackedSizeBytes());
+    varints = resized;
+    varintsStart = 0;
+    varintsEnd -= shift;
+    if (shift > 0 && !seekPoints.isEmpty()) {
+      seekPoints =
+          seekPoints.stream()
+              .filter(point -> point.index() > shift)
+              .map(point -> new SeekPoint(point.index() - shift, point.previous()))
+              .toList();
+    }
+  }
+
+  private ByteBuffer wrapVarints(int index) {
+    return ByteBuffer.wrap(varints, index, varintsEnd - index);
   }
 
   private static SegmentRun unpackRun(ByteBuffer input, SegmentRun previous) {

@@ -16,9 +16,10 @@ interface SegmentSource {
    * Those from {@code endNumber} are for the next flush.
    *
    * @param runs one run of each segment, in WAL order
+   * @param mayBorrow whether the hot cache yields the memory that the flushes' budget lacks
    * @return {@code endNumber}, or the first segment below it that is not reserved
    */
-  default long reserveSegments(List<SegmentRun> runs, long endNumber) {
+  default long reserveSegments(List<SegmentRun> runs, long endNumber, boolean mayBorrow) {
     return endNumber;
   }
 

@@ -69,6 +69,16 @@ final class TailManager {
     return flusher.findPersistentReadError();
   }
 
+  /** See {@link Flusher#isStalled}. */
+  boolean isUploadStalled() {
+    return flusher.isStalled();
+  }
+
+  /** See {@link Flusher#hasBacklog}. */
+  boolean hasBacklog() {
+    return flusher.hasBacklog();
+  }
+
   TailReader getReader() {
     return reader;
   }

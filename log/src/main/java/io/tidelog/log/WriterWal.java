@@ -274,6 +274,18 @@ final class WriterWal extends HeldWal implements WalWriter.Listener {
     }
   }
 
+  /** Returns whether the writable WAL has more to upload than it does without a delay. */
+  boolean hasBacklog() {
+    return writable && isReady() && getTailManager().hasBacklog();
+  }
+
+  /** Returns whether the backlog takes half of the data ring, or of its share of the state. */
+  boolean isHalfFull() {
+    return writable
+        && (getAppender().getUsedBytes() > store.getLayout().dataRing().getSizeBytes() / 2
+            || getAppender().getCheckpointer().isBacklogStateHalfFull());
+  }
+
   /** Returns whether a stall has lasted longer than the WAL's replacement should take. */
   boolean isStalled() {
     return writable && stalledTickCount >= 3 * TICKS_PER_SECOND;

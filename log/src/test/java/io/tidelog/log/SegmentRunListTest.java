@@ -66,6 +66,32 @@ class SegmentRunListTest {
   }
 
   @Test
+  void findsEachRunOfALongBacklogWhileItsStartIsRemoved() {
+    var random = new SplittableRandom(1);
+    var runs = new SegmentRunList();
+    long startOffset = 0;
+    for (int number = 0; number < 20_000; number++) {
+      runs.addBatches(number, 10L * number, 10L * number + 10, 300L * number, 600);
+      if (number > 5_000) {
+        startOffset = Math.min(10L * number, startOffset + random.nextInt(26));
+        runs.removeRuns(startOffset);
+      }
+      long offset = random.nextLong(startOffset, 10L * number + 10);
+      long expectedNumber = offset / 10;
+      assertEquals(
+          List.of(
+              new SegmentRun(
+                  expectedNumber,
+                  10 * expectedNumber,
+                  10 * expectedNumber + 10,
+                  300 * expectedNumber,
+                  600)),
+          runs.streamRuns(offset, offset + 1).toList());
+      assertEquals(startOffset / 10, runs.getFirstRun().segmentNumber());
+    }
+  }
+
+  @Test
   void packsARunOfOneSmallBatchIntoSixBytes() {
     var runs = new SegmentRunList();
     for (int index = 0; index <= 384; index++) {

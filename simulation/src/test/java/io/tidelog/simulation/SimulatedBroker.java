@@ -242,7 +242,8 @@ final class SimulatedBroker {
         stateUsage.partitionCount(),
         HomeLoad.EMPTY,
         statistics.recoveredBytes(),
-        log.getFullWalEpoch());
+        log.getFullWalEpoch(),
+        statistics.uploadState());
   }
 
   /** Shows the log WALs below the minimum of wal.capacity.bytes, so that short runs wrap them. */

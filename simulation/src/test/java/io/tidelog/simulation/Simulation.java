@@ -2,6 +2,8 @@ package io.tidelog.simulation;
 
 import static io.tidelog.simulation.ClusterConfiguration.drawValue;
 
+import io.tidelog.cloud.object.ObjectStoreException;
+import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Topic;
 import java.util.List;
@@ -12,6 +14,9 @@ import java.util.SplittableRandom;
  * One run, which its seed determines: load with faults, then the checks that follow the last fault.
  */
 final class Simulation {
+  /** The seeds from this one have a long outage of the object store. */
+  static final long FIRST_OUTAGE_SEED = 1_000_000;
+
   private static final int AGED_SEED_INTERVAL = 10;
   private static final int GROUP_SEED_INTERVAL = 50;
 
@@ -20,6 +25,9 @@ final class Simulation {
   /** Throws if an invariant is violated or a node fails. */
   static Trace runSeed(long seed) {
     var random = new SplittableRandom(seed);
+    if (seed >= FIRST_OUTAGE_SEED) {
+      return runOutageCluster(random);
+    }
     if (seed % GROUP_SEED_INTERVAL == 5) {
       return runGroupCluster(random);
     }
@@ -78,6 +86,27 @@ final class Simulation {
           .getTrace()
           .addCount("volume." + fault, cluster.getVolumes().getFaults().getInjectionCount(fault));
     }
+    return cluster.getTrace();
+  }
+
+  private static Trace runOutageCluster(SplittableRandom random) {
+    var cluster = new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random));
+    createTopic(cluster, "retained", random.nextInt(1, 8), Map.of());
+    var workload = new Workload(cluster, drawValue(random, 40, 120), 12_000);
+    cluster.getObjects().setErrorInjector((_, _) -> ObjectStoreException.Kind.UNAVAILABLE);
+    // Some runs have their first faults around the start of the overflow, and some long after it.
+    cluster.getScheduler().runFor(random.nextLong(5_000, 40_000));
+    var faults = new FaultSchedule(cluster);
+    cluster.getScheduler().runFor(random.nextLong(5_000, 20_000));
+    long ordinaryBytes = cluster.getSettings().getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+    if (cluster.getState().getFleet().getWals().stream()
+        .anyMatch(wal -> wal.capacityBytes() > ordinaryBytes)) {
+      cluster.getTrace().countPath("wal.overflow");
+    }
+    cluster.getObjects().setErrorInjector((_, _) -> null);
+    cluster.getScheduler().runFor(random.nextLong(0, 40_000));
+    faults.stopFaults();
+    FinalChecks.checkCluster(cluster, workload);
     return cluster.getTrace();
   }
 

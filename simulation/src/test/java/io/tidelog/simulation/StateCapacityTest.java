@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takeovers at the limits of a broker's memory and of its state ring. */
 class StateCapacityTest {
+  /** Keeps a WAL at its limits during an outage, as a full disk does. */
+  private static final Map<String, String> NO_OVERFLOW = Map.of("wal.overflow.factor", "0");
+
   @Test
   void servesAllCoordinatorsOnASurvivorThatCannotHoldAllRecoveredWals() {
     var scenario =
@@ -237,7 +240,7 @@ class StateCapacityTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 30})
   void takesOverOnASurvivorWhoseBacklogHasLongRunLists(int backlogRoundCount) {
-    var scenario = new Scenario(2, 1, 16 << 20, Map.of());
+    var scenario = new Scenario(2, 1, 16 << 20, NO_OVERFLOW);
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(5_400, 0));
     List<ReferenceLog> coordinators = createCoordinators(scenario, 520_000);
@@ -280,7 +283,7 @@ class StateCapacityTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void keepsItsWalUnderCommitsAfterATakeoverHasFilledTheStateRing(int backlogRoundCount) {
-    var scenario = new Scenario(2, 1, 16 << 20, Map.of());
+    var scenario = new Scenario(2, 1, 16 << 20, NO_OVERFLOW);
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(5_400, 0));
     List<ReferenceLog> coordinators = createCoordinators(scenario, 520_000);
@@ -300,7 +303,7 @@ class StateCapacityTest {
 
   @Test
   void keepsItsWalWhenRunListsGrowBesideSealedTailsAndAFullThird() {
-    var scenario = new Scenario(2, 1, 16 << 20, Map.of());
+    var scenario = new Scenario(2, 1, 16 << 20, NO_OVERFLOW);
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions = createTopic(scenario, "moved", Collections.nCopies(5_000, 0));
     List<ReferenceLog> coordinators = createCoordinators(scenario, 520_000);
@@ -327,7 +330,7 @@ class StateCapacityTest {
 
   @Test
   void acceptsRunListsBeyondAnEighthWhileThePartitionStateLeavesRoom() {
-    var scenario = new Scenario(1, 1, 16 << 20, Map.of());
+    var scenario = new Scenario(1, 1, 16 << 20, NO_OVERFLOW);
     SimulatedCluster cluster = scenario.cluster;
     List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(7_500, 0));
     cluster.runUntil("every partition is served", scenario::isEveryPartitionServed);
@@ -338,6 +341,27 @@ class StateCapacityTest {
 
     long partitionId = partitions.getLast().getPartitionId();
     assertEquals(11, cluster.getBroker(0).findActivePartition(partitionId).getHighWatermark());
+  }
+
+  /** The partition state reserves its whole third, which leaves the run lists an eighth. */
+  @Test
+  void continuesOnAnOverflowWalWhenTheRunListsAreFull() {
+    var scenario = new Scenario(1, 1, 4 << 20, Map.of());
+    SimulatedCluster cluster = scenario.cluster;
+    List<ReferenceLog> partitions = createTopic(scenario, "wide", Collections.nCopies(4_200, 0));
+    cluster.getReferences().clear();
+    cluster.getObjects().setUnavailable(true);
+    appendBacklog(cluster, partitions, 1);
+    assertFalse(cluster.getBroker(0).getLog().hasProducerCapacity());
+    cluster.getScheduler().runFor(30_000);
+
+    long partitionId = partitions.getLast().getPartitionId();
+    long startOffset = cluster.getBroker(0).findActivePartition(partitionId).getHighWatermark();
+    appendBacklog(cluster, partitions, 20);
+
+    assertEquals(
+        startOffset + 20, cluster.getBroker(0).findActivePartition(partitionId).getHighWatermark());
+    assertTrue(cluster.getBroker(0).getLog().getStateUsage().computeOffsetLimitBytes() > 1 << 20);
   }
 
   @Test

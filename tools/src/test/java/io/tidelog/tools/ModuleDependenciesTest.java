@@ -163,6 +163,8 @@ class ModuleDependenciesTest {
         .and()
         .doNotHaveSimpleName("PageAlignedBuffer")
         .and()
+        .haveNameNotMatching("io\\.tidelog\\.log\\.SharedBuffers.*")
+        .and()
         .doNotHaveSimpleName("FrameWriter")
         .should()
         .dependOnClassesThat()

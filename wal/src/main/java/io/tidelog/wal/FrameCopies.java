@@ -36,7 +36,7 @@ record FrameCopies(Ring ring, long startPosition, Collection<ByteBuf> buffers) {
       int index = (int) (position - startPosition);
       Frames.verifyVersion(source, index);
       int payloadSizeBytes = Frames.getPayloadSizeBytes(source, index);
-      if (source.array() != merged.array()) {
+      if (source != merged) {
         merged.setBytes(index, source, index, Frames.HEADER_SIZE_BYTES + payloadSizeBytes);
       }
       visitor.visitFrame(position, merged, index + Frames.HEADER_SIZE_BYTES, payloadSizeBytes);

@@ -7,8 +7,9 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Reads ranges of a ring from single replicas into heap memory. Thread-safe. */
+/** Reads ranges of a ring from single replicas into memory. Thread-safe. */
 final class RangeReader {
   // A small read delays a WAL write that shares the host's bandwidth by about a millisecond.
   private static final int READ_SIZE_BYTES = 512 << 10;
@@ -33,9 +34,18 @@ final class RangeReader {
     return readBytes.get();
   }
 
-  /** Reads a range within a segment, or the whole frame if one starts it that exceeds a segment. */
-  CompletableFuture<ByteBuf> readFrames(WalReplica replica, long position, int sizeBytes) {
-    return readBytes(replica, position, sizeBytes)
+  /**
+   * Reads a range within a segment, into {@code target} unless that is null. If a frame that
+   * exceeds a segment starts the range, the result is a new buffer with that whole frame.
+   */
+  CompletableFuture<ByteBuf> readFrames(
+      WalReplica replica, long position, int sizeBytes, @Nullable ByteBuf target) {
+    if (target == null) {
+      return readBytes(replica, position, sizeBytes)
+          .thenCompose(buffer -> readSpanningFrame(replica, buffer, position));
+    }
+    return fillBuffer(replica, position, target.retain().setIndex(0, sizeBytes))
+        .whenComplete((_, _) -> target.release())
         .thenCompose(buffer -> readSpanningFrame(replica, buffer, position));
   }
 
@@ -61,17 +71,20 @@ final class RangeReader {
   }
 
   CompletableFuture<ByteBuf> readBytes(WalReplica replica, long position, int sizeBytes) {
-    readBytes.addAndGet(sizeBytes);
-    BlockVolume volume = replica.getVolume();
-    return CompletableFuture.supplyAsync(() -> new byte[sizeBytes], executor)
-        .thenCompose(
-            bytes -> {
-              var readers = new CompletableFuture<?>[parallelism];
-              Arrays.setAll(
-                  readers,
-                  readerIndex -> readParts(volume, position, bytes, readerIndex * READ_SIZE_BYTES));
-              return CompletableFuture.allOf(readers).thenApply(_ -> Unpooled.wrappedBuffer(bytes));
-            });
+    return CompletableFuture.supplyAsync(
+            () -> Unpooled.wrappedBuffer(new byte[sizeBytes]), executor)
+        .thenCompose(buffer -> fillBuffer(replica, position, buffer));
+  }
+
+  /** Overwrites {@code target} up to its writer index. Completes once no part is in flight. */
+  private CompletableFuture<ByteBuf> fillBuffer(WalReplica replica, long position, ByteBuf target) {
+    readBytes.addAndGet(target.writerIndex());
+    var readers = new CompletableFuture<?>[parallelism];
+    Arrays.setAll(
+        readers,
+        readerIndex ->
+            readParts(replica.getVolume(), position, target, readerIndex * READ_SIZE_BYTES));
+    return CompletableFuture.allOf(readers).thenApply(_ -> target);
   }
 
   private CompletableFuture<ByteBuf> readSpanningFrame(
@@ -85,30 +98,31 @@ final class RangeReader {
   }
 
   private CompletableFuture<Void> readParts(
-      BlockVolume volume, long position, byte[] bytes, int index) {
-    if (index >= bytes.length) {
+      BlockVolume volume, long position, ByteBuf target, int index) {
+    if (index >= target.writerIndex()) {
       return CompletableFuture.completedFuture(null);
     }
-    int sizeBytes = Math.min(READ_SIZE_BYTES, bytes.length - index);
-    return readPart(volume, position + index, bytes, index, sizeBytes)
+    int sizeBytes = Math.min(READ_SIZE_BYTES, target.writerIndex() - index);
+    return readPart(volume, position + index, target, index, sizeBytes)
         .thenCompose(
-            _ -> readParts(volume, position, bytes, index + parallelism * READ_SIZE_BYTES));
+            _ -> readParts(volume, position, target, index + parallelism * READ_SIZE_BYTES));
   }
 
   private CompletableFuture<Void> readPart(
-      BlockVolume volume, long position, byte[] bytes, int index, int sizeBytes) {
+      BlockVolume volume, long position, ByteBuf target, int index, int sizeBytes) {
     int contiguousBytes = ring.getContiguousBytes(position, sizeBytes);
     return volume
         .readBlocks(ring.toVolumePosition(position), contiguousBytes)
         .thenCompose(
             part -> {
-              part.readBytes(bytes, index, contiguousBytes).release();
+              target.setBytes(index, part, part.readerIndex(), contiguousBytes);
+              part.release();
               return contiguousBytes == sizeBytes
                   ? CompletableFuture.completedFuture(null)
                   : readPart(
                       volume,
                       position + contiguousBytes,
-                      bytes,
+                      target,
                       index + contiguousBytes,
                       sizeBytes - contiguousBytes);
             });

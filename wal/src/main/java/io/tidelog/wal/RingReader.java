@@ -5,7 +5,9 @@ import io.tidelog.cloud.volume.BlockVolume;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a ring's frames from any replicas that have them, one segment at a time, into heap memory.
@@ -51,12 +53,26 @@ public final class RingReader {
   /** Visits the frames that start in [startPosition, endPosition), all of which must exist. */
   public CompletableFuture<Void> readFrames(
       long startPosition, long endPosition, CopySelection selection, FrameVisitor visitor) {
+    return readFrames(startPosition, endPosition, selection, null, visitor);
+  }
+
+  /**
+   * Reads the first replica's copy of the first segment into {@code target}, unless that is null.
+   * The visitor may get another buffer. A read retains {@code target}, also beyond this result.
+   */
+  public CompletableFuture<Void> readFrames(
+      long startPosition,
+      long endPosition,
+      CopySelection selection,
+      @Nullable ByteBuf target,
+      FrameVisitor visitor) {
     if (startPosition >= endPosition) {
       return CompletableFuture.completedFuture(null);
     }
     int sizeBytes =
         (int) Math.min(ring.getRemainingBytes(startPosition), endPosition - startPosition);
     long limitPosition = startPosition + sizeBytes;
+    var unusedTarget = new AtomicReference<@Nullable ByteBuf>(target);
     return store
         .pollReplicas(
             selection == CopySelection.COMPARE_ALL
@@ -65,7 +81,7 @@ public final class RingReader {
             // The poll computes checksums on the thread that completes this.
             replica ->
                 rangeReader
-                    .readFrames(replica, startPosition, sizeBytes)
+                    .readFrames(replica, startPosition, sizeBytes, unusedTarget.getAndSet(null))
                     .whenCompleteAsync((_, _) -> {}, executor),
             buffers -> new FrameCopies(ring, startPosition, buffers).coversRange(limitPosition))
         .thenComposeAsync(
@@ -210,7 +226,8 @@ public final class RingReader {
   CompletableFuture<FrameCopies> readSegment(long position) {
     return readCopies(
         position,
-        replica -> rangeReader.readFrames(replica, position, ring.getRemainingBytes(position)));
+        replica ->
+            rangeReader.readFrames(replica, position, ring.getRemainingBytes(position), null));
   }
 
   private CompletableFuture<FrameCopies> readRange(long position, int sizeBytes) {

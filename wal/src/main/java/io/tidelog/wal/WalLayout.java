@@ -16,7 +16,13 @@ public record WalLayout(Ring markers, FenceBlock fence, Ring stateRing, Ring dat
   private static final int MARKER_BLOCK_COUNT = 2;
   private static final long MIN_CAPACITY_BYTES = 512 << 10;
 
-  /** Derives the layout from the WAL's capacity: segments are 1/512 of it, from 2 to 64 MiB. */
+  /** A takeover and a lagging consumer read whole segments, however large the WAL is. */
+  private static final int MAX_SEGMENT_SIZE_BYTES = 16 << 20;
+
+  /** The limit in a WAL that was assigned at feature level 1. */
+  private static final int LEVEL_1_MAX_SEGMENT_SIZE_BYTES = 64 << 20;
+
+  /** Derives the layout from the WAL's capacity: segments are 1/512 of it, and at least 2 MiB. */
   public static WalLayout of(Wal wal) {
     long capacityBytes = wal.capacityBytes();
     checkState(
@@ -26,7 +32,13 @@ public record WalLayout(Ring markers, FenceBlock fence, Ring stateRing, Ring dat
         MIN_CAPACITY_BYTES);
     int segmentSizeBytes =
         Integer.highestOneBit(
-            (int) Math.clamp(capacityBytes / 512, Math.min(2 << 20, capacityBytes / 32), 64 << 20));
+            (int)
+                Math.clamp(
+                    capacityBytes / 512,
+                    Math.min(2 << 20, capacityBytes / 32),
+                    wal.replicas() == null
+                        ? LEVEL_1_MAX_SEGMENT_SIZE_BYTES
+                        : MAX_SEGMENT_SIZE_BYTES));
     int stateSegmentSizeBytes = Math.min(segmentSizeBytes, 4 << 20);
     long seed = wal.walEpoch() << Integer.SIZE ^ Integer.toUnsignedLong(wal.volumeId().hashCode());
     var markers = new Ring(0, BlockVolume.BLOCK_SIZE_BYTES, MARKER_BLOCK_COUNT, seed);

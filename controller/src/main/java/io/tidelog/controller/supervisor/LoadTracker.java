@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.HashMap;
@@ -39,7 +40,8 @@ final class LoadTracker {
       BrokerHealth health,
       List<Long> unloadedHolderEpochs,
       HomeLoad homeLoad,
-      long fullWalEpoch) {}
+      long fullWalEpoch,
+      UploadState uploadState) {}
 
   /** The mean size of the state of the {@code partitionCount} partitions that a WAL had. */
   record StateReport(long meanBytes, int partitionCount) {}
@@ -87,7 +89,8 @@ final class LoadTracker {
             report.health(),
             report.unloadedHolderEpochs(),
             report.homeLoad(),
-            report.fullWalEpoch()));
+            report.fullWalEpoch(),
+            report.uploadState()));
     for (Wal wal : context.getFleet().getHeldWals(broker.brokerId())) {
       if (wal.phase() == Wal.Phase.OPEN) {
         estimates.addReport(wal.walEpoch(), report.partitions(), timeMs);

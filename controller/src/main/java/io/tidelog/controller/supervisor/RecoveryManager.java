@@ -119,6 +119,14 @@ final class RecoveryManager {
         });
   }
 
+  /** A long backlog keeps a tail of each partition until its last flushes. */
+  void recordFlush(long walEpoch) {
+    Recovery recovery = recoveriesByWalEpoch.get(walEpoch);
+    if (recovery != null && recovery.progress != null && recovery.progress.ownedCount() == 0) {
+      recovery.timer.restartTimer();
+    }
+  }
+
   private boolean isStuck(Wal wal, Recovery recovery) {
     PartitionTable partitions = context.getPartitions();
     var progress =

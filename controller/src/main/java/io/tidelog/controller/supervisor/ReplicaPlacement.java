@@ -72,6 +72,13 @@ final class ReplicaPlacement {
     return Math.clamp(countWorkingDomains(wal) + 1L, MIN_REPLICA_COUNT, getReplicaCount());
   }
 
+  /** A successor that only has another size need not wait for a service that is down. */
+  int getRequiredSuccessorReplicaCount(Wal wal) {
+    return hasBetterPlacement(wal)
+        ? getMinSuccessorReplicaCount(wal)
+        : Math.clamp(countWorkingDomains(wal), MIN_REPLICA_COUNT, getReplicaCount());
+  }
+
   /**
    * Returns whether the available services allow a WAL that is closer to wal.replicas than {@code
    * wal}.

@@ -142,11 +142,12 @@ final class StateRingCapacity {
 
   private long getCapacityBytes(Broker broker) {
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
-    long volumeBytes =
+    long minBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
+    // The room of an overflow WAL ends with the outage.
+    return getStateLimitBytes(
         wal == null
-            ? context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES)
-            : wal.capacityBytes();
-    return getStateLimitBytes(volumeBytes);
+            ? minBytes
+            : Math.min(wal.capacityBytes(), minBytes * WalSizing.MAX_GROWTH_FACTOR));
   }
 
   /** The state ring is a quarter of the volume, in whole segments. */

@@ -132,7 +132,7 @@ public final class Supervisor implements AutoCloseable {
     volumeAuditor = new VolumeAuditor(context, volumeManager);
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     replicas = new ReplicaPlacement(context, volumeManager, slowServices);
-    sizing = new WalSizing(context, loads, stateRings);
+    sizing = new WalSizing(context, loads, stateRings, volumeManager, replicas);
     replacer = new WalReplacer(context, replicas, sizing, slowWals, moveQueue, stalls, loads);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices, replacer);
     var spares = new ReplicaSpares(context, replicas, volumeDriver, sizing);
@@ -258,6 +258,7 @@ public final class Supervisor implements AutoCloseable {
     switch (command) {
       case HistoryCommand.CommitFlush flush -> {
         uploads.recordFlush(flush.walEpoch());
+        recoveries.recordFlush(flush.walEpoch());
         return;
       }
       case HistoryCommand _, BrokerCommand.AllocateProducerIds _, SupervisorCommand.StoreTime _ -> {
@@ -410,7 +411,7 @@ public final class Supervisor implements AutoCloseable {
 
   /** Takes three steps, so that a takeover waits for one of them at most. */
   private void reconcileFleet() {
-    sizing.trackTakeovers();
+    sizing.trackDemand();
     wals.reconcileWals();
     followers.reconcileFollowers();
     context.scheduleMs(
@@ -448,6 +449,7 @@ public final class Supervisor implements AutoCloseable {
                 uploads.listWarnings(),
                 networkCuts.listWarnings(),
                 stateRings.listWarnings(),
+                sizing.listWarnings(),
                 status.warnings())
             .flatMap(List::stream)
             .toList(),

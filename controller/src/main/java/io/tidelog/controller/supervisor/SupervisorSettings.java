@@ -14,7 +14,14 @@ public final class SupervisorSettings {
           4L << 30,
           64L << 20,
           1L << 40,
-          "The size of each new WAL and of its volume. A WAL grows to up to four times as much if a takeover needs the room. It bounds a broker's backlog. It also bounds a batch, to about 3/16 of it and at most 64 MiB, even if max.message.bytes is higher.");
+          "The size of each new WAL and of its volume. A WAL grows to up to four times as much if a takeover needs the room. It bounds a batch, to about 3/16 of it and at most 64 MiB, even if max.message.bytes is higher.");
+  public static final Setting<Integer> WAL_OVERFLOW_FACTOR =
+      Setting.ofInt(
+          "wal.overflow.factor",
+          64,
+          0,
+          1024,
+          "The size of the WAL that a broker gets while its uploads are stalled, in multiples of wal.capacity.bytes. It is smaller if the volume services lack the space, and at most 1 TiB. The default lasts for 95 minutes at 33 MB/s. Below 5, producers wait once their ordinary WAL is full.");
   public static final Setting<Integer> WAL_REPLICAS =
       Setting.ofInt(
           "wal.replicas",
@@ -144,6 +151,7 @@ public final class SupervisorSettings {
   static void validateSettings(Settings settings) {
     List.of(
             WAL_CAPACITY_BYTES,
+            WAL_OVERFLOW_FACTOR,
             WAL_REPLICAS,
             STANDBY_COUNT,
             MAX_STANDBY_COUNT,

@@ -1,16 +1,14 @@
 package io.tidelog.controller.supervisor;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidelog.common.codec.FeatureLevel;
-import io.tidelog.metadata.protocol.Command;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Volume.Attachment;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
 import io.tidelog.metadata.state.FleetTable;
@@ -24,8 +22,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -275,8 +275,9 @@ final class VolumePlanner {
   }
 
   /**
-   * Frees an attachment slot of a host, and returns whether one is being freed. The old records of a
-   * WAL without partitions matter less than a takeover, and an outage has any number of such WALs.
+   * Frees an attachment slot of a host, and returns whether one is being freed. The old records of
+   * a WAL without partitions matter less than a takeover, and an outage has any number of such
+   * WALs.
    */
   @CanIgnoreReturnValue
   private boolean freeAttachment(String hostId, boolean forOwnVolume) {

@@ -114,7 +114,7 @@ final class WalManager {
     int minCount =
         predecessor == null
             ? ReplicaPlacement.MIN_REPLICA_COUNT
-            : placement.getMinSuccessorReplicaCount(predecessor);
+            : placement.getRequiredSuccessorReplicaCount(predecessor);
     if (spares.size() >= minCount && isAttached(spares, broker.hostId())) {
       assignWal(broker, spares, predecessor);
     }

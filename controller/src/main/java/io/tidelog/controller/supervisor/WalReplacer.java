@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores redundancy, enlarges WALs and replaces slow ones. A replica is never repaired: the
- * broker gets a successor WAL on better volumes, and both stay writable while the partitions move
- * in rounds. Confined to the supervisor's scheduler.
+ * Restores redundancy, resizes WALs and replaces slow ones. A replica is never repaired: the broker
+ * gets a successor WAL on better volumes, and both stay writable while the partitions move in
+ * rounds. Confined to the supervisor's scheduler.
  */
 final class WalReplacer {
   /**
@@ -76,7 +76,7 @@ final class WalReplacer {
             && wals.getFirst().phase() == Wal.Phase.OPEN
             && (backoff == null || context.getTimeMs() - backoff.startTimeMs() >= backoff.delayMs())
             && (placement.hasBetterPlacement(wals.getFirst())
-                || sizing.needsGrowth(wals.getFirst())
+                || sizing.needsResize(wals.getFirst())
                 || slowWals.needsSuccessor(wals.getFirst()))
         ? wals.getFirst()
         : null;

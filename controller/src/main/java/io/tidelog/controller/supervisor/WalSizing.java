@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.Broker;
@@ -8,11 +9,11 @@ import java.util.List;
 
 /**
  * Selects the capacity of each host's next WAL. It exceeds wal.capacity.bytes while a takeover
- * waits for room in that host's state ring, and afterwards while its state needs that size.
- * Confined to the supervisor's scheduler.
+ * waits for room in that host's state ring, afterwards while its state needs that size, and for an
+ * {@linkplain OverflowSizing overflow}. Confined to the supervisor's scheduler.
  */
 final class WalSizing {
-  private static final int MAX_GROWTH_FACTOR = 4;
+  static final int MAX_GROWTH_FACTOR = 4;
   private static final long MAX_CAPACITY_BYTES = 1L << 40;
 
   /** Lets a takeover try the other targets first. */
@@ -21,6 +22,7 @@ final class WalSizing {
   private final LeaderContext context;
   private final LoadTracker loads;
   private final StateRingCapacity stateRings;
+  private final OverflowSizing overflows;
   private final long minCapacityBytes;
   private final long maxCapacityBytes;
 
@@ -29,19 +31,25 @@ final class WalSizing {
 
   private boolean takeoverOverdue;
 
-  WalSizing(LeaderContext context, LoadTracker loads, StateRingCapacity stateRings) {
+  WalSizing(
+      LeaderContext context,
+      LoadTracker loads,
+      StateRingCapacity stateRings,
+      VolumeManager manager,
+      ReplicaPlacement placement) {
     this.context = context;
     this.loads = loads;
     this.stateRings = stateRings;
     minCapacityBytes = context.settings.getValue(SupervisorSettings.WAL_CAPACITY_BYTES);
     boolean fixedPool = context.settings.getValue(VolumeSettings.BACKEND).equals("device");
-    maxCapacityBytes =
-        fixedPool
-            ? minCapacityBytes
-            : Math.min(MAX_CAPACITY_BYTES, minCapacityBytes * MAX_GROWTH_FACTOR);
+    long maxVolumeBytes = fixedPool ? minCapacityBytes : MAX_CAPACITY_BYTES;
+    maxCapacityBytes = Math.min(maxVolumeBytes, minCapacityBytes * MAX_GROWTH_FACTOR);
+    overflows =
+        new OverflowSizing(context, loads, manager, placement, maxCapacityBytes, maxVolumeBytes);
   }
 
-  void trackTakeovers() {
+  void trackDemand() {
+    overflows.planOverflows();
     long nowMs = context.getTimeMs();
     boolean pending =
         context.getFleet().getWals().stream()
@@ -52,8 +60,21 @@ final class WalSizing {
     takeoverOverdue = pending && nowMs - takeoverStartTimeMs >= TAKEOVER_TIMEOUT_MS;
   }
 
-  /** Returns whether the writable {@code wal} should get a larger successor. */
-  boolean needsGrowth(Wal wal) {
+  List<String> listWarnings() {
+    return overflows.listWarnings();
+  }
+
+  /** Returns whether the writable {@code wal} should get a successor of another size. */
+  boolean needsResize(Wal wal) {
+    return needsGrowth(wal)
+        || overflows.getSuccessorBytes(wal) > 0
+        || (overflows.isObsolete(wal)
+            && !isStateUnknown(wal)
+            && !takeoverOverdue
+            && selectSuccessorBytes(wal) < wal.capacityBytes());
+  }
+
+  private boolean needsGrowth(Wal wal) {
     if (!takeoverOverdue
         || wal.capacityBytes() >= maxCapacityBytes
         || context.getFeatureLevel() < FeatureLevel.REPLICATED_WAL) {
@@ -71,28 +92,35 @@ final class WalSizing {
         capacityBytes = Math.max(capacityBytes, selectSuccessorBytes(wals.getLast()));
       }
     }
-    return Math.min(capacityBytes, maxCapacityBytes);
+    return capacityBytes;
   }
 
   private long selectSuccessorBytes(Wal wal) {
+    if (overflows.getSuccessorBytes(wal) > 0) {
+      return overflows.getSuccessorBytes(wal);
+    }
     if (needsGrowth(wal)) {
       int brokerCount = Math.max(1, context.getFleet().getActiveBrokers().size());
-      return Math.max(
-          2 * wal.capacityBytes(),
-          computeRequiredBytes(stateRings.computeTotalBytes() / brokerCount));
+      return Math.min(
+          maxCapacityBytes,
+          Math.max(
+              2 * wal.capacityBytes(),
+              computeRequiredBytes(stateRings.computeTotalBytes() / brokerCount)));
     }
-    boolean stateUnknown =
-        loads.getStateReport(wal.walEpoch()).partitionCount() == 0
-            && context.getOwnedCount(wal) > 0;
-    return stateUnknown
-        ? wal.capacityBytes()
+    return isStateUnknown(wal)
+        ? Math.min(wal.capacityBytes(), maxCapacityBytes)
         : Math.min(wal.capacityBytes(), computeRequiredBytes(stateRings.estimateStateBytes(wal)));
+  }
+
+  private boolean isStateUnknown(Wal wal) {
+    return loads.getStateReport(wal.walEpoch()).partitionCount() == 0
+        && context.getOwnedCount(wal) > 0;
   }
 
   /** Leaves an eighth for the error of the estimate {@code stateBytes}. */
   private long computeRequiredBytes(long stateBytes) {
     long capacityBytes = minCapacityBytes;
-    while (capacityBytes < maxCapacityBytes
+    while (capacityBytes < MAX_CAPACITY_BYTES
         && StateRingCapacity.getStateLimitBytes(capacityBytes) / 8 * 7 < stateBytes) {
       capacityBytes *= 2;
     }

@@ -1,12 +1,8 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.protocol.TopicCommand;
-import io.tidelog.common.codec.FeatureLevel;
-import io.tidelog.metadata.model.ActiveFeatureLevel;
-import java.util.List;
-import io.tidelog.cloud.service.FakeVolumeService;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.metadata.model.Broker;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -9,6 +9,7 @@ import io.tidelog.metadata.model.HomeLoad;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Tail;
+import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -34,6 +35,8 @@ final class SimulatedBroker {
 
   final int brokerId;
   boolean paused;
+  int statePartitionCount;
+  UploadState uploadState = UploadState.CURRENT;
   boolean warmingUp;
   HomeLoad homeLoad = HomeLoad.EMPTY;
   CoordinatorState coordinatorState = CoordinatorState.EMPTY;
@@ -235,10 +238,11 @@ final class SimulatedBroker {
         coordinatorState,
         0,
         List.of(),
-        0,
+        statePartitionCount,
         homeLoad,
         recoveredBytes += recoveredBytesPerSecond,
-        0);
+        0,
+        uploadState);
   }
 
   private Map<Integer, Integer> measureClientRoundTrips() {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
@@ -59,6 +60,7 @@ final class SimulatedFleet {
   final int partitionCapacity;
   boolean objectStoreAvailable = true;
   boolean volumesStalled;
+  Map<String, ServiceDisk> diskByServiceId = Map.of();
   long walUsedBytes;
   long failedUploadCount;
   boolean uploadsFailing;
@@ -341,6 +343,7 @@ final class SimulatedFleet {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getServiceId" -> getServiceId((String) arguments[0]);
+                  case "getDiskByServiceId" -> diskByServiceId;
                   case "isZonal" -> zonalVolumes;
                   default -> method.invoke(volumes, arguments);
                 });

@@ -1,17 +1,12 @@
 package io.tidelog.history.io;
 
-import io.tidelog.history.format.ObjectContent;
-import java.util.function.Supplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.history.context.HistoryContext;
-import java.io.FilterInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import io.tidelog.history.format.ObjectContent;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

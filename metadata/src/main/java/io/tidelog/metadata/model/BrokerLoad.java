@@ -23,7 +23,8 @@ public record BrokerLoad(
     int statePartitionCount,
     HomeLoad homeLoad,
     long recoveredBytes,
-    long fullWalEpoch) {
+    long fullWalEpoch,
+    UploadState uploadState) {
   public BrokerLoad(
       List<PartitionLoad> partitions,
       long unuploadedBytes,
@@ -44,7 +45,8 @@ public record BrokerLoad(
         statePartitionCount,
         HomeLoad.EMPTY,
         0,
-        0);
+        0,
+        UploadState.CURRENT);
   }
 
   public BrokerLoad(

@@ -1,6 +1,5 @@
 package io.tidelog.metadata.state;
 
-import java.util.TreeMap;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +15,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand.AssignWal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 

@@ -26,7 +26,14 @@ class CoordinatorBackpressureTest {
 
   @AutoClose
   private final KafkaFixture fixture =
-      new KafkaFixture(Map.of("wal.capacity.bytes", "67108864", "object.timeout.ms", "2000"));
+      new KafkaFixture(
+          Map.of(
+              "wal.capacity.bytes",
+              "67108864",
+              "wal.overflow.factor",
+              "0",
+              "object.timeout.ms",
+              "2000"));
 
   @Test
   void delaysCommitsWhileTheWalIsFullAndThenRefusesThemRetriably() {

@@ -59,6 +59,8 @@ class HealthTest {
                 "200",
                 "wal.capacity.bytes",
                 "64MiB",
+                "wal.overflow.factor",
+                "0",
                 "controller.backup.interval.ms",
                 "3600000"));
   }

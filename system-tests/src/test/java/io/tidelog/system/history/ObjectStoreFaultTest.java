@@ -30,6 +30,8 @@ final class ObjectStoreFaultTest {
           Map.of(
               "wal.capacity.bytes",
               "67108864",
+              "wal.overflow.factor",
+              "0",
               "cache.hot.bytes",
               "2097152",
               "history.orphan.scan.interval.ms",

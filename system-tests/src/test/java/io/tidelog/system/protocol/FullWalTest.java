@@ -40,6 +40,8 @@ class FullWalTest {
           Map.of(
               "broker/jvm.options",
               "-Xmx320m -XX:SoftMaxHeapSize=256m",
+              "wal.overflow.factor",
+              "0",
               "object.timeout.ms",
               "2000"));
 
