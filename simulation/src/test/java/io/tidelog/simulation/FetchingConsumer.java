@@ -40,6 +40,10 @@ final class FetchingConsumer {
   private int sessionId;
   private int sessionEpoch;
   private long position;
+
+  /** As of the latest request. */
+  private long deletedOffset;
+
   private RecordBatch lastBatch;
   private boolean stopped;
 
@@ -70,6 +74,9 @@ final class FetchingConsumer {
   void stopConsumer() {
     stopped = true;
     connections.close();
+    if (connection != null && !connection.isClosed()) {
+      connection.close();
+    }
   }
 
   private boolean isDeleted() {
@@ -80,17 +87,34 @@ final class FetchingConsumer {
     if (stopped || isDeleted()) {
       return;
     }
-    int leaderId =
-        connections.findLeaderId(
-            new TopicPartition(topic.name(), PartitionIds.getPartitionIndex(partitionId)));
-    if (leaderId == Broker.NO_BROKER) {
+    connection = findConnection();
+    if (connection == null) {
       scheduleNewSession();
     } else {
-      connection = connections.getConnection(leaderId);
       sessionId = 0;
       sessionEpoch = 0;
       sendFetch(true);
     }
+  }
+
+  private SimulatedConnection findConnection() {
+    if (cluster.findReader() != null) {
+      return connection == null || connection.isClosed() ? cluster.findReader().openConnection() : connection;
+    }
+    int leaderId =
+        connections.findLeaderId(
+            new TopicPartition(topic.name(), PartitionIds.getPartitionIndex(partitionId)));
+    return leaderId == Broker.NO_BROKER ? null : connections.getConnection(leaderId);
+  }
+
+  /** Returns the offset below which no broker serves records, not even a former owner. */
+  private long getDeletedOffset() {
+    return cluster.getBrokers().stream()
+        .map(broker -> broker.getLog().findPartition(partitionId))
+        .filter(Objects::nonNull)
+        .mapToLong(LeaderPartition::getLogStartOffset)
+        .min()
+        .orElse(0);
   }
 
   private void scheduleNewSession() {
@@ -118,6 +142,7 @@ final class FetchingConsumer {
                   .setTopicId(TopicLookup.toKafkaId(topic.topicId()))
                   .setPartitions(List.of(partition)));
     }
+    deletedOffset = getDeletedOffset();
     connection.sendRequest(
         request,
         FETCH_VERSION,
@@ -179,6 +204,7 @@ final class FetchingConsumer {
 
   private void checkBatch(RecordBatch batch) {
     batch.ensureValid();
+    checkInvariant(position >= deletedOffset, "deleted records", "partitionId=%d returned offset=%d after the deletion up to %d", partitionId, position, deletedOffset);
     checkInvariant(
         batch.nextOffset() > position
             && (batch.baseOffset() <= position

@@ -45,6 +45,8 @@ final class SimulatedCluster {
   private final SimulatedProcess clientProcess;
   private final SimulatedControllerClient operator;
 
+  private SimulatedReaderNode reader;
+
   /** Returns once every broker has an open WAL. */
   SimulatedCluster(RandomGenerator random, ClusterConfiguration configuration) {
     this.random = random;
@@ -123,6 +125,15 @@ final class SimulatedCluster {
   /** Returns the last process of a broker, which may have been killed. */
   SimulatedBroker getBroker(int brokerId) {
     return brokers.get(brokerId);
+  }
+
+  /** Returns the last process of the reader that serves all consumers, or null. */
+  SimulatedReaderNode findReader() {
+    return reader;
+  }
+
+  void setReader(SimulatedReaderNode reader) {
+    this.reader = reader;
   }
 
   List<SimulatedBroker> getBrokers() {

@@ -32,17 +32,25 @@ final class SimulatedConnection {
   private static final long CLOSE_DELAY_MS = 5000;
 
   private final SimulatedCluster cluster;
-  private final SimulatedBroker broker;
-  private final String softwareName;
+  private final SimulatedProcess server;
+  private final Consumer<EmbeddedChannel> acceptChannel;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
   private int nextCorrelationId;
   private boolean closed;
   private BrokerChannel channel;
 
   SimulatedConnection(SimulatedCluster cluster, int brokerId, String softwareName) {
-    this.softwareName = softwareName;
+    this(cluster, cluster.getBroker(brokerId), softwareName);
+  }
+
+  private SimulatedConnection(SimulatedCluster cluster, SimulatedBroker broker, String softwareName) {
+    this(cluster, broker.getProcess(), channel -> broker.getListener().acceptChannel(channel, softwareName));
+  }
+
+  SimulatedConnection(SimulatedCluster cluster, SimulatedProcess server, Consumer<EmbeddedChannel> acceptChannel) {
     this.cluster = cluster;
-    broker = cluster.getBroker(brokerId);
+    this.server = server;
+    this.acceptChannel = acceptChannel;
   }
 
   boolean isClosed() {
@@ -67,8 +75,7 @@ final class SimulatedConnection {
             .getNetwork()
             .callProcess(
                 client,
-                broker.getProcess(),
-                REQUEST_TIMEOUT_MS,
+server, REQUEST_TIMEOUT_MS,
                 () ->
                     client.getTimeNs() > deadlineNs
                         ? new CompletableFuture<>()
@@ -85,7 +92,7 @@ final class SimulatedConnection {
 
   private void closeChannel() {
     closed = true;
-    broker.getProcess().scheduleMs(CLOSE_DELAY_MS, () -> getChannel().finishAndReleaseAll());
+    server.scheduleMs(CLOSE_DELAY_MS, () -> getChannel().finishAndReleaseAll());
   }
 
   private void completeCalls() {
@@ -108,7 +115,7 @@ final class SimulatedConnection {
   private BrokerChannel getChannel() {
     if (channel == null) {
       channel = new BrokerChannel();
-      broker.getListener().acceptChannel(channel, softwareName);
+      acceptChannel.accept(channel);
     }
     return channel;
   }

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.log.remote.OwnerFeed;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
@@ -33,6 +34,7 @@ final class SimulatedListener {
   private final ListenerResources resources;
   private final EmbeddedTransactions transactions;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
+  private final OwnerFeed ownerFeed;
 
   /** Null unless the cluster has groups. */
   private final EmbeddedGroups groups;
@@ -91,11 +93,14 @@ final class SimulatedListener {
             traffic,
             pacer,
             clock);
+    var fenceCheck = new FenceCheck(broker::getViewFreshness, log::confirmOwnership);
+    ownerFeed = new OwnerFeed(log, () -> fenceCheck.checkOwnership(process.getTimeNs(), process.getTimeNs()), process);
+    log.addListener(ownerFeed);
     var fetch =
         new FetchService(
             settings,
             directory,
-            new FenceCheck(broker::getViewFreshness, log::confirmOwnership),
+fenceCheck,
             List.of(loop),
             _ -> worker,
             traffic,
@@ -111,6 +116,10 @@ final class SimulatedListener {
 
   EmbeddedTransactions getTransactions() {
     return transactions;
+  }
+
+  OwnerFeed getOwnerFeed() {
+    return ownerFeed;
   }
 
   EmbeddedGroups getGroups() {

@@ -20,27 +20,37 @@ final class Simulation {
   private static final int AGED_SEED_INTERVAL = 10;
   private static final int GROUP_SEED_INTERVAL = 50;
 
+  /** From this seed on, the cluster is aged and its consumers use a reader. */
+  static final long FIRST_READER_SEED = 1_000_000_000;
+
   private Simulation() {}
 
   /** Throws if an invariant is violated or a node fails. */
   static Trace runSeed(long seed) {
     var random = new SplittableRandom(seed);
+    if (seed >= FIRST_READER_SEED) {
+      return runAgedCluster(random, /* hasReader= */ true);
+    }
     if (seed >= FIRST_OUTAGE_SEED) {
       return runOutageCluster(random);
     }
     if (seed % GROUP_SEED_INTERVAL == 5) {
       return runGroupCluster(random);
     }
-    return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random) : runNewCluster(random);
+    return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random, /* hasReader= */ false) : runNewCluster(random);
   }
 
-  private static Trace runAgedCluster(SplittableRandom random) {
+  private static Trace runAgedCluster(SplittableRandom random, boolean hasReader) {
     var cluster =
         new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random).toAged(random));
+    ReaderFaults readerFaults = hasReader ? new ReaderFaults(cluster) : null;
     var workload = new AgedWorkload(cluster);
     var faults = new FaultSchedule(cluster);
     cluster.getScheduler().runFor(random.nextLong(30_000, 50_000));
     faults.stopFaults();
+    if (hasReader) {
+      readerFaults.stopFaults();
+    }
     workload.checkClients();
     FinalChecks.waitUntilFleetIsStable(cluster);
     FinalChecks.stopNodes(cluster);

@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
+  private static final int READER_SEED_COUNT = 30;
 
   private static final List<String> REQUIRED_PATHS =
       List.of(
@@ -47,6 +49,19 @@ class SimulationTest {
     assertEquals(Set.of(), missedEvents);
     assertEquals(
         List.of(), REQUIRED_PATHS.stream().filter(path -> !reachedPaths.contains(path)).toList());
+  }
+
+  @Test
+  void aReaderKeepsEveryInvariant() {
+    Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
+    LongStream.range(0, READER_SEED_COUNT)
+        .parallel()
+        .forEach(index -> reachedPaths.addAll(runSeed(Simulation.FIRST_READER_SEED + index).getCounts().keySet()));
+    assertEquals(
+        List.of(),
+        Stream.of("reader.tail_read", "fetch.OFFSET_OUT_OF_RANGE", "removed.by_compaction")
+            .filter(path -> !reachedPaths.contains(path))
+            .toList());
   }
 
   @Test

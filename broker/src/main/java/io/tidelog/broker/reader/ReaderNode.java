@@ -108,7 +108,7 @@ public final class ReaderNode implements Node {
     controller = backends.openController(controllerLoop.next());
     rpcServer = new RpcServer(rpcLoop, settings);
     store = backends.openObjectStore("cold-read", CONNECTION_COUNT, clusterId);
-    var clock = new LocalClock();
+    var clock = new ReaderClock();
     history =
         ObjectHistory.startHistory(
             settings,
@@ -317,19 +317,6 @@ public final class ReaderNode implements Node {
   /** A client would otherwise ignore a new reader until its metadata expires, after minutes. */
   private void redirectConsumers() {
     sessionScheduler.scheduleMs(LIST_DELAY_MS / 2, listener.getServer()::requestMetadataRefresh);
-  }
-
-  /** A reader stamps and expires nothing, so its clock takes no part in the cluster's time. */
-  private static final class LocalClock implements ClusterClock {
-    @Override
-    public long getTimeMs() {
-      return System.currentTimeMillis();
-    }
-
-    @Override
-    public long getAgreedTimeMs() {
-      return 0;
-    }
   }
 
   private static final class HostWithoutVolumes implements VolumeHost {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * reports the reader in exchange for the list of all readers. Confined to its scheduler, except for
  * the getters.
  */
-final class ReaderSession {
+public final class ReaderSession {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderSession.class);
 
   private final Scheduler scheduler;
@@ -39,7 +39,7 @@ final class ReaderSession {
   private volatile boolean listed;
 
   /** The leader lists the reader while {@code isServing}. */
-  ReaderSession(
+  public ReaderSession(
       Scheduler scheduler,
       SessionClient client,
       Supplier<Reader> describeReader,
@@ -55,7 +55,7 @@ final class ReaderSession {
     viewFreshness = new ViewFreshness(client::hasControllerContact);
   }
 
-  void startSession() {
+  public void startSession() {
     viewFreshness.recordRegistration(scheduler.getTimeNs());
     Broker self = describeReader.get().toBroker();
     readersByNodeId = Map.of(self.brokerId(), self);
@@ -63,12 +63,12 @@ final class ReaderSession {
     sendReport();
   }
 
-  ViewFreshness getViewFreshness() {
+  public ViewFreshness getViewFreshness() {
     return viewFreshness;
   }
 
   /** Returns at least one reader. The map keeps its identity until it changes. */
-  Map<Integer, Broker> getReaders() {
+  public Map<Integer, Broker> getReaders() {
     return readersByNodeId;
   }
 
