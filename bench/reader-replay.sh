@@ -11,7 +11,7 @@ set -euo pipefail
 (($# >= 4)) || { sed -n '4,8s/^# //p' "$0" >&2; exit 2; }
 readonly directory=$1 port=$2 fill_seconds=$3 steps=$4 options=("${@:5}")
 readonly tidelog=$(dirname "$0")/../tidelog
-readonly WARMUP_SECONDS=3 MEASURED_SECONDS=10 START_DELAY_SECONDS=6
+readonly WARMUP_SECONDS=3 MEASURED_SECONDS=10 START_DELAY_SECONDS=9
 
 start_cluster() {
   local settings=(wal.capacity.bytes=4294967296 balancer.enabled=false) scope
@@ -64,5 +64,5 @@ fill_time=$(date -u +%FT%TZ)
 fill_topics
 for step in ${steps//,/ }; do
   echo "== $step"
-  run_step "$step" | tr -s ' '
+  run_step "$step" | tr -s ' ' || echo "The step failed. See live.log and replay.log in $directory."
 done

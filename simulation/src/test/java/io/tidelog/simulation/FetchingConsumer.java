@@ -99,7 +99,9 @@ final class FetchingConsumer {
 
   private SimulatedConnection findConnection() {
     if (cluster.findReader() != null) {
-      return connection == null || connection.isClosed() ? cluster.findReader().openConnection() : connection;
+      return connection == null || connection.isClosed()
+          ? cluster.findReader().openConnection()
+          : connection;
     }
     int leaderId =
         connections.findLeaderId(
@@ -204,7 +206,13 @@ final class FetchingConsumer {
 
   private void checkBatch(RecordBatch batch) {
     batch.ensureValid();
-    checkInvariant(position >= deletedOffset, "deleted records", "partitionId=%d returned offset=%d after the deletion up to %d", partitionId, position, deletedOffset);
+    checkInvariant(
+        position >= deletedOffset,
+        "deleted records",
+        "partitionId=%d returned offset=%d after the deletion up to %d",
+        partitionId,
+        position,
+        deletedOffset);
     checkInvariant(
         batch.nextOffset() > position
             && (batch.baseOffset() <= position

@@ -114,6 +114,16 @@ class ReaderTest {
   }
 
   @Test
+  void asksForNoPartitionWhileAConsumerLagsAndTheOwnersViewIsUnchanged() {
+    appendRecords(4);
+    waitUntilUploaded();
+    assertEquals(listOffsets(0, 4), readOffsets(0, 4));
+    long polledCount = cluster.getTrace().getCounts().get("reader.polled_partition");
+    assertEquals(listOffsets(1, 4), readOffsets(1, 4));
+    assertEquals(polledCount, cluster.getTrace().getCounts().get("reader.polled_partition"));
+  }
+
+  @Test
   void stopsFetchingATailThatNoConsumerReads() {
     appendRecords(1);
     assertEquals(List.of(), getOffsets(fetchPartition(1)));
@@ -167,7 +177,9 @@ class ReaderTest {
             new EndTransactionMarker(ControlRecordType.ABORT, 0)));
     var expected =
         List.of(
-            new FetchResponseData.AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+            new FetchResponseData.AbortedTransaction()
+                .setProducerId(PRODUCER_ID)
+                .setFirstOffset(0));
     assertEquals(expected, fetchPartition(0).abortedTransactions());
     assertEquals(1, getPartition().tails().getFirst().startOffset());
     waitUntilUploaded();

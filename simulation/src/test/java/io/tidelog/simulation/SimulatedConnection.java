@@ -43,11 +43,16 @@ final class SimulatedConnection {
     this(cluster, cluster.getBroker(brokerId), softwareName);
   }
 
-  private SimulatedConnection(SimulatedCluster cluster, SimulatedBroker broker, String softwareName) {
-    this(cluster, broker.getProcess(), channel -> broker.getListener().acceptChannel(channel, softwareName));
+  private SimulatedConnection(
+      SimulatedCluster cluster, SimulatedBroker broker, String softwareName) {
+    this(
+        cluster,
+        broker.getProcess(),
+        channel -> broker.getListener().acceptChannel(channel, softwareName));
   }
 
-  SimulatedConnection(SimulatedCluster cluster, SimulatedProcess server, Consumer<EmbeddedChannel> acceptChannel) {
+  SimulatedConnection(
+      SimulatedCluster cluster, SimulatedProcess server, Consumer<EmbeddedChannel> acceptChannel) {
     this.cluster = cluster;
     this.server = server;
     this.acceptChannel = acceptChannel;
@@ -75,7 +80,8 @@ final class SimulatedConnection {
             .getNetwork()
             .callProcess(
                 client,
-server, REQUEST_TIMEOUT_MS,
+                server,
+                REQUEST_TIMEOUT_MS,
                 () ->
                     client.getTimeNs() > deadlineNs
                         ? new CompletableFuture<>()

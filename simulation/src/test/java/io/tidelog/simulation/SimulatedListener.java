@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import io.tidelog.log.remote.OwnerFeed;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
@@ -20,6 +19,7 @@ import io.tidelog.broker.transaction.EmbeddedTransactions;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
+import io.tidelog.log.remote.OwnerFeed;
 import io.tidelog.metadata.protocol.ControllerClient;
 import java.util.List;
 import java.util.Map;
@@ -94,17 +94,15 @@ final class SimulatedListener {
             pacer,
             clock);
     var fenceCheck = new FenceCheck(broker::getViewFreshness, log::confirmOwnership);
-    ownerFeed = new OwnerFeed(log, () -> fenceCheck.checkOwnership(process.getTimeNs(), process.getTimeNs()), process);
+    ownerFeed =
+        new OwnerFeed(
+            log,
+            () -> fenceCheck.checkOwnership(process.getTimeNs(), process.getTimeNs()),
+            process);
     log.addListener(ownerFeed);
     var fetch =
         new FetchService(
-            settings,
-            directory,
-fenceCheck,
-            List.of(loop),
-            _ -> worker,
-            traffic,
-            pacer);
+            settings, directory, fenceCheck, List.of(loop), _ -> worker, traffic, pacer);
     log.addListener(directory);
     endpoints =
         Map.of(

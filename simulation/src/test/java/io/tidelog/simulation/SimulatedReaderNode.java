@@ -150,6 +150,7 @@ final class SimulatedReaderNode {
   }
 
   private CompletableFuture<OwnerPoll.Answer> pollOwner(Broker broker, OwnerPoll poll) {
+    cluster.getTrace().addCount("reader.polled_partition", poll.partitions().size());
     SimulatedBroker owner = cluster.getBroker(broker.brokerId());
     return cluster
         .getNetwork()

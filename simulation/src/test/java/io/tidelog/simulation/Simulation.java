@@ -37,7 +37,9 @@ final class Simulation {
     if (seed % GROUP_SEED_INTERVAL == 5) {
       return runGroupCluster(random);
     }
-    return seed % AGED_SEED_INTERVAL == 0 ? runAgedCluster(random, /* hasReader= */ false) : runNewCluster(random);
+    return seed % AGED_SEED_INTERVAL == 0
+        ? runAgedCluster(random, /* hasReader= */ false)
+        : runNewCluster(random);
   }
 
   private static Trace runAgedCluster(SplittableRandom random, boolean hasReader) {

@@ -1,6 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -56,7 +56,10 @@ class SimulationTest {
     Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
     LongStream.range(0, READER_SEED_COUNT)
         .parallel()
-        .forEach(index -> reachedPaths.addAll(runSeed(Simulation.FIRST_READER_SEED + index).getCounts().keySet()));
+        .forEach(
+            index ->
+                reachedPaths.addAll(
+                    runSeed(Simulation.FIRST_READER_SEED + index).getCounts().keySet()));
     assertEquals(
         List.of(),
         Stream.of("reader.tail_read", "fetch.OFFSET_OUT_OF_RANGE", "removed.by_compaction")

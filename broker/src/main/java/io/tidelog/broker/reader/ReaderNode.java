@@ -24,7 +24,6 @@ import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Address;
-import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.ConfigurationException;

@@ -81,6 +81,7 @@ public final class OwnerFeed implements Log.Listener {
   }
 
   private Answer buildAnswer(OwnerPoll poll, List<@Nullable ReadablePartition> partitions) {
+    long viewVersion = log.getView().version();
     List<OwnerState> states = new ArrayList<>();
     List<Long> refusedIds = new ArrayList<>();
     int remainingBytes = MAX_BATCH_BYTES;
@@ -102,7 +103,7 @@ public final class OwnerFeed implements Log.Listener {
     } finally {
       hotReader.unpinSegments();
     }
-    return new Answer(true, policyView.version(), states, refusedIds);
+    return new Answer(true, viewVersion, policyView.version(), states, refusedIds);
   }
 
   private static boolean hasChanged(ReadablePartition partition, KnownState known) {

@@ -29,16 +29,18 @@ public record OwnerPoll(List<KnownState> partitions, boolean readsFence) {
    * The state of the partitions at a time between the request and this answer.
    *
    * @param confirmed false if the broker may have been taken over. The lists are then empty
+   * @param viewVersion that of the broker's view, before the states were read
    * @param policyVersion a version at which the ACLs, entries and topics were those of the broker's
    *     view
    * @param refusedPartitionIds those that are not ACTIVE on the broker
    */
   public record Answer(
       boolean confirmed,
+      long viewVersion,
       long policyVersion,
       List<OwnerState> partitions,
       List<Long> refusedPartitionIds) {
-    static final Answer UNCONFIRMED = new Answer(false, 0, List.of(), List.of());
+    static final Answer UNCONFIRMED = new Answer(false, -1, 0, List.of(), List.of());
   }
 
   /**

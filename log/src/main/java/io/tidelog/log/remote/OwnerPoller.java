@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.log.remote.Freshness.Refresh;
 import io.tidelog.log.remote.OwnerPoll.Answer;
 import io.tidelog.log.remote.OwnerPoll.KnownState;
 import io.tidelog.log.remote.OwnerPoll.OwnerState;
-import io.tidelog.log.remote.RemotePartition.Refresh;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +39,9 @@ final class OwnerPoller {
   /** {@code refresh} is null if the partition is only watched. */
   private record Item(RemotePartition partition, @Nullable Refresh refresh) {}
 
+  /** That of {@link #getViewVersion}, which every poll renews. */
+  final Freshness viewFreshness;
+
   private final RemoteLog log;
   private final Scheduler scheduler;
   private final int brokerId;
@@ -46,6 +49,8 @@ final class OwnerPoller {
   private final Set<RemotePartition> watched = new LinkedHashSet<>();
   private @Nullable CompletableFuture<Answer> runningPoll;
   private Scheduler.Timer timer = () -> {};
+  private volatile long viewVersion = Answer.UNCONFIRMED.viewVersion();
+  private boolean viewRefreshQueued;
   private long sendTimeNs;
   private long watchTimeNs;
   private long watchIntervalNs = MIN_WATCH_INTERVAL_NS;
@@ -54,8 +59,14 @@ final class OwnerPoller {
     this.log = log;
     this.brokerId = brokerId;
     scheduler = log.getScheduler();
+    viewFreshness = new Freshness(() -> scheduler.execute(this::addViewRefresh));
     watchTimeNs = scheduler.getTimeNs();
     sendTimeNs = watchTimeNs - MIN_INTERVAL_NS;
+  }
+
+  /** Returns the version of the broker's view in its last answer, or -1. Thread-safe. */
+  long getViewVersion() {
+    return viewVersion;
   }
 
   void addRefresh(RemotePartition partition) {
@@ -71,7 +82,7 @@ final class OwnerPoller {
   }
 
   boolean isIdle() {
-    return runningPoll == null && queued.isEmpty() && watched.isEmpty();
+    return runningPoll == null && !hasQueuedRefresh() && watched.isEmpty();
   }
 
   /** Ends the wait for a broker that has been fenced, and may be frozen. */
@@ -81,10 +92,20 @@ final class OwnerPoller {
     }
   }
 
+  private void addViewRefresh() {
+    viewRefreshQueued = true;
+    schedulePoll();
+  }
+
+  private boolean hasQueuedRefresh() {
+    return viewRefreshQueued || !queued.isEmpty();
+  }
+
   private void schedulePoll() {
     timer.cancelTask();
     if (runningPoll == null && !isIdle()) {
-      long timeNs = queued.isEmpty() ? watchTimeNs + watchIntervalNs : sendTimeNs + MIN_INTERVAL_NS;
+      long timeNs =
+          !hasQueuedRefresh() ? watchTimeNs + watchIntervalNs : sendTimeNs + MIN_INTERVAL_NS;
       timer = scheduler.scheduleNs(Math.max(0, timeNs - scheduler.getTimeNs()), this::sendPoll);
     }
   }
@@ -101,7 +122,7 @@ final class OwnerPoller {
               itemsByPartitionId.put(partition.getPartitionId(), new Item(partition, null)));
     }
     for (RemotePartition partition : queued) {
-      var item = new Item(partition, partition.takeRefresh(sendTimeNs));
+      var item = new Item(partition, partition.freshness.takeRefresh(sendTimeNs));
       // Its successor, which has the same id, may be in this poll too.
       if (isClosed(partition)) {
         failItems(List.of(item));
@@ -110,18 +131,20 @@ final class OwnerPoller {
       }
     }
     queued.clear();
+    viewRefreshQueued = false;
+    Refresh viewRefresh = viewFreshness.takeRefresh(sendTimeNs);
     List<KnownState> states = new ArrayList<>(itemsByPartitionId.size());
     boolean readsFence = false;
     for (Item item : itemsByPartitionId.values()) {
       Refresh refresh = item.refresh();
       states.add(item.partition().describeCopy(refresh == null));
-      readsFence |= refresh != null && refresh.readsFence;
+      readsFence |= refresh != null && refresh.readsFence();
     }
     runningPoll = log.sendPoll(brokerId, new OwnerPoll(states, readsFence)).copy();
     scheduler.onCompletion(
         runningPoll,
-        answer -> applyAnswer(itemsByPartitionId, answer),
-        _ -> applyAnswer(itemsByPartitionId, Answer.UNCONFIRMED));
+        answer -> applyAnswer(itemsByPartitionId, viewRefresh, answer),
+        _ -> applyAnswer(itemsByPartitionId, viewRefresh, Answer.UNCONFIRMED));
   }
 
   private void removeUnusedWatches() {
@@ -135,7 +158,9 @@ final class OwnerPoller {
         });
   }
 
-  private void applyAnswer(Map<Long, Item> itemsByPartitionId, Answer answer) {
+  private void applyAnswer(
+      Map<Long, Item> itemsByPartitionId, @Nullable Refresh viewRefresh, Answer answer) {
+    viewVersion = answer.viewVersion();
     List<Item> failed = new ArrayList<>();
     if (!answer.confirmed()) {
       failed.addAll(itemsByPartitionId.values());
@@ -143,14 +168,19 @@ final class OwnerPoller {
     answer.refusedPartitionIds().forEach(id -> failed.add(itemsByPartitionId.get(id)));
     for (OwnerState state : answer.partitions()) {
       Item item = requireNonNull(itemsByPartitionId.get(state.partition().partitionId()));
-      if (!item.partition().applyState(state, sendTimeNs)) {
+      if (item.partition().applyState(state, this, answer.viewVersion())) {
+        item.partition().freshness.recordAnswer(item.refresh(), sendTimeNs);
+      } else {
         failed.add(item);
-      } else if (item.refresh() != null) {
-        item.partition().completeRefresh(item.refresh(), true);
       }
       if (state.batches().length > 0) {
         watchIntervalNs = MIN_WATCH_INTERVAL_NS;
       }
+    }
+    if (answer.confirmed()) {
+      viewFreshness.recordAnswer(viewRefresh, sendTimeNs);
+    } else {
+      viewFreshness.recordFailure(viewRefresh);
     }
     failItems(failed);
     log.signalChanges();
@@ -172,12 +202,7 @@ final class OwnerPoller {
     scheduler.scheduleMs(
         RETRY_DELAY_MS,
         () -> {
-          for (Item item : items) {
-            item.partition().invalidateCopy();
-            if (item.refresh() != null) {
-              item.partition().completeRefresh(item.refresh(), false);
-            }
-          }
+          items.forEach(item -> item.partition().freshness.recordFailure(item.refresh()));
           unwatched.forEach(RemotePartition::endWatch);
           log.signalChanges();
         });

@@ -112,7 +112,7 @@ public final class RemoteLog implements ReadableLog, Log.Listener {
 
   @Override
   public CompletableFuture<Boolean> confirmOffsets(ReadablePartition partition) {
-    return ((RemotePartition) partition).queueRefresh(true);
+    return ((RemotePartition) partition).freshness.queueRefresh(true);
   }
 
   /**
@@ -255,7 +255,11 @@ public final class RemoteLog implements ReadableLog, Log.Listener {
     scheduler.scheduleTick(IDLE_CHECK_INTERVAL_MS, this::removeIdleState);
     long nowNs = scheduler.getTimeNs();
     closePartitions(partition -> nowNs - partition.getRequestTimeNs() > IDLE_TIMEOUT_NS);
-    pollersByBrokerId.values().removeIf(OwnerPoller::isIdle);
+    pollersByBrokerId
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().isIdle() && !appliedView.brokers().containsKey(entry.getKey()));
   }
 
   private void closePartitions(Predicate<RemotePartition> isObsolete) {

@@ -1,6 +1,5 @@
 package io.tidelog.log.remote;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +37,15 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
   /** An outage that no consumer has noticed for this long counts from its next request. */
   private static final long PAUSE_RESET_NS = TimeUnit.SECONDS.toNanos(5);
 
-  /** The partition's part in one poll, which all who asked before that poll share. */
-  static final class Refresh {
-    /** Completes with whether the copy has the owner's answer. */
-    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+  /** What {@code owner} answered when its view had {@code viewVersion}. */
+  private record Copy(
+      Partition partition,
+      long highWatermark,
+      long lastStableOffset,
+      OwnerPoller owner,
+      long viewVersion) {}
 
-    // The partition's monitor guards these until the poll is sent.
-    boolean readsFence;
-    long sendTimeNs;
-  }
-
-  /** {@code partition} is null until the first answer. */
-  private record Copy(@Nullable Partition partition, long highWatermark, long lastStableOffset) {}
+  final Freshness freshness;
 
   private final RemoteLog log;
   private final Topic topic;
@@ -62,30 +59,16 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
   private final ConcurrentNavigableMap<Long, AbortedTransaction> abortedByMarkerOffset =
       new ConcurrentSkipListMap<>();
 
-  private volatile Copy copy = new Copy(null, -1, -1);
+  private volatile @Nullable Copy copy;
   private volatile boolean closed;
   private volatile long pauseStartNs;
   private volatile long requestTimeNs;
   private volatile long tailRequestTimeNs;
 
-  /** Whether the copy is at least as new as the owner's state at {@code refreshTimeNs}. */
-  @GuardedBy("this")
-  private boolean refreshed;
+  /** Whether a request has waited for the owner since pauseStartNs, and none has got an answer. */
+  private volatile boolean paused;
 
-  @GuardedBy("this")
-  private long refreshTimeNs;
-
-  @GuardedBy("this")
-  private boolean paused;
-
-  @GuardedBy("this")
-  private boolean watched;
-
-  @GuardedBy("this")
-  private @Nullable Refresh queuedRefresh;
-
-  @GuardedBy("this")
-  private @Nullable Refresh sentRefresh;
+  private final AtomicBoolean watched = new AtomicBoolean();
 
   RemotePartition(
       RemoteLog log, Topic topic, long partitionId, int slot, TailCache.PartitionTail tail) {
@@ -94,74 +77,52 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
     this.partitionId = partitionId;
     this.slot = slot;
     this.tail = tail;
+    freshness = new Freshness(() -> log.submitRefresh(this));
     requestTimeNs = getScheduler().getTimeNs();
   }
 
+  /**
+   * Below the copy's last stable offset, only the owner's view can change what a consumer may read.
+   * One check of its version then covers all of the owner's partitions.
+   */
   @Override
-  public synchronized @Nullable CompletableFuture<Boolean> requestRefresh(
-      long timeNs, long fetchOffset) {
+  public @Nullable CompletableFuture<Boolean> requestRefresh(long timeNs, long fetchOffset) {
     long nowNs = getScheduler().getTimeNs();
-    paused &= nowNs - requestTimeNs < PAUSE_RESET_NS;
+    boolean wasIdle = nowNs - requestTimeNs > PAUSE_RESET_NS;
     requestTimeNs = nowNs;
-    if (copy.partition() != null && fetchOffset >= copy.lastStableOffset()) {
+    boolean fresh = freshness.isNewerThan(timeNs);
+    Freshness required = freshness;
+    Copy current = copy;
+    if (current != null && fetchOffset >= current.lastStableOffset()) {
       watchTail();
+    } else if (current != null && !fresh) {
+      // The version is read second, so that it is not older than the answer.
+      boolean viewFresh = current.owner().viewFreshness.isNewerThan(timeNs);
+      if (current.owner().getViewVersion() == current.viewVersion()) {
+        fresh = viewFresh;
+        required = current.owner().viewFreshness;
+      }
     }
-    if (refreshed && refreshTimeNs - timeNs > 0) {
-      return null;
-    }
-    if (!paused) {
-      paused = true;
+    if (!fresh && (!paused || wasIdle)) {
       pauseStartNs = nowNs;
     }
-    return sentRefresh != null && sentRefresh.sendTimeNs - timeNs > 0
-        ? sentRefresh.result
-        : queueRefresh(false);
+    paused = !fresh;
+    return fresh ? null : required.requestRefresh(timeNs);
   }
 
-  /** Returns the result of a poll that has not been sent yet. */
-  synchronized CompletableFuture<Boolean> queueRefresh(boolean readsFence) {
-    if (queuedRefresh == null) {
-      queuedRefresh = new Refresh();
-      log.submitRefresh(this);
-    }
-    queuedRefresh.readsFence |= readsFence;
-    return queuedRefresh.result;
-  }
-
-  /** Returns the queued refresh, if any, for a poll that is sent after {@code sendTimeNs}. */
-  synchronized @Nullable Refresh takeRefresh(long sendTimeNs) {
-    Refresh refresh = queuedRefresh;
-    if (refresh != null) {
-      refresh.sendTimeNs = sendTimeNs;
-      sentRefresh = refresh;
-      queuedRefresh = null;
-    }
-    return refresh;
-  }
-
-  void completeRefresh(Refresh refresh, boolean succeeded) {
-    synchronized (this) {
-      sentRefresh = refresh.equals(sentRefresh) ? null : sentRefresh;
-    }
-    refresh.result.complete(succeeded);
-  }
-
-  synchronized KnownState describeCopy(boolean onlyIfChanged) {
+  KnownState describeCopy(boolean onlyIfChanged) {
     return new KnownState(
-        partitionId, getLeaderEpoch(), copy.highWatermark(), onlyIfChanged, watched);
+        partitionId, getLeaderEpoch(), getHighWatermark(), onlyIfChanged, watched.get());
   }
 
-  /**
-   * Applies the answer to a poll that was sent after {@code sendTimeNs}. Returns false if the copy
-   * cannot take it.
-   */
-  boolean applyState(OwnerState state, long sendTimeNs) {
-    Copy previous = copy;
+  /** Returns false if the copy cannot take {@code state}. */
+  boolean applyState(OwnerState state, OwnerPoller owner, long viewVersion) {
+    long previousHighWatermark = getHighWatermark();
     Partition partition = state.partition();
     if (closed || partition.leaderEpoch() < getLeaderEpoch()) {
       return false;
     }
-    if (previous.partition() != null && !partition.lostRanges().equals(getLostRanges())) {
+    if (copy != null && !partition.lostRanges().equals(getLostRanges())) {
       log.closePartition(this);
       return false;
     }
@@ -169,17 +130,13 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
         .abortedTransactions()
         .forEach(aborted -> abortedByMarkerOffset.put(aborted.markerOffset(), aborted));
     tail.addBatches(state.batches());
-    copy = new Copy(partition, state.highWatermark(), state.lastStableOffset());
+    copy = new Copy(partition, state.highWatermark(), state.lastStableOffset(), owner, viewVersion);
     // Key compaction rewrites only objects, so uploaded offsets are never read from the cache.
     long uploadedOffset = partition.tails().getFirst().startOffset();
     abortedByMarkerOffset.headMap(uploadedOffset).clear();
     tail.removeBatches(uploadedOffset);
-    synchronized (this) {
-      refreshed = true;
-      refreshTimeNs = sendTimeNs;
-      paused = false;
-    }
-    if (state.highWatermark() != previous.highWatermark()) {
+    paused = false;
+    if (state.highWatermark() != previousHighWatermark) {
       log.publishChange(slot);
     }
     return true;
@@ -187,15 +144,8 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
 
   /** Makes the consumers that wait at the tail check the partition, and so watch it again. */
   void endWatch() {
-    synchronized (this) {
-      watched = false;
-    }
+    watched.set(false);
     log.publishChange(slot);
-  }
-
-  /** Makes each waiting request ask the owner again. */
-  synchronized void invalidateCopy() {
-    refreshed = false;
   }
 
   void closeCopy() {
@@ -211,10 +161,9 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
     return tailRequestTimeNs;
   }
 
-  private synchronized void watchTail() {
+  private void watchTail() {
     tailRequestTimeNs = getScheduler().getTimeNs();
-    if (!watched) {
-      watched = true;
+    if (!watched.get() && !watched.getAndSet(true)) {
       log.submitWatch(this);
     }
   }
@@ -234,7 +183,7 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
             .thenCompose(
                 read ->
                     (hasEmptyBatch(read.batches())
-                            ? queueRefresh(false)
+                            ? freshness.queueRefresh(false)
                             : CompletableFuture.completedFuture(true))
                         .thenAccept(confirmed -> completeRead(result, read, confirmed)))
             .exceptionally(
@@ -275,7 +224,7 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
             (response, _) -> {
               if (!(response instanceof PeerResponse.TailBatches batches)) {
                 // The tail may have been uploaded, and the repeated read needs to know that.
-                var _ = queueRefresh(false);
+                var _ = freshness.queueRefresh(false);
               } else if (batches.nextOffset() >= read.endOffset()
                   && read.key().leaderEpoch() == getLeaderEpoch()) {
                 // A consumer of a busy partition never asks for the high watermark itself.
@@ -286,7 +235,8 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
 
   @Override
   public @Nullable Partition findChain() {
-    return copy.partition();
+    Copy current = copy;
+    return current == null ? null : current.partition();
   }
 
   @Override
@@ -363,12 +313,14 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
 
   @Override
   public long getHighWatermark() {
-    return copy.highWatermark();
+    Copy current = copy;
+    return current == null ? -1 : current.highWatermark();
   }
 
   @Override
   public long getLastStableOffset() {
-    return copy.lastStableOffset();
+    Copy current = copy;
+    return current == null ? -1 : current.lastStableOffset();
   }
 
   @Override
