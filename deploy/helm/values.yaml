@@ -24,6 +24,17 @@ broker:
     requests: {cpu: "2", memory: 6Gi}
     limits: {memory: 6Gi}
 
+# Brokers without a WAL, for replays and large fan-outs. Their clients bootstrap from the Service reader-bootstrap.
+reader:
+  replicas: 0
+  resources:
+    requests: {cpu: "3", memory: 6Gi}
+    limits: {memory: 6Gi}
+  # Needs replicas above 0, and a metrics adapter that exposes max(tidelog_reader_desired_count) as an external metric.
+  autoscaler:
+    enabled: false
+    maxReplicas: 40
+
 controller:
   # Install with 5 for production, so that one can restart while another is down. Only a restore changes the count.
   replicas: 3

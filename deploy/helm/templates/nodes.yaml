@@ -2,11 +2,16 @@
 {{- if .Values.standIns.enabled }}
 {{- $_ := merge $roles (dict "volume-service" .Values.standIns "object-service" .Values.standIns) }}
 {{- end }}
-{{- $backend := include "tidelog.backend" . }}
-{{- $usesDevices := has $backend (list "device" "ec2") }}
+{{- if .Values.reader.replicas }}
+{{- $_ := set $roles "reader" .Values.reader }}
+{{- end }}
 {{- $watchdog := include "tidelog.watchdog" . }}
 {{- range $role, $values := $roles }}
 {{- $labels := include "tidelog.labels" $role }}
+{{- $servesClients := has $role (list "broker" "reader") }}
+{{- /* A reader opens no volume. */}}
+{{- $backend := eq $role "reader" | ternary "" (include "tidelog.backend" $) }}
+{{- $usesDevices := has $backend (list "device" "ec2") }}
 ---
 apiVersion: v1
 kind: Service
@@ -32,12 +37,12 @@ metadata:
   name: {{ $role }}
 spec:
   serviceName: {{ $role }}
-  {{- if not (and (eq $role "broker") $.Values.autoscaler.enabled) }}
+  {{- if not (get (dict "broker" $.Values.autoscaler.enabled "reader" $.Values.reader.autoscaler.enabled) $role) }}
   replicas: {{ $values.replicas }}
   {{- end }}
   # A controller becomes ready only together with its peers, and brokers scale in batches.
   podManagementPolicy: Parallel
-  {{- if ne $role "broker" }}
+  {{- if not $servesClients }}
   # A rolling update ignores the disruption budget, and would delete one controller while another is down.
   updateStrategy: {type: OnDelete}
   {{- end }}
@@ -100,10 +105,10 @@ spec:
             - name: TIDELOG_HOST_ID
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             {{- end }}
-            {{- if and (eq $role "broker") (not $watchdog) }}
+            {{- if and $servesClients (not $watchdog) }}
             - {name: TIDELOG_WATCHDOG_ENABLED, value: "false"}
             {{- end }}
-            {{- if and (eq $role "broker") (include "tidelog.defaultAuthentication" $) }}
+            {{- if and $servesClients (include "tidelog.defaultAuthentication" $) }}
             # Without this key nobody could create a user, so the container does not start.
             - name: TIDELOG_KAFKA_ADMIN_PASSWORD
               valueFrom: {secretKeyRef: {name: {{ $.Values.secrets.environment }}, key: TIDELOG_KAFKA_ADMIN_PASSWORD}}
@@ -113,7 +118,7 @@ spec:
           ports:
             - {name: rpc, containerPort: 9093}
             - {name: http, containerPort: 9094}
-            {{- if eq $role "broker" }}
+            {{- if $servesClients }}
             - {name: kafka, containerPort: 9092}
             {{- end }}
           resources: {{ toJson $values.resources }}
@@ -132,7 +137,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities:
               drop: [ALL]
-              {{- if and (eq $role "broker") $watchdog }}
+              {{- if and $servesClients $watchdog }}
               # Makes the default seccomp profile allow pidfd_getfd. A non-root process does not receive the capability.
               add: [SYS_PTRACE]
               {{- end }}

@@ -85,6 +85,27 @@ class HelmChartTest {
   }
 
   @Test
+  void runsReadersWithoutAccessToVolumes() throws Exception {
+    renderChart(ENDPOINT);
+    assertTrue(resources.stream().noneMatch(resource -> resource.toString().contains("reader")));
+
+    renderChart(ENDPOINT, "settings.volume\\.backend=device", "reader.replicas=2");
+    assertEquals(2, getPods("reader").get("replicas").asInt());
+    assertTrue(getPods("reader").findValue("runAsNonRoot").asBoolean());
+    assertFalse(getPods("reader").toString().contains("hostPath"));
+    assertEquals(getPods("broker").findValue("ports"), getPods("reader").findValue("ports"));
+    assertEquals(
+        getPods("reader").at("/selector/matchLabels"),
+        getResource("Service", "reader-bootstrap").at("/spec/selector"));
+
+    renderChart(ENDPOINT, "reader.replicas=2", "reader.autoscaler.enabled=true");
+    assertFalse(getPods("reader").has("replicas"));
+    assertTrue(getPods("broker").has("replicas"));
+    assertEquals(
+        2, getResource("HorizontalPodAutoscaler", "reader").at("/spec/minReplicas").asInt());
+  }
+
+  @Test
   void requiresTlsAndSaslUnlessTheSettingsChooseOtherwise() throws Exception {
     renderChart(ENDPOINT);
     Settings settings = loadSettings();

@@ -158,7 +158,7 @@ public final class TestCluster implements AutoCloseable {
     cluster.stopCluster();
     for (LocalNode node : cluster.getNodes()) {
       try {
-        if (node.getId().role() != Role.BROKER) {
+        if (!node.getId().role().servesClients()) {
           Utils.delete(node.getDataDirectory().toFile());
         }
       } catch (IOException e) {
