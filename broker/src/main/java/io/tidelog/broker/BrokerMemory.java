@@ -87,6 +87,21 @@ public final class BrokerMemory {
     return scaled;
   }
 
+  /** As {@link #getScaledSettings}, but the cold cache also gets the unused hot cache's share. */
+  public Settings getReaderSettings() {
+    long coldBytes =
+        getScaledDefault(HistorySettings.CACHE_COLD_BYTES)
+            + getScaledDefault(LogSettings.HOT_CACHE_BYTES);
+    return getScaledSettings()
+        .withValue(LogSettings.HOT_CACHE_BYTES, Integer.toString(1 << 20))
+        .withValue(
+            HistorySettings.CACHE_COLD_BYTES,
+            Long.toString(
+                settings.hasValue(HistorySettings.CACHE_COLD_BYTES)
+                    ? settings.getValue(HistorySettings.CACHE_COLD_BYTES)
+                    : coldBytes));
+  }
+
   /** A small budget has little beyond the fixed sizes, so the cold cache shrinks faster. */
   private long getScaledDefault(Setting<Long> setting) {
     double ratio = (double) budgetBytes / REFERENCE_BYTES;

@@ -123,7 +123,7 @@ public final class KafkaListener implements AutoCloseable {
             apis.getTopicCreator(),
             detector,
             new HomeSelector(settings),
-            reader != null);
+            reader == null ? null : reader.hotPartitionIds());
 
     var directory =
         new PartitionDirectory(

@@ -3,10 +3,13 @@ package io.tidelog.controller;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ReaderQuery;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The readers that have reported to this leader recently. The list only spreads clients over them,
@@ -18,6 +21,12 @@ final class ReaderRegistry {
   /** A replay takes all that a reader offers, so a saturated fleet grows by 43% in each step. */
   private static final int TARGET_LOAD_PERCENT = 70;
 
+  /**
+   * A partition is hot from this rate of all readers' responses from its tail, and until half of
+   * it. Each reader then fetches that tail, which would cost a partition with few consumers more.
+   */
+  private static final long HOT_BYTES_PER_SECOND = 100_000_000;
+
   private record Report(Reader reader, long timeNs) {}
 
   private final Scheduler scheduler;
@@ -27,6 +36,7 @@ final class ReaderRegistry {
   private long completeTimeNs;
 
   private long queryTimeNs;
+  private Set<Long> hotPartitionIds = Set.of();
 
   ReaderRegistry(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -49,10 +59,28 @@ final class ReaderRegistry {
       }
     }
     List<Reader> readers = reportsByReaderId.values().stream().map(Report::reader).toList();
+    hotPartitionIds = findHotPartitions(readers);
     int loadPercent = readers.stream().mapToInt(Reader::loadPercent).sum();
     return new ReaderQuery.Readers(
         readers,
         nowNs - completeTimeNs >= 0,
-        Math.max(Math.min(1, readers.size()), Math.ceilDiv(loadPercent, TARGET_LOAD_PERCENT)));
+        Math.max(Math.min(1, readers.size()), Math.ceilDiv(loadPercent, TARGET_LOAD_PERCENT)),
+        hotPartitionIds);
+  }
+
+  private Set<Long> findHotPartitions(List<Reader> readers) {
+    Map<Long, Long> ratesByPartitionId = new HashMap<>();
+    for (Reader reader : readers) {
+      reader
+          .tailBytesPerSecondByPartitionId()
+          .forEach((partitionId, rate) -> ratesByPartitionId.merge(partitionId, rate, Long::sum));
+    }
+    return ratesByPartitionId.entrySet().stream()
+        .filter(
+            rate ->
+                rate.getValue()
+                    >= HOT_BYTES_PER_SECOND / (hotPartitionIds.contains(rate.getKey()) ? 2 : 1))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

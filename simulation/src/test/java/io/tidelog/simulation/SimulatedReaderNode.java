@@ -90,7 +90,7 @@ final class SimulatedReaderNode {
         new ReaderSession(
             process,
             controller,
-            () -> new Reader(readerId, address, address, "", Map.of(), 0, 0),
+            () -> new Reader(readerId, address, address, "", Map.of(), 0, Map.of()),
             () -> true,
             this::applyUpdate,
             () -> {});

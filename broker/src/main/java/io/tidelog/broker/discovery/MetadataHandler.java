@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -80,17 +81,17 @@ public final class MetadataHandler implements EncodingHandler {
   private final LeaderProbes leaderProbes;
   private final UnresponsiveBrokerDetector detector;
   private final HomeSelector homeSelector;
-  private final boolean reader;
+  private final @Nullable Supplier<Set<Long>> hotPartitionIds;
 
-  /** On a {@code reader}, the brokers of {@code viewSupplier} are the readers. */
+  /** Only a reader has {@code hotPartitionIds}. The brokers of its view are the readers. */
   public MetadataHandler(
       Supplier<ClusterView> viewSupplier,
       AccessControl access,
       ApiRegistry.AutomaticTopicCreator topicCreator,
       UnresponsiveBrokerDetector detector,
       HomeSelector homeSelector,
-      boolean reader) {
-    this.reader = reader;
+      @Nullable Supplier<Set<Long>> hotPartitionIds) {
+    this.hotPartitionIds = hotPartitionIds;
     this.homeSelector = homeSelector;
     this.viewSupplier = viewSupplier;
     this.access = access;
@@ -223,9 +224,12 @@ public final class MetadataHandler implements EncodingHandler {
             homeId != Broker.NO_BROKER
                 && (request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
                     || takeoverWindow.isOpen(view, System.nanoTime())),
-            reader ? selectLane(request, view, homeId) : TopicMetadataCache.NO_LANE);
+            hotPartitionIds != null
+                ? selectLane(request, view, homeId)
+                : TopicMetadataCache.NO_LANE);
     TopicMetadataCache cache = cachesByFormat.computeIfAbsent(format, TopicMetadataCache::new);
-    TopicMetadataCache.Snapshot snapshot = cache.takeSnapshot(view);
+    TopicMetadataCache.Snapshot snapshot =
+        cache.takeSnapshot(view, hotPartitionIds == null ? Set.of() : hotPartitionIds.get());
     limitCacheSize(format);
     List<Broker> brokers = ClusterNodes.listBrokers(view);
     if (brokers.isEmpty()) {

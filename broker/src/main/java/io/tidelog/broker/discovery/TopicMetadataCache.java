@@ -92,13 +92,15 @@ final class TopicMetadataCache {
   private record Fleet(
       Map<Long, Integer> leadersByWal,
       Map<Integer, Boolean> runningByBrokerId,
-      List<Integer> listedBrokerIds) {
-    static Fleet fromView(ClusterView view) {
+      List<Integer> listedBrokerIds,
+      Set<Long> hotPartitionIds) {
+    static Fleet fromView(ClusterView view, Set<Long> hotPartitionIds) {
       return new Fleet(
           getLeadersByWal(view),
           view.brokers().values().stream()
               .collect(Collectors.toMap(Broker::brokerId, Broker::isRunning)),
-          ClusterNodes.listBrokers(view).stream().map(Broker::brokerId).toList());
+          ClusterNodes.listBrokers(view).stream().map(Broker::brokerId).toList(),
+          hotPartitionIds);
     }
   }
 
@@ -127,7 +129,7 @@ final class TopicMetadataCache {
   private Snapshot latest =
       new Snapshot(
           ClusterView.EMPTY,
-          Fleet.fromView(ClusterView.EMPTY),
+          Fleet.fromView(ClusterView.EMPTY, Set.of()),
           new ReportedReplicas(ClusterView.EMPTY));
   private @Nullable ByteBuf allTopics;
 
@@ -135,12 +137,18 @@ final class TopicMetadataCache {
     this.format = format;
   }
 
+  Snapshot takeSnapshot(ClusterView view) {
+    return takeSnapshot(view, Set.of());
+  }
+
   /** Also drops what {@code view} makes obsolete, unless the cache has a later view. */
-  synchronized Snapshot takeSnapshot(ClusterView view) {
+  synchronized Snapshot takeSnapshot(ClusterView view, Set<Long> hotPartitionIds) {
     Fleet fleet = latest.fleet;
     ReportedReplicas replicas = latest.replicas;
-    if (view.wals() != latest.view.wals() || view.brokers() != latest.view.brokers()) {
-      Fleet newFleet = Fleet.fromView(view);
+    if (view.wals() != latest.view.wals()
+        || view.brokers() != latest.view.brokers()
+        || !hotPartitionIds.equals(fleet.hotPartitionIds())) {
+      Fleet newFleet = Fleet.fromView(view, hotPartitionIds);
       fleet = newFleet.equals(fleet) ? fleet : newFleet;
       replicas = new ReportedReplicas(view);
     }
@@ -261,7 +269,10 @@ final class TopicMetadataCache {
         format.lane() == NO_LANE
             ? null
             : ReaderAssignment.assignPartitions(
-                source, snapshot.fleet.listedBrokerIds(), format.lane());
+                source,
+                snapshot.fleet.listedBrokerIds(),
+                snapshot.fleet.hotPartitionIds(),
+                format.lane());
     int partitionBytes = 0;
     for (int index = 0; index < partitions.size(); index++) {
       var key =

@@ -1,29 +1,37 @@
 package io.tidelog.broker.reader;
 
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Measures how busy a reader is, over whole intervals. Confined to one thread. */
 final class ReaderLoad {
   private static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final int MAX_REPORTED_PARTITION_COUNT = 16;
+
   private final LongSupplier getSentBytes;
+  private final Supplier<Map<Long, Long>> takeTailBytes;
   private final LongSupplier getCpuTimeNs;
   private final long capacityBytesPerSecond;
   private final int coreCount;
   private long sampleTimeNs;
   private long sentBytes;
   private long cpuTimeNs;
-  private volatile long bytesPerSecond;
+  private Map<Long, Long> tailRatesByPartitionId = Map.of();
   private volatile int loadPercent;
 
   ReaderLoad(
       LongSupplier getSentBytes,
+      Supplier<Map<Long, Long>> takeTailBytes,
       LongSupplier getCpuTimeNs,
       long capacityBytesPerSecond,
       int coreCount,
       long nowNs) {
     this.getSentBytes = getSentBytes;
+    this.takeTailBytes = takeTailBytes;
     this.getCpuTimeNs = getCpuTimeNs;
     this.capacityBytesPerSecond = capacityBytesPerSecond;
     this.coreCount = coreCount;
@@ -39,7 +47,14 @@ final class ReaderLoad {
     }
     long newSentBytes = getSentBytes.getAsLong();
     long newCpuTimeNs = getCpuTimeNs.getAsLong();
-    bytesPerSecond = Math.round((double) (newSentBytes - sentBytes) * 1e9 / (double) elapsedNs);
+    long bytesPerSecond = computeRate(newSentBytes - sentBytes, elapsedNs);
+    tailRatesByPartitionId =
+        takeTailBytes.get().entrySet().stream()
+            .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+            .limit(MAX_REPORTED_PARTITION_COUNT)
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey, entry -> computeRate(entry.getValue(), elapsedNs)));
     // A reader that only starts, and compiles its code, must not ask for another one.
     long cpuPercent =
         bytesPerSecond == 0 ? 0 : 100 * (newCpuTimeNs - cpuTimeNs) / elapsedNs / coreCount;
@@ -49,13 +64,16 @@ final class ReaderLoad {
     cpuTimeNs = newCpuTimeNs;
   }
 
-  /** Thread-safe. */
-  long getBytesPerSecond() {
-    return bytesPerSecond;
+  Map<Long, Long> getTailRates() {
+    return tailRatesByPartitionId;
   }
 
   /** Thread-safe. */
   int getLoadPercent() {
     return loadPercent;
+  }
+
+  private static long computeRate(long sizeBytes, long elapsedNs) {
+    return Math.round((double) sizeBytes * 1e9 / (double) elapsedNs);
   }
 }

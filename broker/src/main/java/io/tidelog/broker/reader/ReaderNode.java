@@ -47,6 +47,7 @@ import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -175,10 +176,15 @@ public final class ReaderNode implements Node {
             security,
             metrics,
             _ -> {},
-            new ReaderRole(remoteLog, this::getClientView, readerApis::wrapOffsetLookups));
+            new ReaderRole(
+                remoteLog,
+                this::getClientView,
+                this::getHotPartitionIds,
+                readerApis::wrapOffsetLookups));
     load =
         new ReaderLoad(
             listener::getFetchedBytes,
+            remoteLog::takeServedTailBytes,
             () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
             settings.getValue(ReaderSettings.CAPACITY_BYTES_PER_SECOND),
             Runtime.getRuntime().availableProcessors(),
@@ -206,7 +212,7 @@ public final class ReaderNode implements Node {
     var node =
         new ReaderNode(
             new BrokerMemory(settings)
-                .getScaledSettings()
+                .getReaderSettings()
                 .withValue(NodeSettings.NODE_ID, Integer.toString(Reader.FIRST_NODE_ID + readerId)),
             metrics);
     node.rpcServer.startListening();
@@ -266,6 +272,10 @@ public final class ReaderNode implements Node {
     return getView().withOnlyBrokers(session.getReaders());
   }
 
+  private Set<Long> getHotPartitionIds() {
+    return session.getHotPartitionIds();
+  }
+
   private ViewFreshness getViewFreshness() {
     return session.getViewFreshness();
   }
@@ -279,8 +289,8 @@ public final class ReaderNode implements Node {
         new Address(host, settings.getValue(NodeSettings.RPC_PORT)),
         settings.getValue(NodeSettings.ZONE),
         ListenerDefinition.getAdvertisedAddresses(settings),
-        load.getBytesPerSecond(),
-        load.getLoadPercent());
+        load.getLoadPercent(),
+        load.getTailRates());
   }
 
   private CompletableFuture<Void> applyUpdate(ClusterUpdate update) {
@@ -313,7 +323,7 @@ public final class ReaderNode implements Node {
     }
   }
 
-  /** A client would otherwise ignore a new reader until its metadata expires, after minutes. */
+  /** A client would otherwise ignore a new assignment until its metadata expires, after minutes. */
   private void redirectConsumers() {
     sessionScheduler.scheduleMs(LIST_DELAY_MS / 2, listener.getServer()::requestMetadataRefresh);
   }

@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ReaderQuery;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,9 +33,10 @@ public final class ReaderSession {
   private final Supplier<Reader> describeReader;
   private final BooleanSupplier isServing;
   private final Function<ClusterUpdate, CompletableFuture<Void>> applyUpdate;
-  private final Runnable onReadersChanged;
+  private final Runnable onAssignmentChanged;
   private final ViewFreshness viewFreshness;
   private volatile Map<Integer, Broker> readersByNodeId = Map.of();
+  private volatile Set<Long> hotPartitionIds = Set.of();
   private volatile int desiredCount;
   private volatile boolean listed;
 
@@ -45,13 +47,13 @@ public final class ReaderSession {
       Supplier<Reader> describeReader,
       BooleanSupplier isServing,
       Function<ClusterUpdate, CompletableFuture<Void>> applyUpdate,
-      Runnable onReadersChanged) {
+      Runnable onAssignmentChanged) {
     this.scheduler = scheduler;
     this.client = client;
     this.describeReader = describeReader;
     this.isServing = isServing;
     this.applyUpdate = applyUpdate;
-    this.onReadersChanged = onReadersChanged;
+    this.onAssignmentChanged = onAssignmentChanged;
     viewFreshness = new ViewFreshness(client::hasControllerContact);
   }
 
@@ -70,6 +72,10 @@ public final class ReaderSession {
   /** Returns at least one reader. The map keeps its identity until it changes. */
   public Map<Integer, Broker> getReaders() {
     return readersByNodeId;
+  }
+
+  Set<Long> getHotPartitionIds() {
+    return hotPartitionIds;
   }
 
   int getDesiredCount() {
@@ -126,7 +132,11 @@ public final class ReaderSession {
           "The readers are {}",
           readers.keySet().stream().map(nodeId -> nodeId - Reader.FIRST_NODE_ID).toList());
       readersByNodeId = Collections.unmodifiableMap(readers);
-      onReadersChanged.run();
+      onAssignmentChanged.run();
+    }
+    if (answer.complete() && !answer.hotPartitionIds().equals(hotPartitionIds)) {
+      hotPartitionIds = answer.hotPartitionIds();
+      onAssignmentChanged.run();
     }
     listed = answer.readers().stream().anyMatch(reader -> reader.readerId() == self.readerId());
   }

@@ -1,6 +1,7 @@
 package io.tidelog.broker.discovery;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
@@ -15,16 +16,22 @@ import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +69,58 @@ class TopicMetadataCacheTest {
 
     assertNotSame(wide, cache.getTopic(after, WIDE));
     assertSame(narrow, cache.getTopic(after, NARROW));
+  }
+
+  @Test
+  void givesEachReaderAnEqualShareAndFollowsTheirList() {
+    TopicMetadataCache cache = createReaderCache(0);
+    for (int readerCount : List.of(4, 5, 1)) {
+      List<Integer> leaderIds = listLeaderIds(cache, readerCount, Set.of(), WIDE);
+      for (int readerId = 0; readerId < readerCount; readerId++) {
+        assertEquals(
+            WIDE.partitionCount() / readerCount,
+            Collections.frequency(leaderIds, Reader.FIRST_NODE_ID + readerId));
+      }
+    }
+  }
+
+  @Test
+  void spreadsOnlyTheClientsOfASmallTopicOrAHotPartition() {
+    List<TopicMetadataCache> caches =
+        IntStream.range(0, 4).mapToObj(TopicMetadataCacheTest::createReaderCache).toList();
+    assertEquals(4, countFirstLeaders(caches, Set.of(), NARROW));
+    assertEquals(1, countFirstLeaders(caches, Set.of(), WIDE));
+    assertEquals(
+        4, countFirstLeaders(caches, Set.of(PartitionIds.of(WIDE.topicNumber(), 0)), WIDE));
+  }
+
+  /** Returns how many readers the clients of {@code caches} use for the first partition. */
+  private long countFirstLeaders(
+      List<TopicMetadataCache> caches, Set<Long> hotPartitionIds, Topic topic) {
+    return caches.stream()
+        .map(cache -> listLeaderIds(cache, caches.size(), hotPartitionIds, topic).getFirst())
+        .distinct()
+        .count();
+  }
+
+  private List<Integer> listLeaderIds(
+      TopicMetadataCache cache, int readerCount, Set<Long> hotPartitionIds, Topic topic) {
+    Map<Integer, Broker> readers = new TreeMap<>();
+    for (int readerId = 0; readerId < readerCount; readerId++) {
+      var address = new Address("reader", 1 + readerId);
+      Broker reader = new Reader(readerId, address, address, "", Map.of(), 0, Map.of()).toBroker();
+      readers.put(reader.brokerId(), reader);
+    }
+    byte[] bytes =
+        cache.getTopic(
+            cache.takeSnapshot(initialView.withOnlyBrokers(readers), hotPartitionIds), topic);
+    return new MetadataResponseTopic(new ByteBufferAccessor(ByteBuffer.wrap(bytes)), (short) 13)
+        .partitions().stream().map(MetadataResponsePartition::leaderId).toList();
+  }
+
+  private static TopicMetadataCache createReaderCache(int lane) {
+    return new TopicMetadataCache(
+        new TopicMetadataCache.Format((short) 13, false, Broker.NO_BROKER, false, lane));
   }
 
   private static TopicMetadataCache createCache(short version) {

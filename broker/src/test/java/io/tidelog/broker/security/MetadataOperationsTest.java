@@ -64,7 +64,7 @@ class MetadataOperationsTest {
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
             new UnresponsiveBrokerDetector(0, view, Runnable::run, _ -> {}),
             new HomeSelector(new Settings(Map.of())),
-            /* reader= */ false);
+            /* hotPartitionIds= */ null);
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
 
@@ -99,7 +99,7 @@ class MetadataOperationsTest {
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
             new UnresponsiveBrokerDetector(0, oldView, Runnable::run, _ -> {}),
             new HomeSelector(new Settings(Map.of())),
-            /* reader= */ false);
+            /* hotPartitionIds= */ null);
     KafkaRequest request = createRequest(allTopics);
     request
         .getBody(MetadataRequest.class)

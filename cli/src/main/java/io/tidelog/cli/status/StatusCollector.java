@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -44,7 +45,7 @@ public final class StatusCollector {
   private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REMOTE_TIMEOUT = Duration.ofSeconds(10);
   private static final ReaderQuery.Readers NO_READERS =
-      new ReaderQuery.Readers(List.of(), false, 0);
+      new ReaderQuery.Readers(List.of(), false, 0, Set.of());
 
   private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
 

@@ -155,6 +155,18 @@ public final class RemoteLog implements ReadableLog, Log.Listener {
     scheduler.execute(() -> applyView(view));
   }
 
+  /** Returns each partition's bytes that consumers have read from tails since the previous call. */
+  public Map<Long, Long> takeServedTailBytes() {
+    Map<Long, Long> bytesByPartitionId = new HashMap<>();
+    for (RemotePartition partition : listPartitions()) {
+      long sizeBytes = partition.takeServedTailBytes();
+      if (sizeBytes > 0) {
+        bytesByPartitionId.put(partition.getPartitionId(), sizeBytes);
+      }
+    }
+    return bytesByPartitionId;
+  }
+
   public synchronized int getPartitionCount() {
     return partitionsById.size();
   }
@@ -263,11 +275,11 @@ public final class RemoteLog implements ReadableLog, Log.Listener {
   }
 
   private void closePartitions(Predicate<RemotePartition> isObsolete) {
-    List<RemotePartition> partitions;
-    synchronized (this) {
-      partitions = List.copyOf(partitionsById.values());
-    }
-    partitions.stream().filter(isObsolete).forEach(this::closePartition);
+    listPartitions().stream().filter(isObsolete).forEach(this::closePartition);
     signalChanges();
+  }
+
+  private synchronized List<RemotePartition> listPartitions() {
+    return List.copyOf(partitionsById.values());
   }
 }

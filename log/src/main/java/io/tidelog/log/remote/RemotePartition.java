@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
   private volatile boolean paused;
 
   private final AtomicBoolean watched = new AtomicBoolean();
+  private final LongAdder servedTailBytes = new LongAdder();
 
   RemotePartition(
       RemoteLog log, Topic topic, long partitionId, int slot, TailCache.PartitionTail tail) {
@@ -153,6 +155,11 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
     tail.removeBatches(Long.MAX_VALUE);
   }
 
+  /** Returns the bytes that were read from tails since the previous call. */
+  long takeServedTailBytes() {
+    return servedTailBytes.sumThenReset();
+  }
+
   long getRequestTimeNs() {
     return requestTimeNs;
   }
@@ -225,7 +232,10 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
               if (!(response instanceof PeerResponse.TailBatches batches)) {
                 // The tail may have been uploaded, and the repeated read needs to know that.
                 var _ = freshness.queueRefresh(false);
-              } else if (batches.nextOffset() >= read.endOffset()
+                return;
+              }
+              servedTailBytes.add(batches.batches().length);
+              if (batches.nextOffset() >= read.endOffset()
                   && read.key().leaderEpoch() == getLeaderEpoch()) {
                 // A consumer of a busy partition never asks for the high watermark itself.
                 watchTail();

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param readerId its node.id
  * @param addressesByListener the advertised addresses of the listeners besides the default one
  * @param loadPercent the highest of its uses of CPU and of its capacity for responses
+ * @param tailBytesPerSecondByPartitionId what it serves from the tails of its busiest partitions
  */
 public record Reader(
     int readerId,
@@ -17,8 +18,8 @@ public record Reader(
     Address rpcAddress,
     String zone,
     Map<String, Address> addressesByListener,
-    long bytesOutPerSecond,
-    int loadPercent) {
+    int loadPercent,
+    Map<Long, Long> tailBytesPerSecondByPartitionId) {
   /** The Kafka node id of reader 0, so that readers and brokers have different ones. */
   public static final int FIRST_NODE_ID = 1_000_000_000;
 

@@ -3,6 +3,7 @@ package io.tidelog.metadata.protocol;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.Reader;
 import java.util.List;
+import java.util.Set;
 
 /** Queries about the readers, which the controller leader answers from its memory. */
 public sealed interface ReaderQuery extends Query<ReaderQuery.Readers> {
@@ -23,6 +24,8 @@ public sealed interface ReaderQuery extends Query<ReaderQuery.Readers> {
    *
    * @param complete false until the leader has led long enough for each reader to report
    * @param desiredCount how many readers their load needs
+   * @param hotPartitionIds those whose consumers are spread over all readers
    */
-  record Readers(List<Reader> readers, boolean complete, int desiredCount) {}
+  record Readers(
+      List<Reader> readers, boolean complete, int desiredCount, Set<Long> hotPartitionIds) {}
 }
