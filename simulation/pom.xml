@@ -56,6 +56,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>1</forkCount>
           <argLine>@${project.basedir}/jvm.options -Djava.util.concurrent.ForkJoinPool.common.parallelism=3</argLine>
         </configuration>
       </plugin>
