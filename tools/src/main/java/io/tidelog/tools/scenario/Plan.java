@@ -27,7 +27,7 @@ record Plan(
   /** The power loss follows the start of the drains, so that the two overlap. */
   static final int POWER_LOSS_SECOND = Phase.POWER_LOSS.getStartSecond() + 1;
 
-  static final int ISOLATION_SECOND = Phase.BACKLOG.getStartSecond() + 5;
+  static final int ISOLATION_SECOND = Phase.BACKLOG.getStartSecond() + 30;
   static final int RESUME_SECOND = Phase.FREEZE.getStartSecond() + 20;
   static final int SHRINK_SECOND = Phase.SHRINKING.getStartSecond() + 15;
 
