@@ -54,7 +54,8 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
   private @Nullable HotSegment segment;
   private long segmentNumber;
   private long firstNeededSegmentNumber;
-  private boolean appendRefused;
+  private boolean producerRefused;
+  private boolean coordinatorRefused;
   private int featureLevel;
 
   /**
@@ -246,8 +247,10 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
             ? digest
             : BatchDigests.NONE;
     int entrySizeBytes = DataEntries.getHeaderSizeBytes(storedDigest) + sizeBytes;
-    if (!hasCapacity(entrySizeBytes, tail.state.needsRecords(source, sourceIndex))) {
-      appendRefused = true;
+    boolean fromCoordinator = tail.state.needsRecords(source, sourceIndex);
+    if (!hasCapacity(entrySizeBytes, fromCoordinator)) {
+      coordinatorRefused |= fromCoordinator;
+      producerRefused |= !fromCoordinator;
       context.countEvent(LogEvent.WAL_FULL);
       result.setOutcome(AppendResult.Status.WAL_FULL, -1, 0);
       return;
@@ -408,8 +411,9 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
         Math.min(
             firstNeededSegmentNumber,
             ring.getSegmentNumber(checkpointer.getConfirmedScanPosition())));
-    if (appendRefused && hasCapacity(1, true)) {
-      appendRefused = false;
+    if ((producerRefused && hasCapacity(1, false)) || (coordinatorRefused && hasCapacity(1, true))) {
+      producerRefused = producerRefused && !hasCapacity(1, false);
+      coordinatorRefused = false;
       context.effects.addEffect(LogEffects.Kind.CAPACITY_AVAILABLE);
     }
   }

@@ -43,7 +43,7 @@ public final class GroupCommitter<T> {
 
   private static final int MAX_UNCONFIRMED_COMMIT_COUNT = 16;
   private static final int BURST_COMMIT_COUNT = 6;
-  private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 3;
+  private static final int MAX_UNCONFIRMED_SEGMENT_COUNT = 4;
   private static final int MAX_SPANNING_ENTRY_SIZE_BYTES = (64 << 20) + Long.BYTES;
 
   /** An entry's optional digest does not count against the largest batch. */
@@ -62,6 +62,7 @@ public final class GroupCommitter<T> {
   private int payloadSizeBytes;
   private long firstRetainedSegmentNumber;
   private long confirmedPosition;
+  private long confirmedSegmentNumber;
 
   private long openCommitSequence;
   private long confirmedCommitSequence;
@@ -121,21 +122,25 @@ public final class GroupCommitter<T> {
 
   /**
    * Returns whether {@link #allocateEntry} would succeed and leave {@code reservedSegmentCount}
-   * segments free. {@code sizeBytes} is at most {@link #getMaxEntrySizeBytes}.
+   * segments free. If that is positive, it must also leave one of the segments that may be
+   * unconfirmed, which a slow volume would otherwise keep full. {@code sizeBytes} is at most {@link #getMaxEntrySizeBytes}.
    */
   public boolean canAllocate(int sizeBytes, int reservedSegmentCount) {
     long limitPosition =
         ring.getSegmentPosition(
             firstRetainedSegmentNumber + ring.segmentCount() - reservedSegmentCount);
+    long windowEndPosition =
+        ring.getSegmentPosition(
+            confirmedSegmentNumber + MAX_UNCONFIRMED_SEGMENT_COUNT + (reservedSegmentCount > 0 ? 0 : 1));
     if (fitsInOpenSegment(sizeBytes)) {
-      return segmentEndPosition <= limitPosition;
+      return segmentEndPosition <= limitPosition && framePosition < windowEndPosition;
     }
     long position =
         hasOpenSegment()
             ? ring.alignToSegment(framePosition + Frames.HEADER_SIZE_BYTES + payloadSizeBytes)
             : framePosition;
     return position + Frames.HEADER_SIZE_BYTES + sizeBytes <= limitPosition
-        && canOpenSegment(ring.getSegmentNumber(position));
+        && position < windowEndPosition;
   }
 
   /** Returns what the open segment can still hold, whether or not {@link #canAllocate} agrees. */
@@ -148,12 +153,6 @@ public final class GroupCommitter<T> {
   /** Returns the index of the next entry, if it fits in the open segment. */
   public int getNextEntryIndex() {
     return getFrameIndex() + Frames.HEADER_SIZE_BYTES + payloadSizeBytes;
-  }
-
-  /** Returns whether the ring has room for a segment, and few enough before it are unconfirmed. */
-  public boolean canOpenSegment(long number) {
-    return number - firstRetainedSegmentNumber < ring.segmentCount()
-        && number - ring.getSegmentNumber(confirmedPosition) <= MAX_UNCONFIRMED_SEGMENT_COUNT;
   }
 
   /** Returns the sequence of the commit that is not yet submitted. */
@@ -261,6 +260,7 @@ public final class GroupCommitter<T> {
   private void confirmCommit(Commit<T> commit) {
     confirmedCommitSequence++;
     confirmedPosition = commit.endPosition;
+    confirmedSegmentNumber = ring.getSegmentNumber(confirmedPosition);
     scheduleCommit();
     listener.onCommitConfirmed(commit.attachment);
   }

@@ -114,6 +114,18 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
     assertFalse(committer.canAllocate(ring.segmentSizeBytes(), ring.segmentCount() - 2));
   }
 
+  @Test
+  void keepsAReserveAmongTheUnconfirmedSegments() {
+    while (committer.canAllocate(100, 1)) {
+      assertTrue(committer.allocateEntry(100) >= 0);
+    }
+
+    assertTrue(committer.allocateEntry(100) >= 0);
+    assertFalse(committer.canAllocate(1, 1), "in the segment of the reserve");
+    completeOperations();
+    assertTrue(committer.canAllocate(100, 1));
+  }
+
   @Override
   public ByteBuf openSegment(long segmentNumber, int sizeBytes) {
     segment = Unpooled.wrappedBuffer(new byte[sizeBytes]);
