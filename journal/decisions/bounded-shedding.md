@@ -35,7 +35,11 @@ Three corrections followed the first version:
 - A higher limit alone was worse, with 1,130 saturated broker-seconds instead of 269: brokers that had recovered kept it used up during their backoff.
   That backoff now ends after 40 s while another broker is denied relief.
 
-**Cost.** A lone faulty volume that still completes writes keeps its partitions until its successor is attached. Among slow brokers, a stalled WAL is retired up to 2 s later.
+The simulated brokers hid a fourth fault. With real processes, a volume of 40 IOPS took 25.2 s to hand 371 partitions to its successor, because each round waited
+for its writes, and Java's slowest acknowledgement took 2.6 s. The WAL is now retired once its successor is open, and its takeover prefers that successor: 3.5 s and 1.1 s.
+Each is one run of `failover-bench slow-volumes --brokers 2` at 10 MB/s on a busy machine. With four brokers, where the service's two WALs are retired together, it took 2.5 s as before.
+
+**Cost.** A lone faulty volume that still completes writes keeps its partitions until its successor is attached, which takes up to 5.5 s longer without a spare. Among slow brokers, a stalled WAL is retired up to 2 s later.
 
 ## The autoscaler
 

@@ -140,7 +140,9 @@ final class Balancer {
       runningPlanner = null;
       queue.replacePlannedMoves(List.of());
     }
-    if (runningPlanner != null || !queue.isIdle()) {
+    if (runningPlanner != null
+        || !queue.isIdle()
+        || (draining.isEmpty() && targetWals.stream().anyMatch(this::awaitsPredecessor))) {
       return;
     }
     if (draining.isEmpty() && !isPlanDue(imbalance, nowMs)) {
@@ -172,6 +174,13 @@ final class Balancer {
         planCoordinatorDrains(draining, targets),
         draining,
         imbalance);
+  }
+
+  /** A plan would fill such a WAL from other brokers, and then have to undo that. */
+  private boolean awaitsPredecessor(Wal target) {
+    return context.getOwnedCount(target) == 0
+        && context.getFleet().getHeldWals(target.holderBrokerId()).stream()
+            .anyMatch(wal -> wal.phase() != Wal.Phase.REVOKED && context.getOwnedCount(wal) > 0);
   }
 
   /** Waits for joining brokers, which may be the ones that should have the coordinators. */

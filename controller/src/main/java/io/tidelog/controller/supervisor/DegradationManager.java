@@ -39,6 +39,9 @@ final class DegradationManager {
   /** Among slow brokers, the cause of a symptom tends to last, and each trial costs moves. */
   private static final long MIN_UNHEALTHY_REFILL_INTERVAL_MS = 40_000;
 
+  /** The time in which reports may still have the latency of a WAL that has been replaced. */
+  private static final long REPLACEMENT_GRACE_MS = 4_000;
+
   /** The time after an increase in which a volume that cannot carry it becomes slow. */
   private static final long SATURATION_DELAY_MS = 20_000;
 
@@ -225,12 +228,10 @@ final class DegradationManager {
   private void reduceLatency(Broker broker, Cause cause, Timers timers) {
     long nowMs = context.getTimeMs();
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
-    if (wal == null || nowMs < timers.nextReductionMs) {
-      return;
-    }
     if (slowWals.isReplacingWal(broker)) {
-      timers.symptomStartMs = null;
-      timers.nextReductionMs = nowMs + confirmationMs;
+      timers.nextReductionMs = nowMs + REPLACEMENT_GRACE_MS;
+    }
+    if (wal == null || nowMs < timers.nextReductionMs) {
       return;
     }
     long increaseAgeMs =

@@ -104,6 +104,11 @@ final class SlowWalPolicy {
     }
   }
 
+  /** Rounds of moves would each wait for such a WAL's writes, so it hands off all at once. */
+  boolean isReplacedForSlowness(Wal wal) {
+    return isRequestedWithin(wal, REPLACEMENT_INTERVAL_MS);
+  }
+
   boolean needsSuccessor(Wal wal) {
     return isRequestedWithin(wal, SUCCESSOR_TIMEOUT_MS);
   }

@@ -217,10 +217,19 @@ final class TakeoverPlanner {
             2L * context.getPartitions().getPartitionCount() / brokerCount);
   }
 
-  /** A target is used only if all targets of a lower rank are full. */
-  private int computeRank(WalLoad target) {
+  /**
+   * A target is used only if all targets of a lower rank are full. The successor of a RETIRED WAL
+   * is first, which keeps the load on its broker.
+   */
+  private int computeRank(Wal source, WalLoad target) {
     Wal wal = requireNonNull(context.getFleet().findWal(target.walEpoch));
     TargetFailures failures = attempts.getTakeoverTargetFailures();
+    if (source.phase() == Wal.Phase.RETIRED
+        && source.holderBrokerId() == wal.holderBrokerId()
+        && context.getFleet().isHolderInPhase(wal, Broker.Phase.ACTIVE)
+        && !failures.hasFailedRecently(target.walEpoch)) {
+      return -1;
+    }
     return (failures.isBackedOff(target.walEpoch) ? 4 : 0)
         + (failures.hasFailedRecently(target.walEpoch)
                 || symptoms.findSymptom(wal.holderBrokerId()) != null
@@ -238,7 +247,9 @@ final class TakeoverPlanner {
   private List<Move> planMoves(Wal source, List<WalLoad> targets, Load unit) {
     Collection<List<WalLoad>> targetsByRank =
         targets.stream()
-            .collect(Collectors.groupingBy(this::computeRank, TreeMap::new, Collectors.toList()))
+            .collect(
+                Collectors.groupingBy(
+                    target -> computeRank(source, target), TreeMap::new, Collectors.toList()))
             .values();
     long freeCount = targets.stream().mapToLong(target -> Math.max(0, target.freeCount)).sum();
     // One candidate more than fits shows that the WAL has unplaced partitions.

@@ -127,7 +127,10 @@ final class WalReplacer {
       boolean empty =
           context.getOwnedCount(wal) == 0
               && context.getPartitions().getIncomingIds(walEpoch).isEmpty();
-      if (empty || isStuck(wal) || stalls.hasRecentReport(walEpoch)) {
+      if (empty
+          || isStuck(wal)
+          || stalls.hasRecentReport(walEpoch)
+          || slowWals.isReplacedForSlowness(wal)) {
         context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
       } else {
         moveQueue.queueSuccessorMoves(walEpoch, successor.walEpoch(), leastLoadedFirst);

@@ -67,15 +67,14 @@ class SaturatedFleetTest {
 
   @Test
   void keepsTheLoadOfASlowVolumeOnItsBroker() {
+    fleet.commitDelayMs = 150;
     long slowWalEpoch = fleet.getWal(7).walEpoch();
     fleet.writeLatencyMsByWal = wal -> wal.walEpoch() == slowWalEpoch ? 400 : 5;
 
-    fleet.runUntil(
-        () -> {
-          assertEquals(SHARE_COUNT, fleet.getPartitionCount(7));
-          return fleet.state.getFleet().findWal(slowWalEpoch) == null;
-        });
+    fleet.runUntil(() -> fleet.committedMoveCount > 0);
 
+    assertEquals(SHARE_COUNT, fleet.committedMoveCount, "The first commit has all partitions");
+    assertEquals(SHARE_COUNT, fleet.getPartitionCount(7));
     fleet.scheduler.runFor(60_000);
     assertNull(fleet.getDegradation(7));
     assertEquals(SHARE_COUNT, fleet.committedMoveCount);
