@@ -137,10 +137,10 @@ final class Autoscaler {
       nextStepTimeMs = nowMs + downDelayMs;
     }
     int retainedCount = Math.max(coordinatorBrokerCount, homes.listBrokersUpToLastHome().size());
-    long evacuatedCount = brokers.stream().filter(Broker::isEvacuated).count();
+    double missingCount = brokers.stream().mapToDouble(this::computeMissingCapacity).sum();
     desiredBrokerCount =
         Math.max(
-            desiredBrokerCount, clampBrokerCount(Math.max(demand + evacuatedCount, retainedCount)));
+            desiredBrokerCount, clampBrokerCount(Math.max(demand + missingCount, retainedCount)));
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;
@@ -169,6 +169,19 @@ final class Autoscaler {
   /** Returns the part of one broker's capacity that this broker does not contribute. */
   private double computeLostCapacity(Broker broker) {
     return isDelayingProducers(broker) ? 1 : 1 - broker.getWeight();
+  }
+
+  /**
+   * Returns the part of a broker that the fleet needs in addition because of this one. One that is
+   * both slow and at its capacity throttles its producers, so its traffic understates their demand.
+   */
+  private double computeMissingCapacity(Broker broker) {
+    LoadTracker.Report report = loads.findReport(broker);
+    return report != null
+            && report.health().meanProduceLatencyMs() > BACKPRESSURE_LATENCY_MS
+            && report.load().divideByUnit(loads.getBrokerCapacity()).computeMaxRate() >= 1
+        ? 1
+        : 1 - broker.getWeight();
   }
 
   private boolean isDelayingProducers(Broker broker) {

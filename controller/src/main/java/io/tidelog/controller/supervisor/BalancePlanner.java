@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ final class BalancePlanner {
 
   /** The normalized rate from which a partition is hot. */
   private static final double HOT_RATE = 0.1;
+
+  /** The normalized rate from which a partition moves before the others. */
+  private static final double HEAVY_RATE = 0.005;
 
   /** The most that a broker's hot partitions should carry, since its others also have traffic. */
   private static final double MAX_HOT_LOAD = 0.6;
@@ -103,6 +107,10 @@ final class BalancePlanner {
       this.origin = origin;
       owner = origin;
     }
+
+    Move toMove() {
+      return new Move(partitionId, origin.walEpoch, owner.walEpoch);
+    }
   }
 
   private final LeaderContext context;
@@ -113,7 +121,8 @@ final class BalancePlanner {
   private final Deque<WalLoad> unreadWals = new ArrayDeque<>();
   private final Map<Long, Load> initialLoadsByWalEpoch = new HashMap<>();
   private final List<Item> items = new ArrayList<>();
-  private final List<Move> moves = new ArrayList<>();
+  private final List<Item> heavyItems = new ArrayList<>();
+  private final List<Move> lightMoves = new ArrayList<>();
 
   /** The items by the index of their half share in their origin, counted from its end. */
   private final NavigableMap<Integer, List<Item>> itemsByChunkIndex = new TreeMap<>();
@@ -192,8 +201,10 @@ final class BalancePlanner {
     return false;
   }
 
+  /** The heaviest come first, so that a plan that ends early has moved most of its traffic. */
   List<Move> getMoves() {
-    return moves;
+    heavyItems.sort(Comparator.comparingDouble(item -> -item.load.computeMaxRate()));
+    return Stream.concat(heavyItems.stream().map(Item::toMove), lightMoves.stream()).toList();
   }
 
   /** Returns whether the plan omits moves because of its size. */
@@ -215,9 +226,11 @@ final class BalancePlanner {
   }
 
   private void addMove(Item item) {
-    if (drainingWalEpochs.contains(item.origin.walEpoch)
+    if (item.load.computeMaxRate() >= HEAVY_RATE) {
+      heavyItems.add(item);
+    } else if (drainingWalEpochs.contains(item.origin.walEpoch)
         || item.origin.moveCount++ < MAX_SOURCE_MOVE_COUNT) {
-      moves.add(new Move(item.partitionId, item.origin.walEpoch, item.owner.walEpoch));
+      lightMoves.add(item.toMove());
     } else {
       truncated = true;
     }
@@ -243,7 +256,10 @@ final class BalancePlanner {
     return scope != Scope.UNFILLED_TARGETS || target.unfilled;
   }
 
-  /** Returns the WAL's movable partitions, with those first that should leave first. */
+  /**
+   * Returns the WAL's movable partitions, with those first that should leave first. A move in
+   * progress counts for its target.
+   */
   private List<Item> readWal(WalLoad wal) {
     PartitionTable partitions = context.getPartitions();
     boolean draining = drainingWalEpochs.contains(wal.walEpoch);
@@ -251,6 +267,9 @@ final class BalancePlanner {
     Load meanSparseLoad = computeMeanSparseLoad(wal);
     for (Long partitionId : partitions.getOwnedIds(wal.walEpoch)) {
       remainingWork -= READ_WORK;
+      if (partitions.getPartition(partitionId).attempt() != null) {
+        continue;
+      }
       Load estimate = loads.getPartitionLoad(partitionId);
       if (context.isInternalPartition(partitionId)) {
         wal.load = wal.load.addLoad(estimate.withPartitions(0).divideByUnit(unit));
@@ -266,6 +285,14 @@ final class BalancePlanner {
         double rangePosition = context.computeRangePosition(partitionId);
         walItems.add(new Item(partitionId, rangePosition, load, sparse, wal));
       }
+    }
+    for (long partitionId : partitions.getIncomingIds(wal.walEpoch)) {
+      remainingWork -= READ_WORK;
+      Load load = loads.getPartitionLoad(partitionId).divideByUnit(unit);
+      wal.load =
+          wal.load.addLoad(
+              context.isInternalPartition(partitionId) ? load.withPartitions(0) : load);
+      wal.hotLoad += getHotRate(load);
     }
     initialLoadsByWalEpoch.put(wal.walEpoch, wal.load);
     mean = mean.addLoad(wal.load.multiplyByFactor(1.0 / targets.size()));

@@ -42,6 +42,20 @@ final class Balancer {
   /** The longest that a full plan waits for joining brokers, so that partitions move only once. */
   private static final long MAX_JOIN_DELAY_MS = 60_000;
 
+  /** The same while a broker is slow. It waits only if over a fifth of the fleet is joining. */
+  private static final long PRESSURE_JOIN_DELAY_MS = 10_000;
+
+  /**
+   * The longest that a plan waits for silent brokers and for moves in progress. A large fleet
+   * always has some, so the plan then omits those brokers, and assumes that those moves succeed.
+   */
+  private static final long SETTLING_TIMEOUT_MS = 2_000;
+
+  /**
+   * The time after its protection at which a plan ends, so that one slow source blocks no other.
+   */
+  private static final long PLAN_LIFETIME_MS = 10_000;
+
   /** The time after the last registration from which empty targets get their final share. */
   private static final long FILL_DELAY_MS = 2_000;
 
@@ -54,7 +68,7 @@ final class Balancer {
   /** The wait ends earlier if the targets have not changed for this time. */
   private static final long JOIN_TIMEOUT_MS = 5_000;
 
-  /** The time for which a resize's plan runs, beyond twice its computation, despite changes. */
+  /** The time for which a plan runs, beyond twice its computation, despite changes. */
   private static final long MIN_RESIZE_PLAN_MS = 1_000;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -67,6 +81,7 @@ final class Balancer {
   private final CapacityEstimator capacities;
   private final ImbalanceDetector imbalances;
   private final HomePlanner homes;
+  private final FleetSlowdown slowdown;
   private final boolean enabled;
   private Map<Long, Double> knownWeightsByWalEpoch = Map.of();
   private @Nullable BalancePlanner runningPlanner;
@@ -76,6 +91,11 @@ final class Balancer {
 
   /** Until when an outdated plan continues. Otherwise a series of joins or drains would starve. */
   private long planProtectionEndMs;
+
+  private long planExpiryMs = NEVER;
+
+  /** Since when some target has not been ready, or some move in progress. */
+  private long unsettledTimeMs = NEVER;
 
   /** The WALs that a fill found empty, and that have yet to get their share. */
   private final Set<Long> unfilledWalEpochs = new HashSet<>();
@@ -101,7 +121,9 @@ final class Balancer {
       AttemptMonitor attempts,
       MoveQueue queue,
       CapacityEstimator capacities,
-      HomePlanner homes) {
+      HomePlanner homes,
+      FleetSlowdown slowdown) {
+    this.slowdown = slowdown;
     this.homes = homes;
     this.context = context;
     this.detector = detector;
@@ -122,33 +144,41 @@ final class Balancer {
     List<Wal> targetWals = fleet.getTargetWals();
     trackTargetChanges(targetWals, nowMs);
     List<Long> draining = listDrainingWalEpochs(targetWals);
-    List<WalLoad> targets =
-        capacities.createTargets(
-            excludeFailingTargets(
-                targetWals,
-                draining.isEmpty()
-                    ? attempts::hasTargetFailedRepeatedly
-                    : attempts::hasTargetFailedRecently));
+    List<Wal> workingWals =
+        excludeFailingTargets(
+            targetWals,
+            draining.isEmpty()
+                ? attempts::hasTargetFailedRepeatedly
+                : attempts::hasTargetFailedRecently);
     boolean balancing = enabled && nowMs >= balancingStartMs;
-    ImbalanceDetector.Imbalance imbalance = balancing ? imbalances.updateImbalance(targets) : null;
-    // A silent broker soon sends a heartbeat or is fenced, and either would invalidate the plan.
-    if (targets.isEmpty() || !targetWals.stream().allMatch(detector::isHolderResponsive)) {
+    ImbalanceDetector.Imbalance imbalance =
+        balancing ? imbalances.updateImbalance(capacities.createTargets(workingWals)) : null;
+    List<Wal> readyWals = targetWals.stream().filter(this::isReady).toList();
+    boolean settled = readyWals.size() == targetWals.size() && queue.isIdle();
+    unsettledTimeMs = settled ? NEVER : Math.min(unsettledTimeMs, nowMs);
+    List<WalLoad> targets =
+        capacities.createTargets(workingWals.stream().filter(this::isReady).toList());
+    if (targets.isEmpty() || 2 * readyWals.size() <= targetWals.size()) {
       return;
     }
-    if (planOutdated && nowMs >= planProtectionEndMs && !queue.hasSuccessorMoves()) {
+    if (draining.isEmpty() && queue.hasPlannedMoves() && nowMs >= planExpiryMs) {
+      planOutdated = true;
+      targetChangeTimeMs = Math.min(targetChangeTimeMs, nowMs);
+    }
+    if (planOutdated && nowMs >= planProtectionEndMs) {
       planOutdated = false;
       runningPlanner = null;
       queue.replacePlannedMoves(List.of());
     }
     if (runningPlanner != null
-        || !queue.isIdle()
-        || (draining.isEmpty() && targetWals.stream().anyMatch(this::awaitsPredecessor))) {
+        || queue.hasPlannedMoves()
+        || (!settled && nowMs - unsettledTimeMs < SETTLING_TIMEOUT_MS)) {
       return;
     }
     if (draining.isEmpty() && !isPlanDue(imbalance, nowMs)) {
       if (targetChangeTimeMs != NEVER && nowMs >= nextFillTimeMs) {
         nextFillTimeMs = nowMs + FILL_INTERVAL_MS;
-        fillEmptyTargets(targetWals);
+        fillEmptyTargets(readyWals);
       } else if (balancing && nowMs >= nextCoordinatorPlanTimeMs) {
         nextCoordinatorPlanTimeMs = nowMs + COORDINATOR_PLAN_INTERVAL_MS;
         correctCoordinators(targets);
@@ -176,11 +206,21 @@ final class Balancer {
         imbalance);
   }
 
-  /** A plan would fill such a WAL from other brokers, and then have to undo that. */
-  private boolean awaitsPredecessor(Wal target) {
-    return context.getOwnedCount(target) == 0
+  /** The load of a silent broker, or of one whose WAL is being replaced, is about to change. */
+  private boolean isReady(Wal target) {
+    return detector.isHolderResponsive(target)
         && context.getFleet().getHeldWals(target.holderBrokerId()).stream()
-            .anyMatch(wal -> wal.phase() != Wal.Phase.REVOKED && context.getOwnedCount(wal) > 0);
+            .noneMatch(
+                wal ->
+                    wal.walEpoch() != target.walEpoch()
+                        && wal.phase() != Wal.Phase.REVOKED
+                        && context.getOwnedCount(wal) > 0);
+  }
+
+  /** Returns whether a broker is slow or has lost weight, so that a delayed plan harms clients. */
+  private boolean isUnderPressure() {
+    return context.getFleet().getTargetWals().stream()
+        .anyMatch(wal -> slowdown.isSlow(wal) || context.getFleet().getHolder(wal).getWeight() < 1);
   }
 
   /** Waits for joining brokers, which may be the ones that should have the coordinators. */
@@ -206,8 +246,8 @@ final class Balancer {
   }
 
   /** Overlaps a growth's moves with the attachments of the brokers that are still joining. */
-  private void fillEmptyTargets(List<Wal> targetWals) {
-    List<Wal> wals = excludeFailingTargets(targetWals, attempts::hasTargetFailedRecently);
+  private void fillEmptyTargets(List<Wal> readyWals) {
+    List<Wal> wals = excludeFailingTargets(readyWals, attempts::hasTargetFailedRecently);
     boolean takingOver =
         context.getFleet().getWals().stream()
             .anyMatch(wal -> !wal.isWritable() && context.getOwnedCount(wal) > 0);
@@ -222,7 +262,7 @@ final class Balancer {
     if (!takingOver && !unfilledWalEpochs.isEmpty()) {
       List<WalLoad> targets = new ArrayList<>(capacities.createTargets(wals));
       targets.forEach(target -> target.unfilled = unfilledWalEpochs.contains(target.walEpoch));
-      for (int index = targetWals.size(); index < activeBrokerCount; index++) {
+      for (int index = knownWeightsByWalEpoch.size(); index < activeBrokerCount; index++) {
         targets.add(new WalLoad(-index, 1, Long.MAX_VALUE));
       }
       startPlanner(
@@ -286,9 +326,13 @@ final class Balancer {
       return false;
     }
     if (targetChangeTimeMs != NEVER) {
-      return knownWeightsByWalEpoch.size() == context.getFleet().getActiveBrokers().size()
+      int joiningCount = activeBrokerCount - knownWeightsByWalEpoch.size();
+      long delayMs = nowMs - targetChangeTimeMs;
+      return joiningCount == 0
           || nowMs - lastTargetChangeTimeMs >= JOIN_TIMEOUT_MS
-          || nowMs - targetChangeTimeMs >= MAX_JOIN_DELAY_MS;
+          || delayMs >= MAX_JOIN_DELAY_MS
+          || ((5 * joiningCount <= activeBrokerCount || delayMs >= PRESSURE_JOIN_DELAY_MS)
+              && isUnderPressure());
     }
     imbalanceDeadlineMs =
         imbalanceDeadlineMs == NEVER ? nowMs + PERSISTENCE_MS : imbalanceDeadlineMs;
@@ -303,7 +347,7 @@ final class Balancer {
       List<Long> draining,
       ImbalanceDetector.@Nullable Imbalance imbalance) {
     long startTimeMs = context.getTimeMs();
-    boolean urgent = !draining.isEmpty() || imbalance == null;
+    boolean urgent = !draining.isEmpty() || imbalance == null || isUnderPressure();
     runningPlanner = planner;
     planOutdated = false;
     planProtectionEndMs = urgent ? NEVER : startTimeMs;
@@ -314,6 +358,7 @@ final class Balancer {
           if (urgent) {
             planProtectionEndMs = nowMs + MIN_RESIZE_PLAN_MS + 2 * (nowMs - startTimeMs);
           }
+          planExpiryMs = nowMs + PLAN_LIFETIME_MS + 2 * (nowMs - startTimeMs);
           queueMoves(planner, coordinatorMoves, draining, imbalance);
         });
   }

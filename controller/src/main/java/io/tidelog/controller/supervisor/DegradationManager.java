@@ -42,6 +42,9 @@ final class DegradationManager {
   /** The time in which reports may still have the latency of a WAL that has been replaced. */
   private static final long REPLACEMENT_GRACE_MS = 4_000;
 
+  /** The longest that a reduction waits for the moves of the previous one. */
+  private static final long MAX_SHEDDING_MS = 20_000;
+
   /** The time after an increase in which a volume that cannot carry it becomes slow. */
   private static final long SATURATION_DELAY_MS = 20_000;
 
@@ -243,7 +246,11 @@ final class DegradationManager {
       return;
     }
     int weightPercent = Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight()));
-    if (slowdown.isFleetSlow()) {
+    boolean awaitsMoves =
+        broker.degradation() != null
+            && nowMs - MAX_SHEDDING_MS < timers.nextReductionMs
+            && slowdown.exceedsShare(wal);
+    if (awaitsMoves || slowdown.isFleetSlow()) {
       return;
     }
     if (!isReductionWithinLimit(broker, weightPercent)) {

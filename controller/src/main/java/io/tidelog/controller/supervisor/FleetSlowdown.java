@@ -13,6 +13,8 @@ import java.util.Map;
 final class FleetSlowdown {
   private static final int SLOW_LATENCY_MS = 250;
 
+  private static final double MAX_SHARE_RATIO = 1.3;
+
   /** How long an observation of slowness or of progress counts. */
   private static final long WINDOW_MS = 10_000;
 
@@ -59,6 +61,16 @@ final class FleetSlowdown {
 
   boolean isSlow(Wal wal) {
     return slowTimeMsByWalEpoch.containsKey(wal.walEpoch());
+  }
+
+  /** Returns whether the WAL has far more traffic than its share, which explains its latency. */
+  boolean exceedsShare(Wal wal) {
+    List<Wal> wals = context.getFleet().getTargetWals();
+    double totalWeight =
+        wals.stream().mapToDouble(other -> context.getFleet().getHolder(other).getWeight()).sum();
+    double rate =
+        loads.getWalLoad(wal.walEpoch()).divideByUnit(loads.computeUnit(1)).computeMaxRate();
+    return rate * totalWeight > MAX_SHARE_RATIO * context.getFleet().getHolder(wal).getWeight();
   }
 
   boolean hasProgress(Wal wal) {

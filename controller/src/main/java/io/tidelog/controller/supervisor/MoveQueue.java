@@ -100,8 +100,9 @@ final class MoveQueue {
     replaceMoves(plannedMovesBySource, moves);
   }
 
-  boolean hasSuccessorMoves() {
-    return !successorMovesBySource.isEmpty();
+  /** Returns whether a planned move has yet to begin. */
+  boolean hasPlannedMoves() {
+    return !plannedMovesBySource.isEmpty();
   }
 
   /** Queues a move for each partition of a WAL that is being replaced, unless some are queued. */

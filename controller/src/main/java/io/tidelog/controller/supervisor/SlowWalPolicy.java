@@ -21,6 +21,9 @@ final class SlowWalPolicy {
   /** The fleet is healthy while at most one in this many WALs is slow or has shed load. */
   private static final int WALS_PER_TOLERATED_SLOW_WAL = 20;
 
+  /** A service is blamed only while at most one in this many other WALs is slow. */
+  private static final int WALS_PER_COINCIDENT_SLOW_WAL = 5;
+
   /** The time without a completed request after which a WAL is retired in an unhealthy fleet. */
   private static final long PROGRESS_TIMEOUT_MS = 2_000;
 
@@ -82,7 +85,7 @@ final class SlowWalPolicy {
     Broker writer = context.getFleet().getHolder(wal);
     if (replacementsByBrokerId.containsKey(writer.brokerId())
         || slowdown.isFleetSlow()
-        || !(isServiceSlow(wal) || isFleetHealthy(wal) || writer.getWeight() <= UNSATURATED_WEIGHT)
+        || !isVolumeSuspect(wal)
         || !hasReplacementCapacity()) {
       return false;
     }
@@ -99,7 +102,10 @@ final class SlowWalPolicy {
   void recordReplacement(Wal wal) {
     replacementsByBrokerId.put(
         wal.holderBrokerId(), new Replacement(wal.walEpoch(), context.getTimeMs()));
-    if (!isServiceFast(wal)) {
+    if (!isServiceFast(wal)
+        && (isServiceSlow(wal)
+            ? isSaturationRare(wal, WALS_PER_COINCIDENT_SLOW_WAL)
+            : isFleetHealthy(wal))) {
       services.recordSlowWal(wal);
     }
   }
@@ -124,14 +130,26 @@ final class SlowWalPolicy {
    * Returns whether hardly any WAL shows saturation, apart from {@code wal} and its slow service.
    */
   boolean isFleetHealthy(Wal wal) {
+    return isSaturationRare(wal, WALS_PER_TOLERATED_SLOW_WAL);
+  }
+
+  /** Among many saturated brokers, some services have only slow WALs by chance. */
+  private boolean isVolumeSuspect(Wal wal) {
+    return !slowdown.exceedsShare(wal)
+        && (isFleetHealthy(wal)
+            || (isServiceSlow(wal) && isSaturationRare(wal, WALS_PER_COINCIDENT_SLOW_WAL))
+            || context.getFleet().getHolder(wal).getWeight() <= UNSATURATED_WEIGHT);
+  }
+
+  /** Returns whether at most one in {@code divisor} other WALs shows saturation. */
+  private boolean isSaturationRare(Wal wal, int divisor) {
     boolean serviceSlow = isServiceSlow(wal);
     List<Wal> others =
         context.getFleet().getTargetWals().stream()
             .filter(other -> other.walEpoch() != wal.walEpoch())
             .filter(other -> !(serviceSlow && services.hasSameService(wal, other)))
             .toList();
-    return others.stream().filter(this::showsSaturation).count()
-        <= others.size() / WALS_PER_TOLERATED_SLOW_WAL;
+    return others.stream().filter(this::showsSaturation).count() <= others.size() / divisor;
   }
 
   /**

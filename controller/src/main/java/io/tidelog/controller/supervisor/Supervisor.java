@@ -160,7 +160,8 @@ public final class Supervisor implements AutoCloseable {
             spares,
             replacer,
             sizing);
-    balancer = new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes);
+    balancer =
+        new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);

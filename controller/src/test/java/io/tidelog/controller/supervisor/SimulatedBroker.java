@@ -77,6 +77,9 @@ final class SimulatedBroker {
   /** Whether coordinators append markers to its partitions while no client reaches it. */
   boolean receivesMarkers;
 
+  /** The time between its commits of handoffs. */
+  int handoffIntervalMs;
+
   /** Added to its mean Produce latency. */
   int congestionMs;
 
@@ -291,7 +294,9 @@ final class SimulatedBroker {
     if (wal.phase() == Wal.Phase.ASSIGNED) {
       fleet.submitCommand(new BrokerCommand.OpenWal(wal.walEpoch()));
     } else if (!wal.awaitsRecovery()) {
-      commitHandoffs(wal);
+      if (stepCount % Math.max(1, handoffIntervalMs / STEP_MS) == 0) {
+        commitHandoffs(wal);
+      }
       if (newSecond && fleet.objectStoreAvailable) {
         uploadSealedTails(wal);
       }
