@@ -2,6 +2,7 @@ package io.tidelog.broker.transaction;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.ProducerIdRanges;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -35,6 +36,11 @@ final class ProducerIdPool {
 
   boolean isEmpty() {
     return nextId == endId;
+  }
+
+  /** Returns whether the block is from before the cluster's own {@link ProducerIdRanges range}. */
+  boolean hasSharedIds() {
+    return ProducerIdRanges.isShared(nextId);
   }
 
   /** Returns an id that no producer has had. The pool must not be empty. */

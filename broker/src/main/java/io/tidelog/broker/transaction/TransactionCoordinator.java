@@ -12,8 +12,10 @@ import io.tidelog.broker.transaction.TransactionRpc.VerifyRequest;
 import io.tidelog.broker.transaction.TransactionRpc.VerifyResponse;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -61,7 +63,9 @@ final class TransactionCoordinator {
             count ->
                 controller
                     .submitCommand(
-                        new BrokerCommand.AllocateProducerIds(count), ALLOCATION_TIMEOUT_MS)
+                        new BrokerCommand.AllocateProducerIds(
+                            count, hasOwnIdRange(logAccess.getView())),
+                        ALLOCATION_TIMEOUT_MS)
                     .thenApply(CommandResult::value),
             scheduler);
     var losses = new PartitionLosses();
@@ -93,11 +97,15 @@ final class TransactionCoordinator {
             new Log.Listener() {
               @Override
               public void onViewChanged(ClusterView view) {
-                if (producerIds.isEmpty()) {
+                if (producerIds.isEmpty() || (producerIds.hasSharedIds() && hasOwnIdRange(view))) {
                   producerIds.requestRefill();
                 }
               }
             });
+  }
+
+  private static boolean hasOwnIdRange(ClusterView view) {
+    return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.LINKS;
   }
 
   /** Returns the identity of a new idempotent producer that has no transactional id. */

@@ -34,8 +34,6 @@ import org.slf4j.LoggerFactory;
  * checks every command against the topics' states. Thread-safe.
  */
 public final class LinkManager {
-  /** Kafka allocates producer ids from 0, in blocks of 1,000. */
-  private static final long SOURCE_PRODUCER_ID_LIMIT = 1L << 40;
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
@@ -130,8 +128,7 @@ public final class LinkManager {
                         request.name(),
                         sourceClusterId,
                         request.options(),
-                        request.credentials(),
-                        SOURCE_PRODUCER_ID_LIMIT));
+                        request.credentials()));
                 return createContext(getLink(request.name()));
               });
     } finally {

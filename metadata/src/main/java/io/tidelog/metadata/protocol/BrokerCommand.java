@@ -6,6 +6,7 @@ import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.OpenTransaction;
+import io.tidelog.metadata.model.ProducerIdRanges;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -114,9 +115,18 @@ public sealed interface BrokerCommand extends Command {
   @Tag(107)
   record AbortHandoffs(List<Handoff> handoffs) implements BrokerCommand {}
 
-  /** Reserves {@code count} producer ids. The result's value is the first. */
+  /**
+   * Reserves {@code count} producer ids. The result's value is the first.
+   *
+   * @param needsOwnRange whether no other cluster may have them. Requires {@link
+   *     FeatureLevel#LINKS}. See {@link ProducerIdRanges}
+   */
   @Tag(108)
-  record AllocateProducerIds(int count) implements BrokerCommand {}
+  record AllocateProducerIds(int count, boolean needsOwnRange) implements BrokerCommand {
+    public AllocateProducerIds(int count) {
+      this(count, false);
+    }
+  }
 
   /** The attempt with {@code leaderEpoch}, which seals the open tail at {@code endOffset}. */
   record Handoff(

@@ -14,12 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Commands that change a {@link Link} or its topics. A broker has checked the source first. */
 public sealed interface LinkCommand extends Command {
 
-  /**
-   * Creates a RUNNING link. Repeating a linkId succeeds.
-   *
-   * @param sourceProducerIdLimit exceeds every producer id that the source will allocate. This
-   *     cluster's next ids are at least as high
-   */
+  /** Creates a RUNNING link. Repeating a linkId succeeds. */
   @Tag(530)
   @Since(FeatureLevel.LINKS)
   record CreateLink(
@@ -27,8 +22,7 @@ public sealed interface LinkCommand extends Command {
       String name,
       String sourceClusterId,
       Link.Options options,
-      LinkCredentials credentials,
-      long sourceProducerIdLimit)
+      LinkCredentials credentials)
       implements LinkCommand {}
 
   /** Replaces the options, and the credentials unless they are null. */

@@ -188,13 +188,16 @@ final class BrokerTransitions {
     fleet.removeBroker(brokerId);
   }
 
-  long allocateProducerIds(int count) {
+  long allocateProducerIds(int count, boolean needsOwnRange) {
     requireCondition(
         count > 0 && count <= MAX_PRODUCER_ID_BLOCK_SIZE,
         Status.INVALID,
         "count=%d is not from 1 to %d",
         count,
         MAX_PRODUCER_ID_BLOCK_SIZE);
+    if (needsOwnRange) {
+      fleet.enterOwnProducerIdRange();
+    }
     return fleet.allocateProducerIds(count);
   }
 

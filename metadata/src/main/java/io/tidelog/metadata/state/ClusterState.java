@@ -284,8 +284,8 @@ public final class ClusterState {
         new TopicDefaultTransitions(tables).adoptStaticDefaults();
         return brokerEpoch;
       }
-      case BrokerCommand.AllocateProducerIds(int count) -> {
-        return new BrokerTransitions(tables).allocateProducerIds(count);
+      case BrokerCommand.AllocateProducerIds(int count, boolean needsOwnRange) -> {
+        return new BrokerTransitions(tables).allocateProducerIds(count, needsOwnRange);
       }
       case BrokerCommand.CommitWalEnd commit -> {
         return new WalTransitions(tables).commitWalEnd(commit);

@@ -3,7 +3,9 @@ package io.tidelog.metadata.state;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ProducerIdRanges;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -29,7 +31,8 @@ public final class FleetTable {
       List<Broker> brokers,
       Map<Integer, List<UUID>> registrationIds,
       List<Wal> wals,
-      List<Volume> volumes) {}
+      List<Volume> volumes,
+      long sharedProducerIdEnd) {}
 
   private static final int REGISTRATION_HISTORY_SIZE = 32;
 
@@ -62,6 +65,9 @@ public final class FleetTable {
   private String clusterId = "";
   private long lastEpoch;
   private long nextProducerId;
+
+  /** Where the ids had ended when {@link #enterOwnProducerIdRange} left those of other clusters. */
+  private long sharedProducerIdEnd;
 
   FleetTable(ChangeTracker changes) {
     this.changes = changes;
@@ -279,8 +285,14 @@ public final class FleetTable {
     nextProducerId += count;
   }
 
-  void raiseNextProducerId(long producerId) {
-    nextProducerId = Math.max(nextProducerId, producerId);
+  /** Returns the end of the ids that this cluster has allocated, and that another may have too. */
+  @CanIgnoreReturnValue
+  long enterOwnProducerIdRange() {
+    if (ProducerIdRanges.isShared(nextProducerId)) {
+      sharedProducerIdEnd = nextProducerId;
+      nextProducerId = ProducerIdRanges.computeFirstId(clusterId);
+    }
+    return sharedProducerIdEnd;
   }
 
   long allocateEpoch() {
@@ -368,13 +380,15 @@ public final class FleetTable {
         List.copyOf(brokers.values()),
         new TreeMap<>(registrationIds),
         List.copyOf(wals.values()),
-        List.copyOf(volumes.values()));
+        List.copyOf(volumes.values()),
+        sharedProducerIdEnd);
   }
 
   void loadSnapshot(Snapshot snapshot) {
     clusterId = snapshot.clusterId();
     lastEpoch = snapshot.lastEpoch();
     nextProducerId = snapshot.nextProducerId();
+    sharedProducerIdEnd = snapshot.sharedProducerIdEnd();
     registrationIds.putAll(snapshot.registrationIds());
     snapshot.brokers().forEach(this::putBroker);
     snapshot.wals().forEach(this::putWal);

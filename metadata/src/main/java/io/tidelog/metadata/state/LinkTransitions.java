@@ -88,10 +88,9 @@ final class LinkTransitions {
             command.sourceClusterId(),
             command.options(),
             Link.Phase.RUNNING,
-            Math.min(tables.fleet.allocateProducerIds(0), command.sourceProducerIdLimit()),
+            tables.fleet.enterOwnProducerIdRange(),
             Set.of()),
         command.credentials());
-    tables.fleet.raiseNextProducerId(command.sourceProducerIdLimit());
   }
 
   private void deleteLink(UUID linkId) {

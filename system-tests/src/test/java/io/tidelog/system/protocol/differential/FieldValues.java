@@ -175,7 +175,7 @@ final class FieldValues {
       case "producerId", "producerIdFilters" ->
           apiKey == ApiKeys.INIT_PRODUCER_ID && !resumesProducer
               ? -1
-              : choices.chooseValid(producer.id(), 1L << 51);
+              : choices.chooseValid(producer.id(), 1L << 55);
       case "producerEpoch" ->
           apiKey == ApiKeys.INIT_PRODUCER_ID && !resumesProducer ? -1 : producer.epoch();
       // A group never gets a second member, whose arrival would make the results depend on timing.

@@ -61,7 +61,7 @@ public final class ServerState {
   /** A null {@code transactionalId} denotes the idempotent producer. */
   Producer getProducer(String transactionalId) {
     return producersByTransactionalId.getOrDefault(
-        transactionalId, new Producer((1L << 50) + Objects.hashCode(transactionalId), (short) 0));
+        transactionalId, new Producer((1L << 54) + Objects.hashCode(transactionalId), (short) 0));
   }
 
   boolean isTrimmed(String topic) {
