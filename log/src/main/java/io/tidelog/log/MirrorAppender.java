@@ -44,13 +44,13 @@ final class MirrorAppender implements MirroredPartition {
   }
 
   @Override
-  public long getCompleteTimeMs() {
-    return state.getSourcePosition().completeTimeMs();
+  public int getLagSeconds() {
+    return state.getTimeSeconds() - state.getSourcePosition().completeTimeSeconds();
   }
 
   @Override
-  public void setCompleteTimeMs(long timeMs) {
-    state.setCompleteTimeMs(timeMs);
+  public void markAsComplete(int ageSeconds) {
+    state.setCompleteTimeSeconds(state.getTimeSeconds() - Math.min(ageSeconds, getLagSeconds()));
   }
 
   @Override
@@ -71,6 +71,7 @@ final class MirrorAppender implements MirroredPartition {
     }
     boolean untracked =
         producerExpired
+            && appender.getProducerBudget().isHalfUsed(state.getProducerSizeBytes())
             && !RecordBatches.isTransactional(source, batchIndex)
             && !state.hasProducer(RecordBatches.getProducerId(source, batchIndex));
     return appendBatch(

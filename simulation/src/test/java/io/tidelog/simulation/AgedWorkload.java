@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -129,6 +130,11 @@ final class AgedWorkload {
   }
 
   private void startProducer() {
+    allocateProducer(cluster, this::scheduleBursts);
+  }
+
+  /** Asks any broker for a producer id, and ignores a failure. */
+  static void allocateProducer(SimulatedCluster cluster, Consumer<Answer> onIdentity) {
     SimulatedProcess client = cluster.getClientProcess();
     SimulatedBroker broker = cluster.drawElement(cluster.getBrokers());
     client.onCompletion(
@@ -141,7 +147,7 @@ final class AgedWorkload {
                 broker.getListener().getTransactions()::allocateProducer),
         identity -> {
           if (identity.error() == Errors.NONE) {
-            scheduleBursts(identity);
+            onIdentity.accept(identity);
           }
         },
         _ -> {});

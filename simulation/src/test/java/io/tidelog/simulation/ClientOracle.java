@@ -4,6 +4,7 @@ import static io.tidelog.simulation.Violation.checkInvariant;
 
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class ClientOracle {
         .getController()
         .addCommandListener(
             command -> {
-              if (command instanceof TopicCommand.CreateTopics) {
+              if (command instanceof TopicCommand.CreateTopics
+                  || command instanceof LinkCommand.MirrorTopics) {
                 cluster
                     .listTopics()
                     .forEach(

@@ -83,6 +83,13 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 2048 * KIB), extended);
   }
 
+  /** Gives the brokers the Kafka APIs of an aged cluster, whose producers do not expire. */
+  ClusterConfiguration withLink() {
+    Map<String, String> extended = new TreeMap<>(settings);
+    extended.put("producer.retry.window.ms", "6000");
+    return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 1024 * KIB), extended);
+  }
+
   boolean hasReplicatedWals() {
     return settings.entrySet().containsAll(REPLICATED_WAL_SETTINGS.entrySet());
   }

@@ -172,21 +172,7 @@ final class RetryingProducer {
     if (batches.getFirst().phase == Phase.REQUEUING) {
       cluster.getTrace().countPath("produce.overtaking_batch");
     }
-    var request =
-        new ProduceRequestData()
-            .setAcks((short) -1)
-            .setTimeoutMs(BROKER_TIMEOUT_MS)
-            .setTransactionalId(transactionalId);
-    request
-        .topicData()
-        .add(
-            new ProduceRequestData.TopicProduceData()
-                .setName(partition.topic())
-                .setPartitionData(
-                    List.of(
-                        new ProduceRequestData.PartitionProduceData()
-                            .setIndex(partition.partition())
-                            .setRecords(batch.records))));
+    var request = createRequest(partition, batch.records).setTransactionalId(transactionalId);
     int brokerId = leaderId;
     ClientOracle.Destination destination = oracle.findDestination(partition);
     // From version 12, Produce adds the partition to the transaction.
@@ -213,6 +199,21 @@ final class RetryingProducer {
                         .orElse(
                             new PartitionProduceResponse()
                                 .setErrorCode(Errors.REQUEST_TIMED_OUT.code()))));
+  }
+
+  static ProduceRequestData createRequest(TopicPartition partition, MemoryRecords records) {
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(BROKER_TIMEOUT_MS);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(partition.topic())
+                .setPartitionData(
+                    List.of(
+                        new ProduceRequestData.PartitionProduceData()
+                            .setIndex(partition.partition())
+                            .setRecords(records))));
+    return request;
   }
 
   private void completeBatch(

@@ -5,6 +5,7 @@ import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.ManualScheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Partition;
@@ -44,6 +45,7 @@ final class SimulatedCluster {
   private final SimulatedController controller;
   private final SimulatedProcess clientProcess;
   private final SimulatedControllerClient operator;
+  private SimulatedSource source;
 
   private SimulatedReaderNode reader;
 
@@ -104,6 +106,14 @@ final class SimulatedCluster {
 
   FakeObjectStore getObjects() {
     return objects;
+  }
+
+  /** Returns the cluster from which a link copies. */
+  SimulatedSource getSource() {
+    if (source == null) {
+      source = new SimulatedSource(this);
+    }
+    return source;
   }
 
   SimulatedController getController() {
@@ -175,6 +185,14 @@ final class SimulatedCluster {
     return wal == null || wal.holderBrokerId() == Broker.NO_BROKER
         ? null
         : getBroker(wal.holderBrokerId());
+  }
+
+  /** Returns the partition if its holder is alive and serves it. */
+  LeaderPartition findActivePartition(long partitionId) {
+    SimulatedBroker holder = findHolder(partitionId);
+    return holder == null || holder.getProcess().isKilled()
+        ? null
+        : holder.findActivePartition(partitionId);
   }
 
   /** Adds a {@link ReferenceLog} for each partition once the controller has created the topic. */

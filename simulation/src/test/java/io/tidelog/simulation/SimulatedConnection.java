@@ -35,6 +35,7 @@ final class SimulatedConnection {
   private final SimulatedProcess server;
   private final Consumer<EmbeddedChannel> acceptChannel;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
+  private long timeoutMs = REQUEST_TIMEOUT_MS;
   private int nextCorrelationId;
   private boolean closed;
   private BrokerChannel channel;
@@ -56,6 +57,11 @@ final class SimulatedConnection {
     this.cluster = cluster;
     this.server = server;
     this.acceptChannel = acceptChannel;
+  }
+
+  SimulatedConnection withTimeout(long newTimeoutMs) {
+    timeoutMs = newTimeoutMs;
+    return this;
   }
 
   boolean isClosed() {
@@ -81,7 +87,7 @@ final class SimulatedConnection {
             .callProcess(
                 client,
                 server,
-                REQUEST_TIMEOUT_MS,
+                timeoutMs,
                 () ->
                     client.getTimeNs() > deadlineNs
                         ? new CompletableFuture<>()

@@ -18,6 +18,7 @@ import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.EmbeddedTransactions;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.link.copy.LinkCopiers;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.remote.OwnerFeed;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -33,6 +34,7 @@ final class SimulatedListener {
   private final NetworkLoop loop;
   private final ListenerResources resources;
   private final EmbeddedTransactions transactions;
+  private final LinkCopiers copiers;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
   private final OwnerFeed ownerFeed;
 
@@ -81,6 +83,10 @@ final class SimulatedListener {
     var traffic = new TrafficMetrics(metrics, directory, _ -> {});
     var pacer = new Pacer(settings, process.getTimeNs());
     var security = new BrokerSecurity(settings, log::getView, metrics);
+    copiers =
+        new LinkCopiers(
+            settings, log, controller, (_, _) -> cluster.getSource().openClient(process), 64 << 10);
+    log.addListener(copiers);
     var produce =
         new ProduceService(
             settings,
@@ -88,7 +94,7 @@ final class SimulatedListener {
             List.of(loop),
             resources.requestMemory(),
             transactions.getVerifier(),
-            (_, _, _) -> false,
+            copiers,
             _ -> worker,
             traffic,
             pacer,
@@ -118,6 +124,10 @@ final class SimulatedListener {
 
   OwnerFeed getOwnerFeed() {
     return ownerFeed;
+  }
+
+  LinkCopiers getCopiers() {
+    return copiers;
   }
 
   EmbeddedGroups getGroups() {

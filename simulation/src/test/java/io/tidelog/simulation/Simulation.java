@@ -17,6 +17,9 @@ final class Simulation {
   /** The seeds from this one have a long outage of the object store. */
   static final long FIRST_OUTAGE_SEED = 1_000_000;
 
+  /** The seeds from this one have a link instead. */
+  static final long FIRST_LINK_SEED = 3_000_000;
+
   private static final int AGED_SEED_INTERVAL = 10;
   private static final int GROUP_SEED_INTERVAL = 50;
 
@@ -28,6 +31,9 @@ final class Simulation {
   /** Throws if an invariant is violated or a node fails. */
   static Trace runSeed(long seed) {
     var random = new SplittableRandom(seed);
+    if (seed >= FIRST_LINK_SEED) {
+      return runLinkedCluster(random);
+    }
     if (seed >= FIRST_READER_SEED) {
       return runAgedCluster(random, /* hasReader= */ true);
     }
@@ -71,6 +77,20 @@ final class Simulation {
     workload.checkClients();
     FinalChecks.waitUntilFleetIsStable(cluster);
     FinalChecks.stopNodes(cluster);
+    return cluster.getTrace();
+  }
+
+  private static Trace runLinkedCluster(SplittableRandom random) {
+    var cluster =
+        new SimulatedCluster(random, ClusterConfiguration.drawConfiguration(random).withLink());
+    var workload = new LinkWorkload(cluster);
+    var faults = new FaultSchedule(cluster);
+    cluster.getScheduler().runFor(random.nextLong(15_000, 30_000));
+    faults.stopFaults();
+    workload.checkCopies();
+    FinalChecks.waitUntilFleetIsStable(cluster);
+    FinalChecks.stopNodes(cluster);
+    FinalChecks.verifyBucket(cluster, cluster.getState());
     return cluster.getTrace();
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
   private static final int READER_SEED_COUNT = 30;
+  private static final int LINK_SEED_COUNT = 40;
 
   private static final List<String> REQUIRED_PATHS =
       List.of(
@@ -65,6 +66,23 @@ class SimulationTest {
         Stream.of("reader.tail_read", "fetch.OFFSET_OUT_OF_RANGE", "removed.by_compaction")
             .filter(path -> !reachedPaths.contains(path))
             .toList());
+  }
+
+  @Test
+  void aLinkCopiesAndRelaysThroughFaultsAndPromotions() {
+    Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
+    LongStream.range(Simulation.FIRST_LINK_SEED, Simulation.FIRST_LINK_SEED + LINK_SEED_COUNT)
+        .parallel()
+        .forEach(seed -> reachedPaths.addAll(runSeed(seed).getCounts().keySet()));
+    assertEquals(
+        List.of(),
+        Stream.of(
+                "link.promoted", "link.relayed_duplicate", "link.gap", "link.aborted_at_promotion")
+            .filter(path -> !reachedPaths.contains(path))
+            .toList());
+    assertEquals(
+        runSeed(Simulation.FIRST_LINK_SEED).getDigest(),
+        runSeed(Simulation.FIRST_LINK_SEED).getDigest());
   }
 
   @Test

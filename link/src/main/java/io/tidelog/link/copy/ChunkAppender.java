@@ -160,8 +160,9 @@ final class ChunkAppender {
   private Status appendChunk(LinkedPartition target, Chunk chunk) throws UncopyableDataException {
     MirroredPartition mirror = target.mirror;
     long nowMs = scheduler.getWallTimeMs();
-    if (mirror.getEndOffset() <= chunk.sourceStartOffset() || mirror.getCompleteTimeMs() == 0) {
-      mirror.setCompleteTimeMs(nowMs);
+    if (mirror.getEndOffset() <= chunk.sourceStartOffset()) {
+      // The copy has no record that a missed tombstone could delete.
+      mirror.markAsComplete(0);
     }
     // Kafka, too, expires a producer by its last timestamp. One at the log's end may be active.
     long minActiveTimestamp = chunk.reachesEnd() ? Long.MIN_VALUE : nowMs - producerExpirationMs;
@@ -207,9 +208,9 @@ final class ChunkAppender {
     if (sizeBytes > log.getMaxBatchSizeBytes()) {
       throw BatchScanner.describeOversize(batches, index, log.getMaxBatchSizeBytes());
     }
+    long timestamp = RecordBatches.getMaxTimestamp(batches, index);
     status =
-        target.mirror.appendCopy(
-            batches, index, RecordBatches.getMaxTimestamp(batches, index) < minActiveTimestamp);
+        target.mirror.appendCopy(batches, index, timestamp >= 0 && timestamp < minActiveTimestamp);
     stepBytes += status == Status.APPENDED ? sizeBytes + BATCH_OVERHEAD_BYTES : 0;
     return status;
   }
@@ -242,7 +243,7 @@ final class ChunkAppender {
 
   /** The source has removed records ahead of the copy. They may delete keys that the copy has. */
   private void checkTombstones(LinkedPartition target) throws UncopyableDataException {
-    long lagMs = scheduler.getWallTimeMs() - target.mirror.getCompleteTimeMs();
+    long lagMs = TimeUnit.SECONDS.toMillis(target.mirror.getLagSeconds());
     if (lagMs <= MIN_TOMBSTONE_RETENTION_MS) {
       return;
     }

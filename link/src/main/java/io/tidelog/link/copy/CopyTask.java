@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * log's thread and the source client's share it.
  */
 final class CopyTask {
-  /** At {@code timeMs}, the source had no record from {@code offset} on. */
-  record Checkpoint(long offset, long timeMs) {}
+  /** At {@code timeNs}, the source had no record from {@code offset} on. */
+  record Checkpoint(long offset, long timeNs) {}
 
   final Topic topic;
   final long partitionId;

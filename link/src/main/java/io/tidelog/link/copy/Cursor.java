@@ -3,13 +3,14 @@ package io.tidelog.link.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.link.source.SourceMetadata;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** How far a {@link CopyTask} has read the source. Confined to the source client's scheduler. */
 final class Cursor {
-  private static final long CHECKPOINT_INTERVAL_MS = 1000;
+  private static final long CHECKPOINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   final CopyTask task;
   final TopicPartition topicPartition;
@@ -57,14 +58,14 @@ final class Cursor {
   }
 
   /** Follows each successful Fetch, which a session answers only for the changed partitions. */
-  void recordSuccess(long requestTimeMs) {
+  void recordSuccess(long requestTimeNs) {
     if (task.sourceEndOffset < 0) {
       return;
     }
     CopyTask.Checkpoint last = task.checkpoint;
     if (nextCheckpoint == null
-        && (last == null || Math.abs(requestTimeMs - last.timeMs()) >= CHECKPOINT_INTERVAL_MS)) {
-      nextCheckpoint = new CopyTask.Checkpoint(task.sourceEndOffset, requestTimeMs);
+        && (last == null || requestTimeNs - last.timeNs() >= CHECKPOINT_INTERVAL_NS)) {
+      nextCheckpoint = new CopyTask.Checkpoint(task.sourceEndOffset, requestTimeNs);
     }
     if (nextCheckpoint != null && endOffset >= nextCheckpoint.offset()) {
       task.checkpoint = nextCheckpoint;

@@ -92,8 +92,7 @@ final class Fetcher {
                   epoch < 0 ? Optional.empty() : Optional.of(epoch)));
         });
     FetchSessionHandler.FetchRequestData data = builder.build();
-    var request =
-        new Request(attempts, partitionBytes, scheduler.getTimeNs(), scheduler.getWallTimeMs());
+    var request = new Request(attempts, partitionBytes, scheduler.getTimeNs());
     client.sendRequest(
         endpoint,
         FetchRequest.Builder.forConsumer(
@@ -119,8 +118,7 @@ final class Fetcher {
 
   private record Attempt(Cursor cursor, int number) {}
 
-  private record Request(
-      Map<TopicPartition, Attempt> attempts, int partitionBytes, long timeNs, long wallTimeMs) {}
+  private record Request(Map<TopicPartition, Attempt> attempts, int partitionBytes, long timeNs) {}
 
   private void failRequest(Request request, String reason) {
     for (Attempt attempt : request.attempts().values()) {
@@ -158,7 +156,7 @@ final class Fetcher {
     }
     for (Attempt attempt : request.attempts().values()) {
       if (isCurrent(attempt.cursor(), attempt.number())) {
-        attempt.cursor().recordSuccess(request.wallTimeMs());
+        attempt.cursor().recordSuccess(request.timeNs());
       }
     }
     reader.getLimits().recordResponse(sizeBytes);

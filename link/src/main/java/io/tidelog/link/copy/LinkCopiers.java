@@ -239,7 +239,7 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
   /** Restarts the tasks that have stopped. */
   private void runTick() {
     reconcileAll();
-    partitionsByKey.values().forEach(LinkedPartition::storeCheckpoint);
+    partitionsByKey.values().forEach(linked -> linked.storeCheckpoint(scheduler.getTimeNs()));
     unfinishedPartitions.removeIf(
         partition ->
             partition.getStatus() != LeaderPartition.Status.ACTIVE || partition.finishPromotion());

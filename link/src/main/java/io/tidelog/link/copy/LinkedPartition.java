@@ -94,10 +94,10 @@ final class LinkedPartition {
     return task != null && !task.lagging;
   }
 
-  void storeCheckpoint() {
+  void storeCheckpoint(long nowNs) {
     CopyTask.Checkpoint checkpoint = task == null ? null : task.checkpoint;
     if (checkpoint != null && checkpoint.offset() <= partition.getHighWatermark()) {
-      mirror.setCompleteTimeMs(checkpoint.timeMs());
+      mirror.markAsComplete((int) TimeUnit.NANOSECONDS.toSeconds(nowNs - checkpoint.timeNs()));
     }
   }
 

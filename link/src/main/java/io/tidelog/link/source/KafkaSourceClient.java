@@ -145,6 +145,7 @@ public final class KafkaSourceClient implements SourceClient {
     } catch (RuntimeException | OutOfMemoryError e) {
       // A response that cannot be parsed leaves Kafka's client in an undefined state.
       LOG.warn("The client {} has failed", clientId, e);
+      pool.releaseAll();
       failure.complete("The client of the source has failed: " + e);
     } finally {
       scheduler.dropTasks();

@@ -20,11 +20,14 @@ public interface MirroredPartition {
   /** Returns the source's leader epoch of the last copied batch, or -1. */
   int getSourceLeaderEpoch();
 
-  /** Returns the last value of {@link #setCompleteTimeMs} that has survived, or 0. */
-  long getCompleteTimeMs();
+  /**
+   * Returns the time since {@link #markAsComplete}, to within about a minute. It counts only while
+   * the partition has an owner, so a wrong clock has no effect. A takeover may increase it.
+   */
+  int getLagSeconds();
 
-  /** Records a time at which the source had no record beyond the present high watermark. */
-  void setCompleteTimeMs(long timeMs);
+  /** Records that {@code ageSeconds} ago, the source had no record beyond the high watermark. */
+  void markAsComplete(int ageSeconds);
 
   /** Returns whether the producer has a transaction without a marker, in any epoch. */
   boolean hasOpenTransaction(long producerId);
@@ -34,8 +37,8 @@ public interface MirroredPartition {
    * It must start at {@link #getEndOffset}, fit {@link Log#getMaxBatchSizeBytes}, have a valid
    * checksum and, if it is a control batch, have one transaction marker.
    *
-   * @param producerExpired whether the batch is too old to be retried. Its producer then gets no
-   *     entry, unless the batch is transactional
+   * @param producerExpired whether Kafka would have forgotten a producer whose last batch this is.
+   *     If half of the producers' memory is used, it gets no entry unless it is transactional
    */
   AppendResult.Status appendCopy(ByteBuf source, int batchIndex, boolean producerExpired);
 

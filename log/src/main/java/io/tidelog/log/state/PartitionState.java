@@ -354,8 +354,8 @@ public final class PartitionState {
     return sourcePosition == null ? SourcePosition.NONE : sourcePosition;
   }
 
-  public void setCompleteTimeMs(long timeMs) {
-    sourcePosition = getSourcePosition().withCompleteTime(timeMs);
+  public void setCompleteTimeSeconds(int timeSeconds) {
+    sourcePosition = getSourcePosition().withCompleteTime(timeSeconds);
   }
 
   /** Returns whether the producer has an entry, or is evicted. */

@@ -57,6 +57,11 @@ public final class ProducerBudget {
     this.limitBytes = limitBytes;
   }
 
+  /** Returns whether half of the WAL's limit is used, or of a partition's. */
+  public boolean isHalfUsed(long partitionBytes) {
+    return usedBytes > limitBytes / 2 || partitionBytes > MAX_PARTITION_BYTES / 2;
+  }
+
   /** Returns whether a limit of the WAL requires {@link #advanceSecond} to get every partition. */
   public boolean needsAllPartitions(Usage total) {
     return isNearLimit(total.producerBytes(), limitBytes)

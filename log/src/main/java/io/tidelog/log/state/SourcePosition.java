@@ -9,19 +9,20 @@ import io.tidelog.common.codec.Since;
  * @param leaderEpoch the source's epoch of the last copied batch, or -1. After a truncation of
  *     unconfirmed batches it may be a later one, whose leader also had all remaining batches
  * @param endOffset the batches below it are the link's, and all later ones are local
- * @param completeTimeMs only snapshots store it, so a recovered value may be older
+ * @param completeTimeSeconds the {@link PartitionState#getTimeSeconds} at which the copy was last
+ *     complete. Only snapshots store it, so a recovered value may be older
  */
 @Since(FeatureLevel.LINKS)
-public record SourcePosition(int leaderEpoch, long endOffset, long completeTimeMs) {
+public record SourcePosition(int leaderEpoch, long endOffset, int completeTimeSeconds) {
   public static final SourcePosition NONE = new SourcePosition(-1, 0, 0);
 
   /** A negative {@code batchEpoch} keeps the epoch. */
   SourcePosition withBatch(int batchEpoch, long batchEndOffset) {
     return new SourcePosition(
-        batchEpoch < 0 ? leaderEpoch : batchEpoch, batchEndOffset, completeTimeMs);
+        batchEpoch < 0 ? leaderEpoch : batchEpoch, batchEndOffset, completeTimeSeconds);
   }
 
-  SourcePosition withCompleteTime(long timeMs) {
-    return new SourcePosition(leaderEpoch, endOffset, timeMs);
+  SourcePosition withCompleteTime(int timeSeconds) {
+    return new SourcePosition(leaderEpoch, endOffset, timeSeconds);
   }
 }
