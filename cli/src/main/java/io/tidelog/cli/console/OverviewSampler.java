@@ -41,6 +41,7 @@ final class OverviewSampler {
       long timeMs,
       List<Problem> problems,
       List<HealthSample.ServiceStatus> services,
+      List<HealthSample.LinkSummary> links,
       StatusReport.@Nullable Totals totals,
       List<BrokerRow> brokers,
       List<ClusterStatus.Event> events,
@@ -85,7 +86,7 @@ final class OverviewSampler {
           new Overview(
               nowMs,
               problems,
-              health.services(),
+              health.services(), health.listLinks(),
               null,
               List.of(),
               List.of(),
@@ -116,7 +117,7 @@ final class OverviewSampler {
         new Overview(
             nowMs,
             problems,
-            health.services(),
+            health.services(), health.listLinks(),
             StatusReport.Totals.of(status),
             rows,
             status.events(),

@@ -1,5 +1,8 @@
 package io.tidelog.cli.health;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.TreeMap;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
@@ -28,6 +31,29 @@ public record HealthSample(
    */
   public record ServiceStatus(
       String name, String address, String state, @Nullable Problem problem) {}
+
+  /** What the broker that manages a link reports of it. */
+  public record LinkSummary(String name, long lagRecords, long strandedRecords, long alertCount) {}
+
+  /** Takes the larger figure while two brokers report a link. */
+  public List<LinkSummary> listLinks() {
+    Function<String, Map<String, Long>> getValues =
+        metric ->
+            metricsByBrokerId.values().stream()
+                .flatMap(samples -> samples.getSeries(metric).entrySet().stream())
+                .collect(
+                    Collectors.toMap(
+                        // A link's name needs no escapes.
+                        series -> series.getKey().replaceFirst(".*\\blink=\"([^\"]*)\".*", "$1"),
+                        series -> series.getValue().longValue(),
+                        Math::max,
+                        TreeMap::new));
+    Map<String, Long> stranded = getValues.apply("tidelog_link_stranded_records");
+    Map<String, Long> alerts = getValues.apply("tidelog_link_alerts");
+    return getValues.apply("tidelog_link_lag_records").entrySet().stream()
+        .map(lag -> new LinkSummary(lag.getKey(), lag.getValue(), stranded.getOrDefault(lag.getKey(), 0L), alerts.getOrDefault(lag.getKey(), 0L)))
+        .toList();
+  }
 
   /**
    * Returns the broker's own figure if it answered, because a newly elected controller leader

@@ -151,7 +151,7 @@ public final class LinkCommands {
       return client -> {
         LinkStatus status =
             requireNonNull(
-                sendRequest(client, new LinkRequest.Describe(name, /* isCached= */ false))
+                sendRequest(client, new LinkRequest.Describe(name))
                     .status());
         return printsJson ? formatJson(status) : LinkStatusText.formatStatus(status);
       };

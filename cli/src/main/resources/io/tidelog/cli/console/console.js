@@ -29,6 +29,17 @@ const serviceTable = new Table(getElement('services'), {
   ],
 });
 
+const linkTable = new Table(getElement('links'), {
+  getKey: link => link.name,
+  sortField: 'name',
+  columns: [
+    {title: 'Link', field: 'name', className: 'name'},
+    createNumberColumn('Lag', 'lagRecords'),
+    createNumberColumn('On the source since the promotion', 'strandedRecords'),
+    createNumberColumn('Alerts', 'alertCount'),
+  ],
+});
+
 const brokerTable = new Table(getElement('brokers'), {
   getKey: broker => broker.id,
   sortField: 'id',
@@ -137,6 +148,8 @@ function renderOverview(overview) {
   getElement('fleet').hidden = brokers.length <= VISIBLE_BROKER_ROW_COUNT;
   drawFleet(getElement('fleet'), brokers);
   brokerTable.setItems(brokers);
+  linkTable.setItems(overview.links);
+  getElement('links').parentElement.hidden = overview.links.length === 0;
   events = overview.events;
   eventTable.setItems(events);
 }

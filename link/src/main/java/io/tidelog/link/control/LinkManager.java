@@ -199,9 +199,7 @@ public final class LinkManager {
 
   private LinkStatus describeLink(LinkRequest.Describe request) {
     Link link = getLink(request.name());
-    LinkWorker worker = getWorker(link.linkId());
-    LinkStatus cached = request.isCached() ? worker.getLastStatus() : null;
-    return cached != null ? cached : worker.readCurrentStatus(createContext(link));
+    return getWorker(link.linkId()).readCurrentStatus(createContext(link));
   }
 
   private List<String> promoteTopics(LinkRequest.Promote request) {

@@ -18,9 +18,9 @@ public sealed interface LinkRequest {
   record Update(String name, Link.Options options, @Nullable LinkCredentials credentials)
       implements LinkRequest {}
 
-  /** With {@code isCached}, answers at once from the last sample, if there is one. */
+  /** Measures the lag anew. */
   @Tag(3)
-  record Describe(String name, boolean isCached) implements LinkRequest {}
+  record Describe(String name) implements LinkRequest {}
 
   /** Promotes all topics if {@code topicPattern} is null. */
   @Tag(4)
