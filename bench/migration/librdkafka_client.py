@@ -13,7 +13,8 @@ from pathlib import Path
 
 from confluent_kafka import Consumer, Producer
 
-RECORDS_PER_SECOND = 1000
+# librdkafka sends one request for each partition, and Kafka answers those of a connection one at a time.
+RECORDS_PER_SECOND = 50
 PARTITION_COUNT = 2
 
 

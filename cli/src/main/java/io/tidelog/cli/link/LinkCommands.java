@@ -71,16 +71,6 @@ public final class LinkCommands {
     static LinkResponse sendRequest(LinkClient client, LinkRequest request) {
       return client.sendRequest(request, LinkClient.DEFAULT_TIMEOUT, System.err::println);
     }
-
-    List<String> setPaused(LinkClient client, boolean paused) {
-      client
-          .getAdmin()
-          .submitCommand(new LinkCommand.SetLinkPaused(client.getLink(name).linkId(), paused));
-      return List.of(
-          paused
-              ? "Link '" + name + "' is paused. Writes to its topics wait until it is resumed."
-              : "Link '" + name + "' is running.");
-    }
   }
 
   @Command(name = "create", description = "Starts to copy topics and group positions.")
@@ -176,7 +166,7 @@ public final class LinkCommands {
   static final class Pause extends NamedCommand {
     @Override
     Function<LinkClient, List<String>> prepareOperation() {
-      return client -> setPaused(client, true);
+      return client -> sendRequest(client, new LinkRequest.SetPaused(name, true)).lines();
     }
   }
 
@@ -184,7 +174,7 @@ public final class LinkCommands {
   static final class Resume extends NamedCommand {
     @Override
     Function<LinkClient, List<String>> prepareOperation() {
-      return client -> setPaused(client, false);
+      return client -> sendRequest(client, new LinkRequest.SetPaused(name, false)).lines();
     }
   }
 

@@ -35,14 +35,4 @@ public final class LinkException extends RuntimeException {
     return requireNonNull(super.getMessage());
   }
 
-  /** Lists the first few of {@code items}, for a message about any number of them. */
-  static String abbreviateList(Collection<?> items) {
-    int maxCount = 5;
-    return items.stream()
-            .map(Object::toString)
-            .sorted()
-            .limit(maxCount)
-            .collect(Collectors.joining(", "))
-        + (items.size() > maxCount ? " and " + (items.size() - maxCount) + " more" : "");
-  }
 }

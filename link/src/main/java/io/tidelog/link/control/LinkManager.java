@@ -89,6 +89,7 @@ public final class LinkManager {
       return switch (request) {
         case LinkRequest.Create create -> LinkResponse.createReport(createLink(create));
         case LinkRequest.Update update -> LinkResponse.createReport(updateLink(update));
+        case LinkRequest.SetPaused(String name, boolean paused) -> LinkResponse.createReport(setPaused(name, paused));
         case LinkRequest.Describe describe ->
             new LinkResponse(LinkResponse.Outcome.DONE, List.of(), describeLink(describe));
         case LinkRequest.Promote promote -> LinkResponse.createReport(promoteTopics(promote));
@@ -185,7 +186,7 @@ public final class LinkManager {
       if (!conflicts.isEmpty()) {
         throw LinkException.createRefusal(
             "Topic %s already exists in this cluster. Delete it here, or leave it out with --topics."
-                .formatted(LinkException.abbreviateList(conflicts)));
+                .formatted(Phrases.abbreviateList(conflicts)));
       }
       return clusterId;
     } catch (LinkException e) {
@@ -195,6 +196,16 @@ public final class LinkManager {
                   + " Check that the brokers reach that address and those that it advertises, and that --source-config has its security.protocol.")
           : e;
     }
+  }
+
+  /** Returns once the owners that answer have applied the change. */
+  private List<String> setPaused(String linkName, boolean paused) {
+    long version = target.submitCommand(new LinkCommand.SetLinkPaused(getLink(linkName).linkId(), paused)).version();
+    var _ = target.readProgress(linkName, version, CONNECT_TIMEOUT);
+    return List.of(
+        paused
+            ? "Link '" + linkName + "' is paused. Writes to its topics wait until it is resumed."
+            : "Link '" + linkName + "' is running.");
   }
 
   private LinkStatus describeLink(LinkRequest.Describe request) {

@@ -30,5 +30,8 @@ public sealed interface LinkRequest {
   @Tag(5)
   record RollBack(String name) implements LinkRequest {}
 
+  @Tag(6)
+  record SetPaused(String name, boolean paused) implements LinkRequest {}
+
   String name();
 }

@@ -167,12 +167,10 @@ final class LinkWorker {
     List<Topic> linked = context.listTopics().stream().filter(Topic::isUnpromoted).toList();
     List<String> report = new ArrayList<>();
     report.add(
-        "Link '%s' copies %d topics with %d partitions, and the positions of %d groups."
+        "Link '%s' copies %s with %s, and the positions of %s."
             .formatted(
                 context.link().name(),
-                linked.size(),
-                LinkContext.listPartitions(linked).size(),
-                groupCount));
+                Phrases.formatCount(linked.size(), "topic"), Phrases.formatCount(LinkContext.listPartitions(linked).size(), "partition"), Phrases.formatCount(groupCount, "group")));
     listNotCopied().forEach(problem -> report.add("Not copied: " + problem));
     return report;
   }
@@ -313,7 +311,7 @@ final class LinkWorker {
               .map(
                   entry ->
                       "Group "
-                          + LinkException.abbreviateList(entry.getValue())
+                          + Phrases.abbreviateList(entry.getValue())
                           + ": "
                           + entry.getKey())
               .toList();
@@ -368,7 +366,7 @@ final class LinkWorker {
     if (!grown.isEmpty() && link.phase() != Link.Phase.FAILED_OVER) {
       alerts.add(
           "The source has grown beyond the promotion in %s. Those records are not in this cluster."
-              .formatted(LinkException.abbreviateList(grown)));
+              .formatted(Phrases.abbreviateList(grown)));
     }
     return alerts;
   }

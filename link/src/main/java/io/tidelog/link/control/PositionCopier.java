@@ -218,7 +218,7 @@ public final class PositionCopier {
         ? Optional.empty()
         : Optional.of(
             "It has not read up to where the copy starts in %s. Let it continue on the source."
-                .formatted(LinkException.abbreviateList(behind)));
+                .formatted(Phrases.abbreviateList(behind)));
   }
 
   /** Returns null unless this link copies the partition's positions. */

@@ -70,8 +70,8 @@ final class PositionRollback {
           .forEach((groupId, problem) -> report.add("Group " + groupId + ": " + problem));
     }
     report.addFirst(
-        "Copied the positions of %d groups to the source. Start their consumers with its address."
-            .formatted(returnedIds.size()));
+        "Copied the positions of %s to the source. Start their consumers with its address."
+            .formatted(Phrases.formatCount(returnedIds.size(), "group")));
     if (!failures.isEmpty()) {
       failures.forEach(
           (groupId, failure) -> report.add("Group " + groupId + " is not copied: " + failure));
@@ -105,7 +105,7 @@ final class PositionRollback {
     if (!ahead.isEmpty()) {
       report.add(
           "Group %s keeps its higher positions on the source in %s."
-              .formatted(group.groupId(), LinkException.abbreviateList(ahead)));
+              .formatted(group.groupId(), Phrases.abbreviateList(ahead)));
     }
     return changes;
   }

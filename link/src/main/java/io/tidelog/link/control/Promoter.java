@@ -113,10 +113,9 @@ final class Promoter {
       throw e;
     }
     return List.of(
-        "Promoted %d topics with %d partitions. Writes paused for %d ms."
+        "Promoted %s with %s. Writes paused for %d ms."
             .formatted(
-                topics.size(),
-                partitions.size(),
+                Phrases.formatCount(topics.size(), "topic"), Phrases.formatCount(partitions.size(), "partition"),
                 TimeUnit.NANOSECONDS.toMillis(context.time().nanoseconds() - startNs)));
   }
 
@@ -153,13 +152,13 @@ final class Promoter {
     submitPromotion(/* drainVersion= */ 0, ends, firstWritableOffsets);
     List<String> report = new ArrayList<>();
     report.add(
-        "Promoted %d topics with %d partitions by force. Each partition skips %d offsets, so that none is reused."
-            .formatted(topics.size(), partitions.size(), SKIPPED_OFFSET_COUNT));
+        "Promoted %s with %s by force. Each partition skips %d offsets, so that none is reused."
+            .formatted(Phrases.formatCount(topics.size(), "topic"), Phrases.formatCount(partitions.size(), "partition"), SKIPPED_OFFSET_COUNT));
     report.add(
         "%d offsets that the source has reported are not copied. Whatever it has taken since its last answer is lost too."
             .formatted(missingCount));
     if (!unknown.isEmpty()) {
-      report.add("The source's end is unknown for " + LinkException.abbreviateList(unknown) + ".");
+      report.add("The source's end is unknown for " + Phrases.abbreviateList(unknown) + ".");
     }
     report.addAll(details);
     return report;
@@ -199,7 +198,7 @@ final class Promoter {
           if (!busy.isEmpty()) {
             throw LinkException.createRetriable(
                 "The source has not answered the relayed writes to "
-                    + LinkException.abbreviateList(busy)
+                    + Phrases.abbreviateList(busy)
                     + ".");
           }
         });
@@ -258,6 +257,15 @@ final class Promoter {
     var results =
         context.source().describeTopics(topics.stream().map(Topic::name).toList(), timeout);
     requireResults(results, "partitions");
+    if (completesLink) {
+      Map<String, UUID> added = new HashMap<>(context.source().listTopics(timeout));
+      added.keySet().removeIf(LinkContext.compilePattern(context.link().options().topicPattern()).negate());
+      added.keySet().removeAll(target.getView().topicsByName().keySet());
+      added.values().removeAll(context.link().promotedTopicIds());
+      if (!added.isEmpty()) {
+        throw LinkException.createRetriable("The source has the new topic " + Phrases.abbreviateList(added.keySet()) + ".");
+      }
+    }
     for (Topic topic : topics) {
       TopicLayout layout = requireNonNull(results.values().get(topic.name()));
       if (!layout.topicId().equals(topic.topicId())
@@ -274,7 +282,7 @@ final class Promoter {
           "The %s of %s are unknown. %s"
               .formatted(
                   subject,
-                  LinkException.abbreviateList(results.failures().keySet()),
+                  Phrases.abbreviateList(results.failures().keySet()),
                   results.failures().values().iterator().next().getMessage()));
     }
   }
@@ -283,7 +291,7 @@ final class Promoter {
     List<TopicPartition> missing = selectPartitions(id -> !progress.containsKey(id));
     if (!missing.isEmpty()) {
       throw LinkException.createRetriable(
-          "No owner answers for " + LinkException.abbreviateList(missing) + ".");
+          "No owner answers for " + Phrases.abbreviateList(missing) + ".");
     }
   }
 
@@ -308,7 +316,7 @@ final class Promoter {
     if (!written.isEmpty()) {
       throw LinkException.createRefusal(
           "The source still takes writes to %s that this cluster has not relayed. Stop those producers, or move them here."
-              .formatted(LinkException.abbreviateList(written)));
+              .formatted(Phrases.abbreviateList(written)));
     }
   }
 
@@ -324,7 +332,7 @@ final class Promoter {
     if (!open.isEmpty()) {
       throw LinkException.createRefusal(
           "The source has an open transaction in %s. Let its producer finish it, or wait for its timeout."
-              .formatted(LinkException.abbreviateList(open)));
+              .formatted(Phrases.abbreviateList(open)));
     }
   }
 

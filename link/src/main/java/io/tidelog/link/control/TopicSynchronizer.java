@@ -72,7 +72,7 @@ final class TopicSynchronizer {
     return topicsByProblem.entrySet().stream()
         .map(
             entry ->
-                "Topic " + LinkException.abbreviateList(entry.getValue()) + ": " + entry.getKey())
+                "Topic " + Phrases.abbreviateList(entry.getValue()) + ": " + entry.getKey())
         .toList();
   }
 

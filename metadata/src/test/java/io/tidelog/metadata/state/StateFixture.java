@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.UUID;
 
 /** Builds a {@link ClusterState} from commands. */
-final class StateFixture {
-  final ClusterState state = new ClusterState();
+public final class StateFixture {
+  public final ClusterState state = new ClusterState();
 
   static BrokerCommand.RegisterBroker createRegistration(int brokerId, long registrationNumber) {
     var address = new Address("127.0.0.1", 1000 + brokerId);
@@ -40,7 +40,7 @@ final class StateFixture {
   }
 
   @CanIgnoreReturnValue
-  CommandResult submitCommand(Command command) {
+  public CommandResult submitCommand(Command command) {
     return state.applyCommand(state.getVersion() + 1, command);
   }
 
@@ -58,7 +58,7 @@ final class StateFixture {
 
   /** Registers a broker and gives it an OPEN WAL, whose epoch it returns. */
   @CanIgnoreReturnValue
-  long startBroker(int brokerId) {
+  public long startBroker(int brokerId) {
     long brokerEpoch = applyCommand(createRegistration(brokerId, state.getVersion()));
     String hostId = "host-" + brokerId;
     long volumeNumber = applyCommand(new SupervisorCommand.RequestVolume(hostId, 1 << 24, false));
@@ -116,7 +116,7 @@ final class StateFixture {
   }
 
   @CanIgnoreReturnValue
-  Topic createTopic(String name, int partitionCount, Integer... brokerIds) {
+  public Topic createTopic(String name, int partitionCount, Integer... brokerIds) {
     applyCommand(
         new TopicCommand.CreateTopics(List.of(createNewTopic(name, partitionCount, brokerIds))));
     return state.getUpdate(0, 0).topics().getLast();

@@ -1,0 +1,120 @@
+package io.tidelog.link.control;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.tidelog.metadata.protocol.LinkCommand;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.TopicPartition;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
+import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
+
+class PositionsTest extends LinkFixture {
+  private PositionCopier copier;
+
+  @BeforeEach
+  void copyTopics() {
+    createLink();
+    setEnds(ORDERS, 100, 100);
+    copier = connections.getConnection(getLink()).positions();
+  }
+
+  @Test
+  void aPositionBeyondTheCopyIsNotLowered() {
+    setEnds(ORDERS, 100, 10);
+    source.commitOffset("group", ORDERS, 90);
+    source.commitOffset("group", new TopicPartition("unlinked", 0), 5);
+
+    assertEquals(Map.of(), copier.copyGroups(List.of("group"), false));
+    assertEquals(Map.of(ORDERS, 90L), storedOffsets);
+  }
+
+  @Test
+  void aStartingConsumerWaitsForATransactionOnTheSource() {
+    source.commitOffset("group", ORDERS, 90);
+    source.unstablePartitions.add(ORDERS);
+    assertThrows(LinkException.class, this::startConsumer);
+
+    source.unstablePartitions.clear();
+    startConsumer();
+    assertEquals(Map.of(ORDERS, 90L), storedOffsets);
+  }
+
+  @Test
+  void aStartingConsumerWaitsForTheSourceUntilItCountsAsLost() {
+    source.reachable = false;
+    while (time.milliseconds() < PositionCopier.MAX_REFUSAL_TIME.toMillis()) {
+      assertTrue(assertThrows(LinkException.class, this::startConsumer).isRetriable());
+      time.sleep(1000);
+    }
+    startConsumer();
+
+    // A later outage starts anew.
+    time.sleep(60_000);
+    assertThrows(LinkException.class, this::startConsumer);
+  }
+
+  @Test
+  void aConsumerMayMoveAfterThePromotionAndSkipsNoNewRecord() {
+    assertOutcome(DONE, "Promoted", new LinkRequest.Promote(NAME, null, false));
+    source.commitOffset("group", ORDERS, 105);
+    startConsumer();
+    assertEquals(Map.of(ORDERS, 100L), storedOffsets);
+
+    source.reachable = false;
+    startConsumer();
+  }
+
+  @Test
+  void aFailedTopicGetsNoPosition() {
+    target.submitCommand(new LinkCommand.FailTopic(target.getTopic("orders").topicId(), "Truncated."));
+    source.commitOffset("group", ORDERS, 5);
+    startConsumer();
+
+    assertEquals(Map.of(), storedOffsets);
+  }
+
+  @Test
+  void aRollbackNeverRewindsTheSource() {
+    source.commitOffset("behind", ORDERS, 10);
+    source.commitOffset("ahead", ORDERS, 70);
+    addOwnPosition("behind", false);
+    addOwnPosition("ahead", false);
+    assertOutcome(DONE, "Group ahead keeps its higher positions on the source in orders-1", new LinkRequest.RollBack(NAME));
+
+    assertEquals(List.of(50L, 70L), List.of(getSourceOffset("behind"), getSourceOffset("ahead")));
+    assertEquals(List.of("behind", "ahead"), target.returnedGroupIds);
+  }
+
+  @Test
+  void aRollbackNamesTheGroupsThatHaveMembersAndCopiesTheOthers() {
+    addOwnPosition("running here", true);
+    addOwnPosition("running there", false);
+    addOwnPosition("stopped", false);
+    source.activeGroupIds.add("running there");
+    assertOutcome(
+        REFUSED,
+        "Group running here is not copied: The group has members here. Stop them first.\nGroup running there is not copied",
+        new LinkRequest.RollBack(NAME));
+
+    assertEquals(Set.of("stopped"), source.positions.keySet());
+    assertEquals(List.of("stopped"), target.returnedGroupIds);
+  }
+
+  private void startConsumer() {
+    copier.refreshPositions("group", List.of(ORDERS));
+  }
+
+  private long getSourceOffset(String groupId) {
+    return source.positions.get(groupId).get(ORDERS).offset();
+  }
+
+  private void addOwnPosition(String groupId, boolean hasMembers) {
+    target.ownPositions.add(
+        new TargetCluster.GroupPositions(groupId, hasMembers, Map.of(target.getPartitionId(ORDERS), new Position(50, ""))));
+  }
+}
