@@ -77,16 +77,17 @@ public final class LinkedPositions {
         .forEach(partition -> partition.setCommittedLeaderEpoch(-1));
   }
 
-  /** See {@link CopiedOffsetCommit}. */
-  public CompletableFuture<?> storePositions(
+  /** Stores a {@link CopiedOffsetCommit}, and returns its overtaken partitions. */
+  public CompletableFuture<List<TopicPartition>> storePositions(
       String groupId, Map<TopicPartition, Position> positions, boolean replacesOwnPositions) {
     return Futures.mapInBatches(
-        1,
-        linkRequest.executor(),
-        positions.entrySet().stream()
-            .gather(Gatherers.windowFixed(MAX_POSITIONS_PER_COMMIT))
-            .toList(),
-        entries -> commitCopies(groupId, entries, replacesOwnPositions));
+            1,
+            linkRequest.executor(),
+            positions.entrySet().stream()
+                .gather(Gatherers.windowFixed(MAX_POSITIONS_PER_COMMIT))
+                .toList(),
+            entries -> commitCopies(groupId, entries, replacesOwnPositions))
+        .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
   /** Returns the groups that have committed in the link's unpromoted topics. */
@@ -225,12 +226,13 @@ public final class LinkedPositions {
         group.groupId(), state != GroupState.EMPTY && state != GroupState.DEAD, positions);
   }
 
-  private CompletableFuture<OffsetCommitResponseData> commitCopies(
+  private CompletableFuture<List<TopicPartition>> commitCopies(
       String groupId,
       List<Map.Entry<TopicPartition, Position>> positions,
       boolean replacesOwnPositions) {
     ClusterView view = getView.get();
-    var data = new CopiedOffsetCommit(replacesOwnPositions).setGroupId(groupId);
+    var data = new CopiedOffsetCommit(replacesOwnPositions);
+    data.setGroupId(groupId);
     var commit = new PendingCommit(linkRequest, groupId);
     positions.stream()
         .collect(Collectors.groupingBy(entry -> entry.getKey().topic()))
@@ -274,7 +276,7 @@ public final class LinkedPositions {
               response.topics().stream()
                   .flatMap(topic -> topic.partitions().stream())
                   .forEach(partition -> Errors.forCode(partition.errorCode()).maybeThrow());
-              return response;
+              return data.getOvertakenPartitions();
             });
   }
 

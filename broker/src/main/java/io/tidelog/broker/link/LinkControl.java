@@ -242,9 +242,9 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
     return epochsByIndex;
   }
 
-  private void storePositions(
+  private List<TopicPartition> storePositions(
       String groupId, Map<TopicPartition, Position> copies, boolean replacesOwnPositions) {
-    BrokerTargetCluster.awaitResult(
+    return BrokerTargetCluster.awaitResult(
         positions
             .storePositions(groupId, copies, replacesOwnPositions)
             .orTimeout(COMMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS));

@@ -86,7 +86,8 @@ final class OverviewSampler {
           new Overview(
               nowMs,
               problems,
-              health.services(), health.listLinks(),
+              health.services(),
+              health.listLinks(),
               null,
               List.of(),
               List.of(),
@@ -117,7 +118,8 @@ final class OverviewSampler {
         new Overview(
             nowMs,
             problems,
-            health.services(), health.listLinks(),
+            health.services(),
+            health.listLinks(),
             StatusReport.Totals.of(status),
             rows,
             status.events(),

@@ -1,12 +1,12 @@
 package io.tidelog.cli.health;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.TreeMap;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,13 @@ public record HealthSample(
     Map<String, Long> stranded = getValues.apply("tidelog_link_stranded_records");
     Map<String, Long> alerts = getValues.apply("tidelog_link_alerts");
     return getValues.apply("tidelog_link_lag_records").entrySet().stream()
-        .map(lag -> new LinkSummary(lag.getKey(), lag.getValue(), stranded.getOrDefault(lag.getKey(), 0L), alerts.getOrDefault(lag.getKey(), 0L)))
+        .map(
+            lag ->
+                new LinkSummary(
+                    lag.getKey(),
+                    lag.getValue(),
+                    stranded.getOrDefault(lag.getKey(), 0L),
+                    alerts.getOrDefault(lag.getKey(), 0L)))
         .toList();
   }
 

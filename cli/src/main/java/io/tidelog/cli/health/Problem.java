@@ -66,7 +66,8 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
         Severity.WARNING,
         "`tidelog up --detach` starts stopped nodes. Read node.log of any other."),
     FLEET_DEGRADED(Severity.WARNING, "See docs/failover.md and docs/scaling.md."),
-    LINK_ALERT(Severity.WARNING, "`tidelog link status NAME` has the alerts; see docs/migration.md."),
+    LINK_ALERT(
+        Severity.WARNING, "`tidelog link status NAME` has the alerts; see docs/migration.md."),
     CLOCK_SKEW(Severity.WARNING, "Check the time synchronization of the hosts."),
     MAINTENANCE_FAILING(Severity.WARNING, "The brokers' logs have the error; see docs/history.md.");
 

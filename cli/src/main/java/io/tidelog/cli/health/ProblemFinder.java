@@ -44,7 +44,9 @@ public final class ProblemFinder {
       finder.checkWals(sample.cluster());
       finder.checkReplicas(sample.cluster());
     }
-    sample.listLinks().stream().filter(link -> link.alertCount() > 0).forEach(finder::addLinkProblem);
+    sample.listLinks().stream()
+        .filter(link -> link.alertCount() > 0)
+        .forEach(finder::addLinkProblem);
     return finder.problems.stream().sorted(Comparator.comparing(Problem::kind)).toList();
   }
 
@@ -53,8 +55,11 @@ public final class ProblemFinder {
         Problem.of(
             Kind.LINK_ALERT,
             link.strandedRecords() > 0
-                ? "The source of link %s has %d records from after the promotion".formatted(link.name(), link.strandedRecords())
-                : "Link " + link.name() + " cannot read its source, or one of its topics has failed"));
+                ? "The source of link %s has %d records from after the promotion"
+                    .formatted(link.name(), link.strandedRecords())
+                : "Link "
+                    + link.name()
+                    + " cannot read its source, or one of its topics has failed"));
   }
 
   private void checkAvailability(ClusterStatus cluster) {

@@ -8,6 +8,9 @@ import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.command.TargetOptions;
 import io.tidelog.cli.command.TimeoutOption;
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.link.control.LinkException;
+import io.tidelog.link.control.LinkNames;
 import io.tidelog.link.control.LinkRequest;
 import io.tidelog.link.control.LinkResponse;
 import io.tidelog.link.control.LinkStatus;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +64,13 @@ public final class LinkCommands {
 
     @Override
     public final void run() {
-      Function<LinkClient, List<String>> operation = prepareOperation();
+      Function<LinkClient, List<String>> operation;
+      try {
+        LinkNames.validateName(name);
+        operation = prepareOperation();
+      } catch (LinkException e) {
+        throw new ConfigurationException(e.getMessage());
+      }
       try (var client = new LinkClient(target.loadRunningClusterSettings())) {
         operation
             .apply(client)
@@ -98,11 +108,12 @@ public final class LinkCommands {
     @Override
     Function<LinkClient, List<String>> prepareOperation() {
       LinkCredentials credentials = source.readCredentials();
+      UnaryOperator<Link.Options> changeOptions = source.parseOptions();
       return client ->
           sendRequest(
                   client,
                   new LinkRequest.Update(
-                      name, source.applyTo(client.getLink(name).options()), credentials))
+                      name, changeOptions.apply(client.getLink(name).options()), credentials))
               .lines();
     }
   }
@@ -140,9 +151,7 @@ public final class LinkCommands {
     Function<LinkClient, List<String>> prepareOperation() {
       return client -> {
         LinkStatus status =
-            requireNonNull(
-                sendRequest(client, new LinkRequest.Describe(name))
-                    .status());
+            requireNonNull(sendRequest(client, new LinkRequest.Describe(name)).status());
         return printsJson ? formatJson(status) : LinkStatusText.formatStatus(status);
       };
     }

@@ -3,15 +3,16 @@ package io.tidelog.cli.link;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Quantities;
+import io.tidelog.link.control.LinkNames;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -62,17 +63,24 @@ final class SourceOptions {
     if (bootstrapServers == null) {
       throw new ConfigurationException("Missing required option --source HOST:PORT.");
     }
-    return applyTo(new Link.Options(bootstrapServers, ".*", 0, false, Set.of()));
+    return parseOptions().apply(new Link.Options(bootstrapServers, ".*", 0, false, Set.of()));
   }
 
-  /** Returns {@code current} with the options that were given. Throws ConfigurationException. */
-  Link.Options applyTo(Link.Options current) {
-    return new Link.Options(
-        bootstrapServers == null ? current.bootstrapServers() : parseServers(bootstrapServers),
-        topicPattern == null ? current.topicPattern() : checkPattern(topicPattern),
-        maxRate == null ? current.maxBytesPerSecond() : parseRate(maxRate),
-        startsAtEnd == null ? current.startsAtEnd() : startsAtEnd,
-        excludedSubjects == null ? current.excludedSubjects() : new TreeSet<>(excludedSubjects));
+  /** Validates the options that were given, and returns a function that sets them. */
+  UnaryOperator<Link.Options> parseOptions() {
+    Optional<String> servers =
+        Optional.ofNullable(bootstrapServers).map(SourceOptions::parseServers);
+    Optional<String> pattern = Optional.ofNullable(topicPattern).map(SourceOptions::checkPattern);
+    Optional<Long> rate = Optional.ofNullable(maxRate).map(SourceOptions::parseRate);
+    return current ->
+        new Link.Options(
+            servers.orElse(current.bootstrapServers()),
+            pattern.orElse(current.topicPattern()),
+            rate.orElse(current.maxBytesPerSecond()),
+            startsAtEnd == null ? current.startsAtEnd() : startsAtEnd,
+            excludedSubjects == null
+                ? current.excludedSubjects()
+                : new TreeSet<>(excludedSubjects));
   }
 
   /** Returns null without {@code --source-config}. */
@@ -87,13 +95,8 @@ final class SourceOptions {
   }
 
   static String checkPattern(String pattern) {
-    try {
-      return Pattern.compile(pattern).pattern();
-    } catch (PatternSyntaxException e) {
-      throw new ConfigurationException(
-          "Invalid --topics '%s': %s. Expected a regular expression, such as 'orders.*'."
-              .formatted(pattern, e.getDescription()));
-    }
+    LinkNames.compilePattern(pattern);
+    return pattern;
   }
 
   private static String parseServers(String text) {

@@ -60,6 +60,24 @@ class ProblemFinderTest {
         List.of(Kind.FLEET_DEGRADED), listKinds(findProblems(0, "tidelog_log_state_full 1\n")));
   }
 
+  @Test
+  void onlyALinkWithAlertsIsAProblem() {
+    String metrics =
+        """
+        tidelog_link_lag_records{link="healthy"} 5
+        tidelog_link_lag_records{link="kafka"} 0
+        tidelog_link_alerts{link="healthy"} 0
+        tidelog_link_alerts{link="kafka"} 1
+        tidelog_link_stranded_records{link="kafka"} 3
+        """;
+    assertEquals(
+        List.of(
+            Problem.of(
+                Kind.LINK_ALERT,
+                "The source of link kafka has 3 records from after the promotion")),
+        findProblems(0, metrics));
+  }
+
   private static WalStatus createRevokedWal(
       int holderId, long endPosition, int sealedPartitionCount) {
     var wal = new Wal(7, "volume", 1 << 26, Wal.Phase.REVOKED, holderId, 8, endPosition);

@@ -45,7 +45,7 @@ final class AccessSynchronizer {
 
   /** Omits the ACLs of single topics that the link does not copy, or no longer copies. */
   private static List<String> copyAcls(LinkContext context) {
-    Predicate<String> pattern = LinkContext.compilePattern(context.link().options().topicPattern());
+    Predicate<String> pattern = LinkNames.compilePattern(context.link().options().topicPattern());
     Map<String, Topic> topics = context.target().getView().topicsByName();
     Predicate<String> isCopied =
         name -> {

@@ -12,9 +12,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Time;
 
@@ -64,15 +61,5 @@ record LinkContext(Link link, SourceCluster source, TargetCluster target, Time t
 
   boolean copiesSubject(Link.Subject subject) {
     return !link.options().excludedSubjects().contains(subject);
-  }
-
-  /** Returns a test of whole topic names. */
-  static Predicate<String> compilePattern(String pattern) {
-    try {
-      return Pattern.compile(pattern).asMatchPredicate();
-    } catch (PatternSyntaxException e) {
-      throw LinkException.createRefusal(
-          "Invalid topic pattern '%s': %s.".formatted(pattern, e.getDescription()));
-    }
   }
 }

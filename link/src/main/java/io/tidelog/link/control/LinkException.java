@@ -2,9 +2,6 @@ package io.tidelog.link.control;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collection;
-import java.util.stream.Collectors;
-
 /** An operation on a link has failed for a reason that the message explains to the operator. */
 public final class LinkException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -34,5 +31,4 @@ public final class LinkException extends RuntimeException {
   public String getMessage() {
     return requireNonNull(super.getMessage());
   }
-
 }

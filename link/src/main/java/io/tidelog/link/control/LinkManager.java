@@ -21,7 +21,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class LinkManager {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
   private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
 
   private final TargetCluster target;
@@ -89,7 +87,8 @@ public final class LinkManager {
       return switch (request) {
         case LinkRequest.Create create -> LinkResponse.createReport(createLink(create));
         case LinkRequest.Update update -> LinkResponse.createReport(updateLink(update));
-        case LinkRequest.SetPaused(String name, boolean paused) -> LinkResponse.createReport(setPaused(name, paused));
+        case LinkRequest.SetPaused(String name, boolean paused) ->
+            LinkResponse.createReport(setPaused(name, paused));
         case LinkRequest.Describe describe ->
             new LinkResponse(LinkResponse.Outcome.DONE, List.of(), describeLink(describe));
         case LinkRequest.Promote promote -> LinkResponse.createReport(promoteTopics(promote));
@@ -102,11 +101,7 @@ public final class LinkManager {
 
   private List<String> createLink(LinkRequest.Create request) {
     ClusterView view = target.getView();
-    if (!NAME.matcher(request.name()).matches()) {
-      throw LinkException.createRefusal(
-          "Invalid link name '%s': expected up to 100 letters, digits, dots, dashes and underscores."
-              .formatted(request.name()));
-    }
+    LinkNames.validateName(request.name());
     if (ActiveFeatureLevel.getLevel(view.entries()) < FeatureLevel.LINKS) {
       throw LinkException.createRefusal(
           "Links need feature level %d. Run `tidelog finish-upgrade` first."
@@ -164,7 +159,7 @@ public final class LinkManager {
   @CanIgnoreReturnValue
   private String checkSource(
       String linkName, Link.Options options, LinkCredentials credentials, @Nullable Link link) {
-    var _ = LinkContext.compilePattern(options.topicPattern());
+    LinkNames.compilePattern(options.topicPattern());
     SourceProperties.validateProperties(credentials.properties());
     try (SourceCluster source = connections.openSource(options.bootstrapServers(), credentials)) {
       String clusterId = source.readClusterId(CONNECT_TIMEOUT);
@@ -180,7 +175,7 @@ public final class LinkManager {
       Map<String, UUID> sourceIds =
           TopicSynchronizer.listMatchingTopics(source, options.topicPattern());
       if (link != null) {
-        sourceIds.keySet().removeIf(LinkContext.compilePattern(link.options().topicPattern()));
+        sourceIds.keySet().removeIf(LinkNames.compilePattern(link.options().topicPattern()));
       }
       List<String> conflicts = TopicSynchronizer.listConflicts(view, linkName, sourceIds);
       if (!conflicts.isEmpty()) {
@@ -200,7 +195,10 @@ public final class LinkManager {
 
   /** Returns once the owners that answer have applied the change. */
   private List<String> setPaused(String linkName, boolean paused) {
-    long version = target.submitCommand(new LinkCommand.SetLinkPaused(getLink(linkName).linkId(), paused)).version();
+    long version =
+        target
+            .submitCommand(new LinkCommand.SetLinkPaused(getLink(linkName).linkId(), paused))
+            .version();
     var _ = target.readProgress(linkName, version, CONNECT_TIMEOUT);
     return List.of(
         paused

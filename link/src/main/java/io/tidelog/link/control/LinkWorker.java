@@ -170,7 +170,9 @@ final class LinkWorker {
         "Link '%s' copies %s with %s, and the positions of %s."
             .formatted(
                 context.link().name(),
-                Phrases.formatCount(linked.size(), "topic"), Phrases.formatCount(LinkContext.listPartitions(linked).size(), "partition"), Phrases.formatCount(groupCount, "group")));
+                Phrases.formatCount(linked.size(), "topic"),
+                Phrases.formatCount(LinkContext.listPartitions(linked).size(), "partition"),
+                Phrases.formatCount(groupCount, "group")));
     listNotCopied().forEach(problem -> report.add("Not copied: " + problem));
     return report;
   }
@@ -251,8 +253,7 @@ final class LinkWorker {
   }
 
   private void requireLinkedTopics(@Nullable String pattern) {
-    Predicate<String> isSelected =
-        pattern == null ? _ -> true : LinkContext.compilePattern(pattern);
+    Predicate<String> isSelected = pattern == null ? _ -> true : LinkNames.compilePattern(pattern);
     topics
         .getUnlinkedTopics()
         .forEach(
@@ -310,10 +311,7 @@ final class LinkWorker {
           groupsByProblem.entrySet().stream()
               .map(
                   entry ->
-                      "Group "
-                          + Phrases.abbreviateList(entry.getValue())
-                          + ": "
-                          + entry.getKey())
+                      "Group " + Phrases.abbreviateList(entry.getValue()) + ": " + entry.getKey())
               .toList();
     } catch (LinkException e) {
       groupProblems = List.of("Groups: " + e.getMessage());

@@ -1,5 +1,6 @@
 package io.tidelog.link.control;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Link;
@@ -31,10 +32,10 @@ public final class PositionCopier {
   public interface PositionStore {
     /**
      * Stores each position unless the group has committed one of its own here. With {@code
-     * replacesOwnPositions}, it also replaces those that are not higher. Throws {@link
-     * LinkException}.
+     * replacesOwnPositions}, it also replaces those that are not higher. Returns the partitions in
+     * which a lower one stays. Throws {@link LinkException}.
      */
-    void storePositions(
+    List<TopicPartition> storePositions(
         String groupId, Map<TopicPartition, Position> positions, boolean replacesOwnPositions);
   }
 
@@ -160,7 +161,14 @@ public final class PositionCopier {
           .forEach(
               (groupId, positions) -> {
                 try {
-                  storePositions(groupId, positions, replacesOwnPositions);
+                  List<TopicPartition> overtaken =
+                      storePositions(groupId, positions, replacesOwnPositions);
+                  if (!overtaken.isEmpty()) {
+                    problems.put(
+                        groupId,
+                        "It keeps what it has committed here in %s, although it is further on the source."
+                            .formatted(Phrases.abbreviateList(overtaken)));
+                  }
                   describeSkippedRecords(positions)
                       .ifPresent(problem -> problems.put(groupId, problem));
                 } catch (LinkException e) {
@@ -177,7 +185,8 @@ public final class PositionCopier {
   }
 
   /** Before a promotion, a position may exceed the copy's end: its consumer waits for the copy. */
-  private void storePositions(
+  @CanIgnoreReturnValue
+  private List<TopicPartition> storePositions(
       String groupId, Map<TopicPartition, Position> positions, boolean replacesOwnPositions) {
     Map<TopicPartition, Position> linked = new HashMap<>();
     positions.forEach(
@@ -196,9 +205,9 @@ public final class PositionCopier {
             }
           }
         });
-    if (!linked.isEmpty()) {
-      store.storePositions(groupId, linked, replacesOwnPositions);
-    }
+    return linked.isEmpty()
+        ? List.of()
+        : store.storePositions(groupId, linked, replacesOwnPositions);
   }
 
   private Optional<String> describeSkippedRecords(Map<TopicPartition, Position> positions) {

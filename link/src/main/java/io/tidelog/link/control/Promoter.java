@@ -65,8 +65,7 @@ final class Promoter {
   Promoter(TargetCluster target, String linkName, @Nullable String pattern) {
     this.target = target;
     this.linkName = linkName;
-    Predicate<String> isSelected =
-        pattern == null ? _ -> true : LinkContext.compilePattern(pattern);
+    Predicate<String> isSelected = pattern == null ? _ -> true : LinkNames.compilePattern(pattern);
     List<Topic> selected =
         LinkContext.listTopics(target.getView(), linkName).stream()
             .filter(topic -> isSelected.test(topic.name()))
@@ -115,7 +114,8 @@ final class Promoter {
     return List.of(
         "Promoted %s with %s. Writes paused for %d ms."
             .formatted(
-                Phrases.formatCount(topics.size(), "topic"), Phrases.formatCount(partitions.size(), "partition"),
+                Phrases.formatCount(topics.size(), "topic"),
+                Phrases.formatCount(partitions.size(), "partition"),
                 TimeUnit.NANOSECONDS.toMillis(context.time().nanoseconds() - startNs)));
   }
 
@@ -153,9 +153,12 @@ final class Promoter {
     List<String> report = new ArrayList<>();
     report.add(
         "Promoted %s with %s by force. Each partition skips %d offsets, so that none is reused."
-            .formatted(Phrases.formatCount(topics.size(), "topic"), Phrases.formatCount(partitions.size(), "partition"), SKIPPED_OFFSET_COUNT));
+            .formatted(
+                Phrases.formatCount(topics.size(), "topic"),
+                Phrases.formatCount(partitions.size(), "partition"),
+                SKIPPED_OFFSET_COUNT));
     report.add(
-        "%d offsets that the source has reported are not copied. Whatever it has taken since its last answer is lost too."
+        "Offsets that the source has reported and that are not copied: %d. Whatever it has taken since its last answer is lost too."
             .formatted(missingCount));
     if (!unknown.isEmpty()) {
       report.add("The source's end is unknown for " + Phrases.abbreviateList(unknown) + ".");
@@ -259,11 +262,14 @@ final class Promoter {
     requireResults(results, "partitions");
     if (completesLink) {
       Map<String, UUID> added = new HashMap<>(context.source().listTopics(timeout));
-      added.keySet().removeIf(LinkContext.compilePattern(context.link().options().topicPattern()).negate());
+      added
+          .keySet()
+          .removeIf(LinkNames.compilePattern(context.link().options().topicPattern()).negate());
       added.keySet().removeAll(target.getView().topicsByName().keySet());
       added.values().removeAll(context.link().promotedTopicIds());
       if (!added.isEmpty()) {
-        throw LinkException.createRetriable("The source has the new topic " + Phrases.abbreviateList(added.keySet()) + ".");
+        throw LinkException.createRetriable(
+            "The source has the new topic " + Phrases.abbreviateList(added.keySet()) + ".");
       }
     }
     for (Topic topic : topics) {

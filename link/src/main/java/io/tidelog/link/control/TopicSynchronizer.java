@@ -70,9 +70,7 @@ final class TopicSynchronizer {
     omissionsByTopic.forEach(
         (name, omissions) -> omissions.forEach(text -> addProblem.accept(name, text)));
     return topicsByProblem.entrySet().stream()
-        .map(
-            entry ->
-                "Topic " + Phrases.abbreviateList(entry.getValue()) + ": " + entry.getKey())
+        .map(entry -> "Topic " + Phrases.abbreviateList(entry.getValue()) + ": " + entry.getKey())
         .toList();
   }
 
@@ -92,7 +90,7 @@ final class TopicSynchronizer {
 
   static Map<String, UUID> listMatchingTopics(SourceCluster source, String pattern) {
     Map<String, UUID> sourceIds = new TreeMap<>(source.listTopics(SourceCluster.DEFAULT_TIMEOUT));
-    sourceIds.keySet().removeIf(LinkContext.compilePattern(pattern).negate());
+    sourceIds.keySet().removeIf(LinkNames.compilePattern(pattern).negate());
     return sourceIds;
   }
 
@@ -138,7 +136,7 @@ final class TopicSynchronizer {
       Map<String, UUID> sourceIds,
       Map<String, String> problems) {
     Link link = context.link();
-    Predicate<String> pattern = LinkContext.compilePattern(link.options().topicPattern());
+    Predicate<String> pattern = LinkNames.compilePattern(link.options().topicPattern());
     List<String> names = new ArrayList<>();
     sourceIds.forEach(
         (name, topicId) -> {

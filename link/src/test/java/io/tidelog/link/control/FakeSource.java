@@ -1,21 +1,21 @@
 package io.tidelog.link.control;
 
-import org.apache.kafka.common.acl.AclBinding;
-import java.util.ArrayList;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
-import java.util.Collection;
-import java.util.stream.Collectors;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 
 /** A source whose state the test sets. */
 final class FakeSource implements SourceCluster {
@@ -41,7 +41,9 @@ final class FakeSource implements SourceCluster {
   }
 
   void commitOffset(String groupId, TopicPartition partition, long offset) {
-    positions.computeIfAbsent(groupId, _ -> new HashMap<>()).put(partition, new Position(offset, ""));
+    positions
+        .computeIfAbsent(groupId, _ -> new HashMap<>())
+        .put(partition, new Position(offset, ""));
   }
 
   @Override
@@ -53,7 +55,8 @@ final class FakeSource implements SourceCluster {
   @Override
   public Map<String, UUID> listTopics(Duration timeout) {
     requireReachable();
-    return layouts.keySet().stream().collect(Collectors.toMap(name -> name, name -> layouts.get(name).topicId()));
+    return layouts.keySet().stream()
+        .collect(Collectors.toMap(name -> name, name -> layouts.get(name).topicId()));
   }
 
   @Override
@@ -67,11 +70,15 @@ final class FakeSource implements SourceCluster {
   }
 
   @Override
-  public Results<TopicPartition, EpochOffset> listOffsets(Collection<TopicPartition> partitions, OffsetKind kind, Duration timeout) {
+  public Results<TopicPartition, EpochOffset> listOffsets(
+      Collection<TopicPartition> partitions, OffsetKind kind, Duration timeout) {
     beforeListOffsets.run();
     return answerKeys(
         partitions,
-        partition -> new EpochOffset((kind == OffsetKind.LOG_START ? starts : ends).getOrDefault(partition, 0L), leaderEpoch));
+        partition ->
+            new EpochOffset(
+                (kind == OffsetKind.LOG_START ? starts : ends).getOrDefault(partition, 0L),
+                leaderEpoch));
   }
 
   @Override
@@ -81,27 +88,36 @@ final class FakeSource implements SourceCluster {
   }
 
   @Override
-  public Results<String, Map<TopicPartition, Position>> readAllPositions(Collection<String> groupIds, Duration timeout) {
+  public Results<String, Map<TopicPartition, Position>> readAllPositions(
+      Collection<String> groupIds, Duration timeout) {
     return answerKeys(groupIds, groupId -> Map.copyOf(positions.getOrDefault(groupId, Map.of())));
   }
 
   @Override
-  public Map<TopicPartition, Optional<Position>> readPositions(String groupId, Collection<TopicPartition> partitions, Duration timeout) {
+  public Map<TopicPartition, Optional<Position>> readPositions(
+      String groupId, Collection<TopicPartition> partitions, Duration timeout) {
     requireReachable();
     return partitions.stream()
         .filter(partition -> !unstablePartitions.contains(partition))
-        .collect(Collectors.toMap(partition -> partition, partition -> Optional.ofNullable(positions.getOrDefault(groupId, Map.of()).get(partition))));
+        .collect(
+            Collectors.toMap(
+                partition -> partition,
+                partition ->
+                    Optional.ofNullable(positions.getOrDefault(groupId, Map.of()).get(partition))));
   }
 
   @Override
-  public Results<String, Boolean> commitPositions(Map<String, Map<TopicPartition, Position>> positionsByGroup) {
+  public Results<String, Boolean> commitPositions(
+      Map<String, Map<TopicPartition, Position>> positionsByGroup) {
     return answerKeys(
         positionsByGroup.keySet(),
         groupId -> {
           if (activeGroupIds.contains(groupId)) {
             return null;
           }
-          positions.computeIfAbsent(groupId, _ -> new HashMap<>()).putAll(positionsByGroup.get(groupId));
+          positions
+              .computeIfAbsent(groupId, _ -> new HashMap<>())
+              .putAll(positionsByGroup.get(groupId));
           return true;
         });
   }

@@ -1,27 +1,29 @@
 package io.tidelog.link.control;
 
-import io.tidelog.metadata.state.StateFixture;
-import org.apache.kafka.common.acl.AclBinding;
-import java.util.ArrayList;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.link.PartitionProgress;
 import io.tidelog.metadata.model.ClusterView;
-import java.util.Collection;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.StateFixture;
 import java.time.Duration;
-import io.tidelog.common.codec.FeatureLevel;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.link.PartitionProgress;
 import java.util.Set;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.protocol.TopicCommand;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 
-/** Applies commands to the controller's real state machine. The test sets what the owners report. */
+/**
+ * Applies commands to the controller's real state machine. The test sets what the owners report.
+ */
 final class FakeTarget implements TargetCluster {
   final StateFixture fixture = new StateFixture();
   final List<Command> commands = new ArrayList<>();
@@ -66,23 +68,33 @@ final class FakeTarget implements TargetCluster {
   }
 
   @Override
-  public Map<Long, PartitionProgress> readProgress(String linkName, long minVersion, Duration timeout) {
+  public Map<Long, PartitionProgress> readProgress(
+      String linkName, long minVersion, Duration timeout) {
     Map<Long, PartitionProgress> progress = new HashMap<>();
-    LinkContext.listPartitions(LinkContext.listTopics(getView(), linkName).stream().filter(Topic::isUnpromoted).toList())
+    LinkContext.listPartitions(
+            LinkContext.listTopics(getView(), linkName).stream()
+                .filter(Topic::isUnpromoted)
+                .toList())
         .forEach(
             (id, partition) -> {
               if (!unownedPartitions.contains(partition)) {
                 progress.put(
                     id,
                     new PartitionProgress(
-                        id, ends.getOrDefault(partition, 0L), -1, openTransactions.contains(partition), relayIdleMs.getOrDefault(partition, 60_000L), ""));
+                        id,
+                        ends.getOrDefault(partition, 0L),
+                        -1,
+                        openTransactions.contains(partition),
+                        relayIdleMs.getOrDefault(partition, 60_000L),
+                        ""));
               }
             });
     return progress;
   }
 
   @Override
-  public Map<String, String> copyPositions(String linkName, Collection<String> groupIds, boolean replacesOwnPositions) {
+  public Map<String, String> copyPositions(
+      String linkName, Collection<String> groupIds, boolean replacesOwnPositions) {
     if (replacesOwnPositions) {
       returnedGroupIds.addAll(groupIds);
     }

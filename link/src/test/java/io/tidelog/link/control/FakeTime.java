@@ -1,8 +1,8 @@
 package io.tidelog.link.control;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Time;
-import java.util.concurrent.TimeUnit;
 
 /** Advances only in {@link #sleep}, and then runs {@link #onSleep}. */
 final class FakeTime implements Time {
@@ -23,8 +23,8 @@ final class FakeTime implements Time {
   public void sleep(long durationMs) {
     timeMs += durationMs;
     if (durationMs > 0) {
- onSleep.run();
-}
+      onSleep.run();
+    }
   }
 
   @Override

@@ -1,16 +1,18 @@
 package io.tidelog.link.control;
 
-import java.util.HashMap;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.model.TopicLink;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.tidelog.metadata.model.TopicLink;
-import org.apache.kafka.common.TopicPartition;
 import java.util.UUID;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.apache.kafka.common.TopicPartition;
 
 /** A manager between two fake clusters. The source has the topics orders and payments. */
 abstract class LinkFixture {
@@ -26,7 +28,11 @@ abstract class LinkFixture {
       new SourceConnections(
           (_, _) -> source,
           target::getView,
-          (_, positions, _) -> positions.forEach((partition, position) -> storedOffsets.put(partition, position.offset())),
+          (_, positions, _) -> {
+            positions.forEach(
+                (partition, position) -> storedOffsets.put(partition, position.offset()));
+            return List.of();
+          },
           time);
   LinkManager manager = createManager();
 
@@ -49,7 +55,8 @@ abstract class LinkFixture {
   }
 
   void createLink() {
-    assertOutcome(LinkResponse.Outcome.DONE, "copies 2 topics", createRequest(createOptions(".*", false)));
+    assertOutcome(
+        LinkResponse.Outcome.DONE, "copies 2 topics", createRequest(createOptions(".*", false)));
   }
 
   Link getLink() {

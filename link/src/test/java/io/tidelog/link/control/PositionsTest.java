@@ -1,17 +1,18 @@
 package io.tidelog.link.control;
 
-import org.junit.jupiter.api.BeforeEach;
+import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
+import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.tidelog.metadata.protocol.LinkCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.apache.kafka.common.TopicPartition;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
-import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class PositionsTest extends LinkFixture {
   private PositionCopier copier;
@@ -71,7 +72,8 @@ class PositionsTest extends LinkFixture {
 
   @Test
   void aFailedTopicGetsNoPosition() {
-    target.submitCommand(new LinkCommand.FailTopic(target.getTopic("orders").topicId(), "Truncated."));
+    target.submitCommand(
+        new LinkCommand.FailTopic(target.getTopic("orders").topicId(), "Truncated."));
     source.commitOffset("group", ORDERS, 5);
     startConsumer();
 
@@ -84,7 +86,10 @@ class PositionsTest extends LinkFixture {
     source.commitOffset("ahead", ORDERS, 70);
     addOwnPosition("behind", false);
     addOwnPosition("ahead", false);
-    assertOutcome(DONE, "Group ahead keeps its higher positions on the source in orders-1", new LinkRequest.RollBack(NAME));
+    assertOutcome(
+        DONE,
+        "Group ahead keeps its higher positions on the source in orders-1",
+        new LinkRequest.RollBack(NAME));
 
     assertEquals(List.of(50L, 70L), List.of(getSourceOffset("behind"), getSourceOffset("ahead")));
     assertEquals(List.of("behind", "ahead"), target.returnedGroupIds);
@@ -115,6 +120,7 @@ class PositionsTest extends LinkFixture {
 
   private void addOwnPosition(String groupId, boolean hasMembers) {
     target.ownPositions.add(
-        new TargetCluster.GroupPositions(groupId, hasMembers, Map.of(target.getPartitionId(ORDERS), new Position(50, ""))));
+        new TargetCluster.GroupPositions(
+            groupId, hasMembers, Map.of(target.getPartitionId(ORDERS), new Position(50, ""))));
   }
 }

@@ -1,21 +1,21 @@
 package io.tidelog.link.control;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import io.tidelog.metadata.model.Link;
-import io.tidelog.metadata.protocol.LinkCommand;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.tidelog.metadata.model.TopicLink;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
 import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
 import static io.tidelog.link.control.LinkResponse.Outcome.RETRY;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.metadata.model.TopicLink.State;
+import io.tidelog.metadata.protocol.LinkCommand;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class PromotionTest extends LinkFixture {
   private static final LinkRequest PROMOTE = new LinkRequest.Promote(NAME, null, false);
@@ -99,7 +99,8 @@ class PromotionTest extends LinkFixture {
     assertOutcome(RETRY, "has not answered the relayed writes to orders-1", PROMOTE);
 
     assertEquals(State.MIRRORING, getState(ORDERS));
-    assertTrue(time.milliseconds() <= Promoter.OBSERVATION_TIME.plus(Promoter.MAX_DRAIN_TIME).toMillis());
+    assertTrue(
+        time.milliseconds() <= Promoter.OBSERVATION_TIME.plus(Promoter.MAX_DRAIN_TIME).toMillis());
   }
 
   @Test
@@ -110,18 +111,24 @@ class PromotionTest extends LinkFixture {
           createManager().runTick(List.of(getLink()));
           assertEquals(State.MIRRORING, getState(ORDERS));
           target.submitCommand(
-              target.commands.stream().filter(LinkCommand.BeginDrain.class::isInstance).findFirst().orElseThrow());
+              target.commands.stream()
+                  .filter(LinkCommand.BeginDrain.class::isInstance)
+                  .findFirst()
+                  .orElseThrow());
         });
     assertOutcome(RETRY, "during the promotion", PROMOTE);
     runPeriodicSteps();
 
-    assertEquals(List.of(State.MIRRORING, State.MIRRORING), List.of(getState(ORDERS), getState(PAYMENTS)));
+    assertEquals(
+        List.of(State.MIRRORING, State.MIRRORING), List.of(getState(ORDERS), getState(PAYMENTS)));
   }
 
   @Test
   void aPartitionFromDuringTheAttemptIsNotLeftBehind() {
     time.onSleep =
-        () -> source.layouts.compute("orders", (_, layout) -> new SourceCluster.TopicLayout(layout.topicId(), 3, 3));
+        () ->
+            source.layouts.compute(
+                "orders", (_, layout) -> new SourceCluster.TopicLayout(layout.topicId(), 3, 3));
     assertOutcome(RETRY, "orders has changed", PROMOTE);
     assertOutcome(DONE, "4 partitions", PROMOTE);
   }
@@ -151,7 +158,8 @@ class PromotionTest extends LinkFixture {
 
   @Test
   void aFailedTopicOrAPausedLinkNeedsForce() {
-    target.submitCommand(new LinkCommand.FailTopic(target.getTopic("orders").topicId(), "Truncated."));
+    target.submitCommand(
+        new LinkCommand.FailTopic(target.getTopic("orders").topicId(), "Truncated."));
     assertOutcome(REFUSED, "Topic orders is FAILED. Truncated.", PROMOTE);
     target.submitCommand(new LinkCommand.SetLinkPaused(getLink().linkId(), true));
     assertOutcome(REFUSED, "is paused", PROMOTE);
@@ -167,7 +175,8 @@ class PromotionTest extends LinkFixture {
     runPeriodicSteps();
     source.reachable = false;
     assertOutcome(REFUSED, "promote with --force", PROMOTE);
-    assertOutcome(DONE, "orders-1 lacks the offsets 60 to 99.\norders-1 has an open transaction", FORCE);
+    assertOutcome(
+        DONE, "orders-1 lacks the offsets 60 to 99.\norders-1 has an open transaction", FORCE);
 
     assertEquals(60, getPromotion().getEndOffset(1));
     assertEquals(100 + Promoter.SKIPPED_OFFSET_COUNT, getPromotion().getFirstWritableOffset(1));

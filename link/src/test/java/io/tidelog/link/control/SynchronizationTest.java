@@ -1,39 +1,39 @@
 package io.tidelog.link.control;
 
-import org.apache.kafka.common.acl.AclBinding;
-import io.tidelog.metadata.state.ClusterState;
-import io.tidelog.metadata.protocol.Command;
-import io.tidelog.metadata.protocol.CommandResult;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.tidelog.metadata.protocol.LinkCommand;
+import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
+import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.link.control.SourceCluster.ConfigValue;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink.State;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.LinkCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import io.tidelog.metadata.state.ClusterState;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.protocol.TopicCommand;
-import org.apache.kafka.common.TopicPartition;
 import java.util.UUID;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
-import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
-
-import io.tidelog.link.control.SourceCluster.ConfigValue;
-import io.tidelog.metadata.model.TopicLink.State;
-import java.io.ByteArrayInputStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
 
 class SynchronizationTest extends LinkFixture {
   @Test
@@ -65,7 +65,8 @@ class SynchronizationTest extends LinkFixture {
     createLink();
     manager = createManager();
     source.createTopic("refunds", 3);
-    source.layouts.compute("orders", (_, layout) -> new SourceCluster.TopicLayout(layout.topicId(), 5, 3));
+    source.layouts.compute(
+        "orders", (_, layout) -> new SourceCluster.TopicLayout(layout.topicId(), 5, 3));
     source.configs.put("payments", Map.of("retention.ms", new ConfigValue("1000", true)));
     runPeriodicSteps();
 
@@ -86,10 +87,12 @@ class SynchronizationTest extends LinkFixture {
   @Test
   void aTopicWhoseConfigsAreUnknownIsNotCreatedWithTheDefaults() {
     source.configs.remove("orders");
-    assertOutcome(DONE, "Not copied: Topic orders: Denied.", createRequest(createOptions(".*", false)));
+    assertOutcome(
+        DONE, "Not copied: Topic orders: Denied.", createRequest(createOptions(".*", false)));
 
     assertNull(target.getTopic("orders"));
-    assertOutcome(REFUSED, "Topic orders is not copied", new LinkRequest.Promote(NAME, null, false));
+    assertOutcome(
+        REFUSED, "Topic orders is not copied", new LinkRequest.Promote(NAME, null, false));
   }
 
   @Test
@@ -102,7 +105,8 @@ class SynchronizationTest extends LinkFixture {
     source.createTopic("orders", 2);
     runPeriodicSteps();
     assertEquals(
-        List.of("Topic orders has failed: The topic was deleted and created again on the source."), getStatus().alerts());
+        List.of("Topic orders has failed: The topic was deleted and created again on the source."),
+        getStatus().alerts());
 
     target.deleteTopic("orders");
     runPeriodicSteps();
@@ -155,7 +159,8 @@ class SynchronizationTest extends LinkFixture {
 
   @Test
   void startingAtTheEndSkipsNothingOfACompactedOrALaterTopic() {
-    source.configs.put("payments", Map.of("cleanup.policy", new ConfigValue("compact,delete", false)));
+    source.configs.put(
+        "payments", Map.of("cleanup.policy", new ConfigValue("compact,delete", false)));
     var refunds = new TopicPartition("refunds", 0);
     List.of(ORDERS, PAYMENTS, refunds).forEach(partition -> source.ends.put(partition, 100L));
     source.commitOffset("late", ORDERS, 99);
@@ -166,10 +171,17 @@ class SynchronizationTest extends LinkFixture {
     assertEquals(
         List.of(100L, 0L, 0L),
         Stream.of(ORDERS, PAYMENTS, refunds)
-            .map(partition -> target.getTopic(partition.topic()).link().getStartOffset(partition.partition()))
+            .map(
+                partition ->
+                    target.getTopic(partition.topic()).link().getStartOffset(partition.partition()))
             .toList());
     assertTrue(
-        connections.getConnection(getLink()).positions().copyGroups(List.of("late"), false).get("late").contains("orders-1"));
+        connections
+            .getConnection(getLink())
+            .positions()
+            .copyGroups(List.of("late"), false)
+            .get("late")
+            .contains("orders-1"));
   }
 
   @Test
@@ -182,14 +194,16 @@ class SynchronizationTest extends LinkFixture {
 
     source.reachable = false;
     LinkStatus status = getStatus();
-    assertEquals(List.of(42L, 4L), List.of(status.lagRecords(), (long) status.unknownPartitionCount()));
+    assertEquals(
+        List.of(42L, 4L), List.of(status.lagRecords(), (long) status.unknownPartitionCount()));
     assertEquals(List.of("The source does not answer."), status.alerts());
   }
 
   @Test
   void aRefusedLinkStoresNothing() {
     target.fixture.createTopic("orders", 1);
-    assertOutcome(REFUSED, "Topic orders already exists", createRequest(createOptions(".*", false)));
+    assertOutcome(
+        REFUSED, "Topic orders already exists", createRequest(createOptions(".*", false)));
     assertOutcome(REFUSED, "Invalid topic pattern", createRequest(createOptions("(", false)));
     source.clusterId = target.getView().clusterId();
     assertOutcome(REFUSED, "is this cluster", createRequest(createOptions("payments", false)));
@@ -222,7 +236,8 @@ class SynchronizationTest extends LinkFixture {
   @Test
   void anUpdateAddsTopics() {
     assertOutcome(DONE, "1 topic", createRequest(createOptions("orders", false)));
-    assertOutcome(DONE, "2 topics", new LinkRequest.Update(NAME, createOptions("payments", false), null));
+    assertOutcome(
+        DONE, "2 topics", new LinkRequest.Update(NAME, createOptions("payments", false), null));
   }
 
   @Test
@@ -239,13 +254,18 @@ class SynchronizationTest extends LinkFixture {
 
   @Test
   void aBackupHasTheLinkAndOmitsItsCredentials() throws IOException {
-    var credentials = new LinkCredentials(Map.of("security.protocol", "SSL", "ssl.key.password", "hidden"));
-    assertOutcome(DONE, "", new LinkRequest.Create(NAME, UUID.randomUUID(), createOptions(".*", false), credentials));
+    var credentials =
+        new LinkCredentials(Map.of("security.protocol", "SSL", "ssl.key.password", "hidden"));
+    assertOutcome(
+        DONE,
+        "",
+        new LinkRequest.Create(NAME, UUID.randomUUID(), createOptions(".*", false), credentials));
     byte[] backup = target.fixture.state.captureSnapshotWithoutCredentials().encodeSnapshot();
     var restored = new ClusterState();
     restored.loadSnapshot(new ByteArrayInputStream(backup));
     assertEquals(getLink(), LinkEntries.findLink(restored.getUpdate(0, 0).entries(), NAME));
-    assertEquals(LinkCredentials.NONE, LinkEntries.getCredentials(restored.getUpdate(0, 0).entries(), NAME));
+    assertEquals(
+        LinkCredentials.NONE, LinkEntries.getCredentials(restored.getUpdate(0, 0).entries(), NAME));
 
     restored.addEntries(target.fixture.state.getCredentialEntries());
     assertEquals(credentials, LinkEntries.getCredentials(restored.getUpdate(0, 0).entries(), NAME));
@@ -258,7 +278,8 @@ class SynchronizationTest extends LinkFixture {
     source.acls.addAll(expected);
     source.acls.add(createAcl("payments"));
     source.scramUsers.addAll(List.of("existing", "alice"));
-    assertOutcome(DONE, "Create these users here: alice\n", createRequest(createOptions("orders", false)));
+    assertOutcome(
+        DONE, "Create these users here: alice\n", createRequest(createOptions("orders", false)));
     source.acls.clear();
     runPeriodicSteps();
 

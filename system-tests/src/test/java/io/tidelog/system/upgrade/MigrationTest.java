@@ -1,47 +1,47 @@
 package io.tidelog.system.upgrade;
 
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.common.acl.AclBindingFilter;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.apache.kafka.common.quota.ClientQuotaFilter;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static io.tidelog.system.KafkaClients.createConsumer;
 import static io.tidelog.system.KafkaClients.createProducer;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.KafkaClients.pollRecords;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.protocol.differential.ReferenceKafka;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The steps of docs/migration.md, with Apache Kafka as the source. */
 class MigrationTest {
@@ -56,11 +56,22 @@ class MigrationTest {
   private int consumedCount;
 
   @Test
-  void applicationsMoveReturnAndMoveAgainWithoutALostOrRepeatedRecord(@TempDir Path directory) throws IOException {
+  void applicationsMoveReturnAndMoveAgainWithoutALostOrRepeatedRecord(@TempDir Path directory)
+      throws IOException {
     ReferenceKafka.requireInstallation();
     var clusterStart =
         CompletableFuture.runAsync(
-            () -> cluster = TestCluster.startCluster(2, Map.of("group.initial.rebalance.delay.ms", "0", "kafka.acl.mode", "on", "kafka.acl.allow.if.none", "true")));
+            () ->
+                cluster =
+                    TestCluster.startCluster(
+                        2,
+                        Map.of(
+                            "group.initial.rebalance.delay.ms",
+                            "0",
+                            "kafka.acl.mode",
+                            "on",
+                            "kafka.acl.allow.if.none",
+                            "true")));
     try {
       kafka = new ReferenceKafka(directory);
     } finally {
@@ -69,7 +80,12 @@ class MigrationTest {
     kafkaAdmin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrap()));
     tidelogAdmin = cluster.createKafkaAdmin();
     getResult(
-        kafkaAdmin.createTopics(List.of(new NewTopic("orders", 1, (short) 1).configs(Map.of("retention.ms", "86400000")))).all());
+        kafkaAdmin
+            .createTopics(
+                List.of(
+                    new NewTopic("orders", 1, (short) 1)
+                        .configs(Map.of("retention.ms", "86400000"))))
+            .all());
     produceRecords(kafka.getBootstrap());
     runLink(0, "create", "--source", kafka.getBootstrap());
     verifyLaterChanges();
@@ -83,6 +99,7 @@ class MigrationTest {
     consumeRecords(kafka.getBootstrap());
     assertEquals(new OffsetAndMetadata(consumedCount, "metadata"), getPosition(tidelogAdmin));
 
+    verifyThatAnOwnPositionStays();
     refusePromotionDuringATransaction();
     runLink(0, "promote");
     consumeRecords(kafka.getBootstrap());
@@ -102,7 +119,10 @@ class MigrationTest {
     getResult(kafkaAdmin.createAcls(List.of(acl)).all());
     getResult(
         kafkaAdmin
-            .alterClientQuotas(List.of(new ClientQuotaAlteration(entity, List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6)))))
+            .alterClientQuotas(
+                List.of(
+                    new ClientQuotaAlteration(
+                        entity, List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6)))))
             .all());
     getResult(kafkaAdmin.createPartitions(Map.of("orders", NewPartitions.increaseTo(2))).all());
     getResult(kafkaAdmin.createTopics(List.of(new NewTopic("payments", 1, (short) 1))).all());
@@ -112,7 +132,8 @@ class MigrationTest {
     TestCluster.waitUntil(
         "the changes are copied",
         () -> {
-          try (var consumer = createConsumer(cluster.getBootstrap(), Map.of("allow.auto.create.topics", "false"))) {
+          try (var consumer =
+              createConsumer(cluster.getBootstrap(), Map.of("allow.auto.create.topics", "false"))) {
             return consumer.partitionsFor("orders").size() == 2
                 && consumer.partitionsFor("payments").size() == 1
                 && consumer.beginningOffsets(List.of(ORDERS)).get(ORDERS) == 10
@@ -124,8 +145,32 @@ class MigrationTest {
     assertEquals(getTopicId(kafkaAdmin), getTopicId(tidelogAdmin));
     try (var admin = cluster.createClusterAdmin()) {
       // The second is a default of Kafka's broker.
-      assertEquals(Map.of("retention.ms", "86400000", "segment.index.bytes", "65536"), admin.fetchView().topicsByName().get("orders").configs());
+      assertEquals(
+          Map.of("retention.ms", "86400000", "segment.index.bytes", "65536"),
+          admin.fetchView().topicsByName().get("orders").configs());
     }
+  }
+
+  private void verifyThatAnOwnPositionStays() {
+    getResult(
+        tidelogAdmin
+            .alterConsumerGroupOffsets("replay", Map.of(ORDERS, new OffsetAndMetadata(15)))
+            .all());
+    getResult(
+        kafkaAdmin
+            .alterConsumerGroupOffsets("replay", Map.of(ORDERS, new OffsetAndMetadata(20)))
+            .all());
+    TestCluster.waitUntil(
+        "the status names the group",
+        () ->
+            runLink(0, "status")
+                .getOutput()
+                .contains("Group replay: It keeps what it has committed here in orders-0"));
+    assertEquals(
+        15,
+        getResult(tidelogAdmin.listConsumerGroupOffsets("replay").partitionsToOffsetAndMetadata())
+            .get(ORDERS)
+            .offset());
   }
 
   private void refusePromotionDuringATransaction() {
@@ -137,9 +182,12 @@ class MigrationTest {
       producer.commitTransaction();
     }
     // The marker follows the commit's response.
-    try (var consumer = createConsumer(kafka.getBootstrap(), Map.of("isolation.level", "read_committed"))) {
+    try (var consumer =
+        createConsumer(kafka.getBootstrap(), Map.of("isolation.level", "read_committed"))) {
       var payments = new TopicPartition("payments", 0);
-      TestCluster.waitUntil("the transaction has ended", () -> consumer.endOffsets(List.of(payments)).get(payments) == 2);
+      TestCluster.waitUntil(
+          "the transaction has ended",
+          () -> consumer.endOffsets(List.of(payments)).get(payments) == 2);
     }
   }
 
@@ -150,9 +198,14 @@ class MigrationTest {
     JsonNode status = new ObjectMapper().readTree(runLink(0, "status", "--json").getOutput());
     assertEquals(
         List.of("PROMOTED", "0", "1"),
-        Stream.of("state", "lagRecords", "strandedRecords").map(field -> status.get(field).asText()).toList());
-    String problems = CommandRun.runCommand(1, "status", "--check", "--dir", cluster.getDirectory()).toString();
-    assertTrue(problems.contains("The source of link kafka has 1 records from after the promotion"), problems);
+        Stream.of("state", "lagRecords", "strandedRecords")
+            .map(field -> status.get(field).asText())
+            .toList());
+    String problems =
+        CommandRun.runCommand(1, "status", "--check", "--dir", cluster.getDirectory()).toString();
+    assertTrue(
+        problems.contains("The source of link kafka has 1 records from after the promotion"),
+        problems);
     runLink(0, "delete");
     assertEquals(1, KafkaClients.readRecords(cluster.getBootstrap(), "payments", 1).size());
   }
@@ -170,17 +223,28 @@ class MigrationTest {
   /** Runs the group's consumer for ten records, which must follow those of its last run. */
   private void consumeRecords(String bootstrap) {
     Map<String, String> properties =
-        Map.of("group.id", GROUP, "enable.auto.commit", "false", "auto.offset.reset", "earliest", "max.poll.records", "1");
+        Map.of(
+            "group.id",
+            GROUP,
+            "enable.auto.commit",
+            "false",
+            "auto.offset.reset",
+            "earliest",
+            "max.poll.records",
+            "1");
     try (var consumer = createConsumer(bootstrap, properties)) {
       consumer.subscribe(List.of("orders"));
       Optional<Integer> leaderEpoch = Optional.empty();
       for (int count = 0; count < 10; count++) {
         var record = pollRecords(consumer, 1).getFirst();
-        assertEquals(List.of((long) consumedCount, String.valueOf(consumedCount)), List.of(record.offset(), record.value()));
+        assertEquals(
+            List.of((long) consumedCount, String.valueOf(consumedCount)),
+            List.of(record.offset(), record.value()));
         leaderEpoch = record.leaderEpoch();
         consumedCount++;
       }
-      consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(consumedCount, leaderEpoch, "metadata")));
+      consumer.commitSync(
+          Map.of(ORDERS, new OffsetAndMetadata(consumedCount, leaderEpoch, "metadata")));
     }
   }
 
@@ -188,14 +252,20 @@ class MigrationTest {
   private CommandRun runLink(int expectedExitCode, String command, String... options) {
     return CommandRun.runCommand(
         expectedExitCode,
-        Stream.concat(Stream.of("link", command, "kafka", "--dir", cluster.getDirectory()), Stream.of(options)).toArray());
+        Stream.concat(
+                Stream.of("link", command, "kafka", "--dir", cluster.getDirectory()),
+                Stream.of(options))
+            .toArray());
   }
 
   private static OffsetAndMetadata getPosition(Admin admin) {
-    return getResult(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata()).get(ORDERS);
+    return getResult(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata())
+        .get(ORDERS);
   }
 
   private static Uuid getTopicId(Admin admin) {
-    return getResult(admin.describeTopics(List.of("orders")).allTopicNames()).get("orders").topicId();
+    return getResult(admin.describeTopics(List.of("orders")).allTopicNames())
+        .get("orders")
+        .topicId();
   }
 }

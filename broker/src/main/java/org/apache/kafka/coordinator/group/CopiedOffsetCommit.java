@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A link's commit of the positions that a group has on the source. It replaces only earlier copies,
@@ -21,10 +21,18 @@ public final class CopiedOffsetCommit extends OffsetCommitRequestData {
   private static final long RENEWAL_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);
 
   private final boolean replacesOwnOffsets;
+  private final List<TopicPartition> overtakenPartitions = new ArrayList<>();
 
   /** With {@code replacesOwnOffsets}, it also replaces the offsets that are not higher. */
   public CopiedOffsetCommit(boolean replacesOwnOffsets) {
     this.replacesOwnOffsets = replacesOwnOffsets;
+  }
+
+  /**
+   * Once the commit is complete, returns where the group keeps an own offset below the source's.
+   */
+  public List<TopicPartition> getOvertakenPartitions() {
+    return overtakenPartitions;
   }
 
   /** Must run in the event that writes the result. */
@@ -41,19 +49,24 @@ public final class CopiedOffsetCommit extends OffsetCommitRequestData {
                 nowMs,
                 OptionalLong.empty(),
                 topic.topicId());
-        if (!offsets.hasPendingTransactionalOffsets(groupId(), topic.name(), index)
-            && shouldReplace(offsets.offset(groupId(), topic.name(), index), copy)) {
+        if (offsets.hasPendingTransactionalOffsets(groupId(), topic.name(), index)) {
+          continue;
+        }
+        OffsetAndMetadata stored = offsets.offset(groupId(), topic.name(), index);
+        if (stored == null || shouldReplace(stored, copy)) {
           records.add(
               GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
                   groupId(), topic.name(), index, copy));
+        } else if (stored.committedOffset < copy.committedOffset) {
+          overtakenPartitions.add(new TopicPartition(topic.name(), index));
         }
       }
     }
     return records;
   }
 
-  private boolean shouldReplace(@Nullable OffsetAndMetadata stored, OffsetAndMetadata copy) {
-    if (stored == null || !stored.topicId.equals(copy.topicId)) {
+  private boolean shouldReplace(OffsetAndMetadata stored, OffsetAndMetadata copy) {
+    if (!stored.topicId.equals(copy.topicId)) {
       return true;
     }
     if (!stored.leaderEpoch.equals(copy.leaderEpoch)) {
