@@ -3,7 +3,7 @@
 import time
 
 from confluent_kafka import KafkaError, KafkaException, Producer
-from migration_support import run_script
+from frameworks_support import run_script
 from pipeline_support import start_cluster
 
 

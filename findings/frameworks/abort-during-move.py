@@ -5,7 +5,7 @@ import threading
 import time
 
 from confluent_kafka import KafkaException, Producer
-from migration_support import *
+from frameworks_support import *
 from pipeline_support import reassign_partitions, start_cluster
 
 

@@ -20,7 +20,7 @@ import time
 from collections import Counter, defaultdict
 
 from confluent_kafka import admin as admin_api
-from migration_support import *
+from frameworks_support import *
 from pipeline_support import FAST_MAINTENANCE_ARGUMENTS, wire
 
 PARTITION_COUNT = 6

@@ -4,7 +4,7 @@ import json
 import time
 
 from confluent_kafka import Producer
-from migration_support import *
+from frameworks_support import *
 from pipeline_support import start_cluster
 
 

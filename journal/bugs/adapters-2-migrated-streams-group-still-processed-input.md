@@ -11,3 +11,5 @@ The guide also lists groups every 10 s.
 **Cost.** A group whose position is among aborted records before the first copied one must first read on. One with a comma needs a manual reset.
 
 **Tests.** `MigrationGuideTest.setsThePositionsOfRewoundAndLateGroupsOrFails`, and `findings/adapters/migration-late-protocol-switch.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

@@ -7,3 +7,5 @@
 **Fix.** Without a position on Kafka, the script refuses to correct a partition of an earlier run.
 
 **Tests.** `MigrationScriptsTest.keepsASwitchedPositionThatKafkaNoLongerHas` and `findings/expiries/deleted_source_rewinds_group.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

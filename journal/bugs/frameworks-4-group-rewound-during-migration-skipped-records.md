@@ -12,3 +12,5 @@ After a change it waits for two of MirrorMaker's intervals, and compares again. 
 
 **Tests.** `MigrationGuideTest.setsThePositionsOfRewoundAndLateGroupsOrFails` runs the page's own code blocks with Kafka and MirrorMaker.
 `findings/frameworks/migration-under-faults.py` passes.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

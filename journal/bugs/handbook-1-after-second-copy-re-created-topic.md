@@ -12,3 +12,5 @@ For other positions, it ignores a checkpoint that is above Tidelog's end or belo
 
 **Tests.** `MigrationGuideTest.comparesTheClustersInsteadOfTrustingMirrorMaker` and `findings/handbook/recopy_keeps_old_position.py`,
 whose switch has the new order of steps. Its checks are unchanged.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

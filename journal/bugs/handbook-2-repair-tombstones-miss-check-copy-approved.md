@@ -14,3 +14,5 @@ A comparison of all records was rejected: it would read the whole topic twice wh
 
 **Tests.** `MigrationGuideTest.comparesTheClustersInsteadOfTrustingMirrorMaker` and `refusesTheCopyOfATopicThatWasRecreatedOnKafka`.
 `findings/handbook/tombstone_in_other_partition.py` now repairs with `reset-copy`. Its checks are unchanged.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

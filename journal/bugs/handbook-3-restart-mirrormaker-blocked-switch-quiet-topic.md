@@ -10,3 +10,5 @@
 
 **Tests.** `MigrationGuideTest.comparesTheClustersInsteadOfTrustingMirrorMaker` and `findings/handbook/restart_loses_translations.py`,
 which had omitted the guide's `check-copy` and now runs it. Its checks are unchanged.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

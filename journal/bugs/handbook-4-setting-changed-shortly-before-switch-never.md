@@ -10,3 +10,5 @@ That also covers a differing broker default, and an update that Tidelog refused.
 **Cost.** Two more queries in `check-copy`, and 20 times as many updates of the settings during a migration.
 
 **Tests.** `MigrationGuideTest.comparesTheClustersInsteadOfTrustingMirrorMaker` and `findings/handbook/late_setting_is_not_copied.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

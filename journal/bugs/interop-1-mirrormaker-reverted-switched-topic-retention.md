@@ -13,3 +13,5 @@ therefore need not wait for that restart. After the last topic, MirrorMaker stay
 
 **Tests.** `MigrationGuideTest.keepsTheTimestampsAndLaterChangesOfASwitchedTopic` and `findings/interop/mirror-reverts-retention.py`,
 whose switch includes the new step. Its checks are unchanged.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

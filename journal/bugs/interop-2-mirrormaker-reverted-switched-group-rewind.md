@@ -10,3 +10,5 @@
 
 **Tests.** `MigrationGuideTest.keepsTheTimestampsAndLaterChangesOfASwitchedTopic` and `findings/interop/mirror-reverts-rewind.py`,
 whose switch includes the new step. Its checks are unchanged.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

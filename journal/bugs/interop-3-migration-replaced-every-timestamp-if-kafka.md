@@ -12,3 +12,5 @@ Each topic gets its own and its inherited settings at its switch, and the defaul
 
 **Tests.** `MigrationGuideTest.keepsTheTimestampsAndLaterChangesOfASwitchedTopic` and `findings/interop/migration-restamps-records.py`.
 The script runs the guide's commands after it has copied the default, which is the guide's order. Its checks are unchanged.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `MigrationGuideTest.refusesTheCopyOfATopicThatWasRecreatedOnKafka` and `findings/interop/check-copy-after-tombstone.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

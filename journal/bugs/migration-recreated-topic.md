@@ -10,3 +10,5 @@ new topic's end. A new topic that is at least as long shows no trace of its re-c
 **What remains.** If the operator did not record a topic's id, only the second rule applies. The check says so.
 
 **Test.** `MigrationGuideTest.refusesTheCopyOfATopicThatWasRecreatedOnKafka` covers both rules, and the guide's steps for a new copy.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

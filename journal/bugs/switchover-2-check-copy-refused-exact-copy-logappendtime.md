@@ -10,3 +10,5 @@ It came with `29f5a360`.
 **Cost.** The comparison covers 30 bytes less of each record.
 
 **Tests.** `MigrationScriptsTest.approvesTheCopyOfALogAppendTimeTopic` and `findings/switchover/append_time_blocks_switch.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

@@ -10,3 +10,5 @@ It came with `29f5a360`.
 **Cost.** None.
 
 **Tests.** `MigrationScriptsTest.discardsTheRecordedEndsOfTheFirstCopy` and `findings/switchover/recopy_keeps_recorded_end.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

@@ -10,3 +10,5 @@ It came with `29f5a360`.
 **Cost.** One more query of the end offsets.
 
 **Tests.** `MigrationScriptsTest.recordsNoEndIfARecordArrivesDuringTheCheck` and `findings/switchover/late_record_raises_end.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.

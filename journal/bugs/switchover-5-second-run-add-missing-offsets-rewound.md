@@ -11,3 +11,5 @@ Refusing every second run was rejected: a group that moves on Kafka after a rehe
 **Cost.** The script also refuses if MirrorMaker moved the position between two runs and it needs a correction. The operator then deletes the group's lines.
 
 **Tests.** `MigrationScriptsTest.refusesASecondRunOnlyIfThePositionChangedOnTidelog` and `findings/switchover/second_run_rewinds_group.py`.
+
+The [link](../decisions/link-control.md) has since replaced the MirrorMaker procedure. Its scripts and these tests are deleted; `MigrationTest` runs the new steps.
