@@ -31,11 +31,11 @@ final class Simulation {
   /** Throws if an invariant is violated or a node fails. */
   static Trace runSeed(long seed) {
     var random = new SplittableRandom(seed);
-    if (seed >= FIRST_LINK_SEED) {
-      return runLinkedCluster(random);
-    }
     if (seed >= FIRST_READER_SEED) {
       return runAgedCluster(random, /* hasReader= */ true);
+    }
+    if (seed >= FIRST_LINK_SEED) {
+      return runLinkedCluster(random);
     }
     if (seed >= FIRST_OUTAGE_SEED) {
       return runOutageCluster(random);
