@@ -124,10 +124,15 @@ final class CopyChecker {
       cluster.getTrace().countPath("link.gap");
       return;
     }
-    if (batch.baseOffset() >= source.endOffset
-        && batch.isControlBatch()
-        && RecordBatches.isAbortMarker(batch)) {
-      cluster.getTrace().countPath("link.aborted_at_promotion");
+    // The link's own markers have no timestamp. One may take an offset that compaction has freed.
+    if (batch.isControlBatch() && batch.maxTimestamp() == RecordBatch.NO_TIMESTAMP) {
+      checkInvariant(RecordBatches.isAbortMarker(batch), "aborted transactions", "%s", batch);
+      cluster
+          .getTrace()
+          .countPath(
+              batch.baseOffset() >= source.endOffset
+                  ? "link.aborted_at_promotion"
+                  : "link.aborted_in_gap");
       return;
     }
     Set<Record> originalRecords = new HashSet<>();
