@@ -43,6 +43,18 @@ controller:
     requests: {cpu: "1", memory: 3Gi}
     limits: {memory: 3Gi}
 
+# Runs if volume.backend is service. Each pod keeps WAL replicas on its own claim, which needs ext4 or XFS.
+volumeService:
+  replicas: 3
+  # The pods that the settings list. Never change it: raise `replicas`, and run `tidelog volumes add` instead.
+  initialReplicas: 3
+  storage: 100Gi
+  # Empty selects the default class. Local NVMe is best, since the replicas provide the redundancy.
+  storageClass: ""
+  resources:
+    requests: {cpu: "2", memory: 6Gi}
+    limits: {memory: 6Gi}
+
 # Needs a metrics adapter that exposes max(tidelog_controller_desired_brokers) as an external metric.
 autoscaler:
   enabled: false

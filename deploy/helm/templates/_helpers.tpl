@@ -6,6 +6,11 @@
 {{ ternary "service" (get .Values.settings "volume.backend" | lower) .Values.standIns.enabled }}
 {{- end }}
 
+{{/* Is empty for another back end, for the stand-ins, and for volume services outside the chart. */}}
+{{- define "tidelog.runsVolumeServices" -}}
+{{- if and (eq (include "tidelog.backend" .) "service") (not .Values.standIns.enabled) (not (get .Values.settings "volume.service.addresses")) }}true{{ end }}
+{{- end }}
+
 {{/* Is empty if the brokers run no watchdog. Without a cluster, as in `helm template`, lookup returns nothing. */}}
 {{- define "tidelog.watchdog" -}}
 {{- $mode := toString .Values.broker.watchdog | lower }}
@@ -44,6 +49,10 @@
   "kafka.sasl.mechanisms" "SCRAM-SHA-256,SCRAM-SHA-512,PLAIN"
   "kafka.tls.certificate.file" "/etc/tidelog-tls/tls.crt"
   "kafka.tls.key.file" "/etc/tidelog-tls/tls.key") }}
+{{- end }}
+{{- if include "tidelog.runsVolumeServices" . }}
+{{- $_ := set $settings "volume.emulation.enabled" false }}
+{{- $_ := set $settings "volume.service.addresses" (include "tidelog.addresses" (list "volume-service-%d.volume-service:9093" .Values.volumeService.initialReplicas)) }}
 {{- end }}
 {{- $_ := mergeOverwrite $settings .Values.settings }}
 {{- if .Values.standIns.enabled }}

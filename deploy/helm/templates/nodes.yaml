@@ -1,6 +1,8 @@
 {{- $roles := dict "broker" .Values.broker "controller" .Values.controller }}
 {{- if .Values.standIns.enabled }}
 {{- $_ := merge $roles (dict "volume-service" .Values.standIns "object-service" .Values.standIns) }}
+{{- else if include "tidelog.runsVolumeServices" . }}
+{{- $_ := set $roles "volume-service" .Values.volumeService }}
 {{- end }}
 {{- if .Values.reader.replicas }}
 {{- $_ := set $roles "reader" .Values.reader }}
@@ -125,6 +127,10 @@ spec:
           # There is no liveness probe: a node that waits for its peers is not ready, and a restart would not help it.
           readinessProbe:
             httpGet: {path: /health, port: http, scheme: HTTPS}
+            {{- if and (eq $role "volume-service") (not $.Values.standIns.enabled) }}
+            # Clients connect at once, but the disruption budget waits while the WALs regain their third replica.
+            initialDelaySeconds: 60
+            {{- end }}
             periodSeconds: 2
             timeoutSeconds: 5
           securityContext:
@@ -169,6 +175,9 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with $values.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         resources:
           requests: {storage: {{ . }}}
   {{- end }}

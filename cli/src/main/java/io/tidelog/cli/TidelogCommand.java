@@ -23,6 +23,7 @@ import io.tidelog.cli.link.LinkCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.cli.node.OptimizeCommand;
 import io.tidelog.cli.quorum.QuorumCommands;
+import io.tidelog.cli.volumes.VolumeCommands;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -69,6 +70,7 @@ public final class TidelogCommand {
           LinkCommands.class,
           HistoryCommands.class,
           QuorumCommands.class,
+          VolumeCommands.class,
           InspectWalCommand.class,
           DeclareLostCommand.class,
           AbandonWalCommand.class,

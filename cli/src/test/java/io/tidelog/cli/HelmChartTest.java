@@ -190,6 +190,23 @@ class HelmChartTest {
   }
 
   @Test
+  void runsVolumeServicesWithoutTheEmulatorAndAddsOneWithoutRestartingTheBrokers()
+      throws Exception {
+    renderChart(ENDPOINT, "settings.volume\\.backend=service");
+    assertFalse(loadSettings().getValue(VolumeSettings.EMULATION_ENABLED));
+    assertEquals(
+        listAddresses("volume-service", "", loadSettings().getValue(NodeSettings.RPC_PORT)),
+        loadSettings().getValue(VolumeSettings.SERVICE_ADDRESSES).toString());
+    assertEquals("OnDelete", getPods("volume-service").at("/updateStrategy/type").asText());
+    JsonNode brokers = getPods("broker");
+
+    renderChart(ENDPOINT, "settings.volume\\.backend=service", "volumeService.replicas=4");
+
+    assertEquals(4, getPods("volume-service").get("replicas").asInt());
+    assertEquals(brokers, getPods("broker"));
+  }
+
+  @Test
   void leavesTheBrokerCountToAnAutoscalerWithTheControllersBounds() throws Exception {
     renderChart(ENDPOINT, "autoscaler.enabled=true");
 

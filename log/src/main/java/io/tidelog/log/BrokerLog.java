@@ -2,6 +2,7 @@ package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.log.api.AppendCommands;
 import io.tidelog.log.api.HotReader;
 import io.tidelog.log.api.LeaderPartition;
@@ -112,6 +113,12 @@ public final class BrokerLog implements Log {
     ClusterView updatedView = change.view();
     view = updatedView;
     context.heldPartitions.applyChange(change);
+    if (updatedView.entries() != change.previous().entries()) {
+      context
+          .dependencies
+          .volumeHost()
+          .updateRoutes(VolumeServiceList.readEntry(updatedView.entries()));
+    }
     if (updatedView.wals() != change.previous().wals()) {
       updateMaxBatchSize();
     }

@@ -21,6 +21,7 @@ import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.IOException;
 import java.util.List;
@@ -84,7 +85,13 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
   }
 
   CompletableFuture<CommandResult> submitCommand(Command command) {
-    return admission.submitCommand(command);
+    CommandResult refusal =
+        command instanceof OperatorCommand.SetVolumeServices
+            ? leadership.findRefusal(command)
+            : null;
+    return refusal == null
+        ? admission.submitCommand(command)
+        : CompletableFuture.completedFuture(refusal);
   }
 
   private CompletableFuture<CommandResult> appendCommand(Command command) {

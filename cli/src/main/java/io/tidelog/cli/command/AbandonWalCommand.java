@@ -6,6 +6,7 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
@@ -86,7 +87,7 @@ public final class AbandonWalCommand implements Runnable {
         System.out.println("Nothing was changed. Add --confirm to discard these offsets.");
         return;
       }
-      String clusterId = admin.fetchView().clusterId();
+      ClusterView view = admin.fetchView();
       // The volume can return while the command waits for other brokers or WALs.
       Runnable volumeCheck =
           forced
@@ -97,7 +98,7 @@ public final class AbandonWalCommand implements Runnable {
                       .forEach(
                           volumeId ->
                               requireMissingVolume(
-                                  settings, wal, volumeId, clusterId, cluster.volumes()));
+                                  settings, wal, volumeId, view, cluster.volumes()));
       volumeCheck.run();
       if (!forced && hasRunningHolder) {
         throw new OperationException(
@@ -220,10 +221,12 @@ public final class AbandonWalCommand implements Runnable {
   }
 
   private static void requireMissingVolume(
-      Settings settings, Wal wal, String missingId, String clusterId, List<Volume> volumes) {
+      Settings settings, Wal wal, String missingId, ClusterView view, List<Volume> volumes) {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     try (VolumeManager manager =
         VolumeBackend.loadBackend(settings).openManager(settings, group.next())) {
+      String clusterId = view.clusterId();
+      manager.updateServices(VolumeServiceList.readEntry(view.entries()));
       if (manager.hasVolume(missingId).orTimeout(1, TimeUnit.MINUTES).join()) {
         throw new OperationException(
             "Volume %s still exists, so WAL %d may be recovered. Add --force to delete both."

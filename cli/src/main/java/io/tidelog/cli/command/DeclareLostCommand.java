@@ -7,6 +7,8 @@ import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.cloud.service.RemoteVolumeManager;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Wal;
@@ -37,7 +39,7 @@ public final class DeclareLostCommand implements Runnable {
   @Parameters(
       paramLabel = "SERVICE_INDEX",
       description =
-          "The service's index in volume.service.addresses, from 0. Its volumes' ids start with vol-INDEX-.")
+          "The service's index in `tidelog volumes list`. Its volumes' ids start with vol-INDEX-.")
   private int serviceIndex;
 
   @Option(names = "--confirm", description = "Declares the loss. This cannot be undone.")
@@ -48,10 +50,17 @@ public final class DeclareLostCommand implements Runnable {
   @Override
   public void run() {
     Settings settings = target.loadRunningClusterSettings();
-    List<Address> addresses = settings.getValue(VolumeSettings.SERVICE_ADDRESSES);
-    OptionChecks.checkRange("SERVICE_INDEX", serviceIndex, 0, addresses.size() - 1);
-    requireUnavailable(settings, addresses.get(serviceIndex));
     try (var admin = new ClusterAdmin(settings)) {
+      List<VolumeServiceList.Member> members =
+          VolumeServiceList.readEntry(admin.fetchView().entries())
+              .applySettings(VolumeSettings.listServices(settings))
+              .members();
+      if (members.isEmpty()) {
+        throw new ConfigurationException(
+            "declare-lost needs volume.backend=service and volume.service.addresses.");
+      }
+      OptionChecks.checkRange("SERVICE_INDEX", serviceIndex, 0, members.size() - 1);
+      requireUnavailable(settings, members.get(serviceIndex).address());
       ClusterStatus cluster = admin.describeCluster();
       Set<String> volumeIds =
           cluster.volumes().stream()

@@ -10,6 +10,7 @@ import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Completions;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.TailKey;
 import io.tidelog.log.WalInspection;
@@ -72,7 +73,11 @@ public final class InspectWalCommand implements Runnable {
       }
       Map<TailKey, Tail> currentTails = listCurrentTails(admin, wal);
       printWal(wal);
-      readStore(settings, wal, store -> printContents(store, wal, view, currentTails));
+      readStore(
+          settings,
+          VolumeServiceList.readEntry(view.entries()),
+          wal,
+          store -> printContents(store, wal, view, currentTails));
     }
   }
 
@@ -100,7 +105,8 @@ public final class InspectWalCommand implements Runnable {
   }
 
   /** Without host.id it attaches under a temporary identity, which only some back ends allow. */
-  private static void readStore(Settings settings, Wal wal, Consumer<WalStore> read) {
+  private static void readStore(
+      Settings settings, VolumeServiceList services, Wal wal, Consumer<WalStore> read) {
     boolean temporaryHost = settings.getValue(VolumeSettings.HOST_ID).isEmpty();
     String hostId =
         temporaryHost
@@ -110,6 +116,8 @@ public final class InspectWalCommand implements Runnable {
     VolumeBackend backend = VolumeBackend.loadBackend(settings);
     try (VolumeManager manager = backend.openManager(settings, group.next());
         VolumeHost host = backend.openHost(settings, hostId, group.next())) {
+      manager.updateServices(services);
+      host.updateRoutes(services);
       Set<String> attachedVolumeIds = ConcurrentHashMap.newKeySet();
       Function<String, BlockVolume> createVolume =
           volumeId ->

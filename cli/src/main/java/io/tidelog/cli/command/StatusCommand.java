@@ -8,6 +8,7 @@ import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
+import io.tidelog.cli.status.VolumeServiceSummary;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.ObjectUsage;
 import java.time.Duration;
@@ -133,6 +134,9 @@ public final class StatusCommand implements Callable<Integer> {
                   : TextFormats.formatBytes(node.unuploadedBytes())));
     }
     System.out.print("\n" + TextFormats.formatTable(rows));
+    if (report.volumeServices().size() > 1) {
+      System.out.print("\n" + VolumeServiceSummary.formatTable(report.volumeServices()));
+    }
     printUnderReplicatedWals(report);
     if (report.cluster() != null) {
       report.cluster().notices().forEach(notice -> System.out.println("\n" + notice));

@@ -62,6 +62,10 @@ public final class HealthSampler implements AutoCloseable {
       }
       // This query is last, because a cluster without metrics means that no broker answered.
       cluster = admin.describeCluster();
+      if (cluster.volumeServices() != null
+          && probes.updateVolumeServices(cluster.volumeServices().list())) {
+        services = probes.startProbes();
+      }
       List<Broker> brokers =
           cluster.brokers().stream().map(ClusterStatus.BrokerStatus::broker).toList();
       callBrokers(brokers, BrokerInspection.GET_METRICS)

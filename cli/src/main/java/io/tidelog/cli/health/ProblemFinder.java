@@ -5,12 +5,14 @@ import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.VolumeServicesStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the one list of problems that the status command, the console and the alerts show. */
 public final class ProblemFinder {
@@ -43,6 +45,7 @@ public final class ProblemFinder {
       finder.checkAvailability(sample.cluster());
       finder.checkWals(sample.cluster());
       finder.checkReplicas(sample.cluster());
+      finder.checkDisks(sample.cluster().volumeServices());
     }
     sample.listLinks().stream()
         .filter(link -> link.alertCount() > 0)
@@ -144,6 +147,19 @@ public final class ProblemFinder {
           Problem.of(
               Kind.WAL_UNDER_REPLICATED,
               "These WALs have fewer working replicas than wal.replicas: " + walEpochs));
+    }
+  }
+
+  private void checkDisks(@Nullable VolumeServicesStatus status) {
+    for (int index = 0; status != null && index < status.services().size(); index++) {
+      String problem = status.services().get(index).diskProblem();
+      if (!problem.isEmpty()) {
+        problems.add(
+            Problem.of(
+                Kind.VOLUME_DISK_PROBLEM,
+                "Volume service %d at %s: %s"
+                    .formatted(index, status.list().members().get(index).address(), problem)));
+      }
     }
   }
 

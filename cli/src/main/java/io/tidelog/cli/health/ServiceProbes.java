@@ -1,5 +1,6 @@
 package io.tidelog.cli.health;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.health.HealthSample.ServiceStatus;
 import io.tidelog.cli.health.Problem.Kind;
@@ -11,6 +12,7 @@ import io.tidelog.cloud.service.VolumeResponse;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.raft.RaftProtocol;
@@ -19,12 +21,17 @@ import io.tidelog.rpc.RpcClient;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Probes each controller, volume service and object endpoint that the settings name. */
+/** Probes each controller, volume service and object endpoint of the cluster. */
 final class ServiceProbes implements AutoCloseable {
   private static final long TIMEOUT_MS = 3000;
   private static final Duration NODE_INTERVAL = Duration.ofMillis(500);
@@ -41,7 +48,15 @@ final class ServiceProbes implements AutoCloseable {
   private static final VolumeRequest VOLUME_PROBE =
       new VolumeRequest.OpenVolume("health-probe", "health-probe");
 
-  private final List<CachedProbe<ServiceStatus>> probes = new ArrayList<>();
+  private record VolumeService(int index, Address address) {}
+
+  private final List<CachedProbe<ServiceStatus>> controllerProbes = new ArrayList<>();
+  private final List<CachedProbe<ServiceStatus>> storeProbes = new ArrayList<>();
+  private final VolumeServiceList configuredServices;
+
+  @GuardedBy("this")
+  private Map<VolumeService, CachedProbe<ServiceStatus>> volumeProbes = Map.of();
+
   private final List<ObjectStore> stores = new ArrayList<>();
   private final RpcClient client;
 
@@ -51,13 +66,8 @@ final class ServiceProbes implements AutoCloseable {
     for (int id = 0; id < controllers.size(); id++) {
       addControllerProbe("Controller " + id, controllers.get(id));
     }
-    if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)
-        && settings.getValue(VolumeSettings.BACKEND).equals("service")) {
-      List<Address> volumeServices = settings.getValue(VolumeSettings.SERVICE_ADDRESSES);
-      for (int id = 0; id < volumeServices.size(); id++) {
-        addVolumeServiceProbe("Volume service " + id, volumeServices.get(id));
-      }
-    }
+    configuredServices = VolumeSettings.listServices(settings);
+    var _ = updateVolumeServices(VolumeServiceList.EMPTY);
     if (settings.hasValue(ObjectStoreSettings.ENDPOINTS)) {
       for (URI endpoint : settings.getValue(ObjectStoreSettings.ENDPOINTS)) {
         addObjectStoreProbe(settings, endpoint);
@@ -65,8 +75,40 @@ final class ServiceProbes implements AutoCloseable {
     }
   }
 
-  List<CompletableFuture<ServiceStatus>> startProbes() {
-    return probes.stream().map(CachedProbe::getResult).toList();
+  synchronized List<CompletableFuture<ServiceStatus>> startProbes() {
+    return Stream.of(controllerProbes, volumeProbes.values(), storeProbes)
+        .flatMap(Collection::stream)
+        .map(CachedProbe::getResult)
+        .toList();
+  }
+
+  /**
+   * Follows the controller leader's list, if the settings name volume services at all. Returns
+   * whether the probes have changed.
+   */
+  synchronized boolean updateVolumeServices(VolumeServiceList leaderList) {
+    if (configuredServices.members().isEmpty()) {
+      return false;
+    }
+    List<VolumeServiceList.Member> members =
+        (leaderList.changeCount() > 0 ? leaderList : VolumeServiceList.EMPTY)
+            .applySettings(configuredServices)
+            .members();
+    Map<VolumeService, CachedProbe<ServiceStatus>> previous = volumeProbes;
+    volumeProbes = new LinkedHashMap<>();
+    for (int index = 0; index < members.size(); index++) {
+      if (members.get(index).phase() != VolumeServiceList.Phase.REMOVED) {
+        var service = new VolumeService(index, members.get(index).address());
+        volumeProbes.put(
+            service,
+            Objects.requireNonNullElseGet(
+                previous.get(service),
+                () ->
+                    createVolumeServiceProbe(
+                        "Volume service " + service.index(), service.address())));
+      }
+    }
+    return !volumeProbes.keySet().equals(previous.keySet());
   }
 
   @Override
@@ -75,21 +117,22 @@ final class ServiceProbes implements AutoCloseable {
   }
 
   private void addControllerProbe(String name, Address address) {
-    addProbe(
-        name,
-        address,
-        Kind.CONTROLLER_UNAVAILABLE,
-        NODE_INTERVAL,
-        () ->
-            client
-                .callMethod(address, RaftProtocol.DESCRIBE_MEMBER, false, TIMEOUT_MS)
-                .thenApply(
-                    status ->
-                        new ServiceStatus(
-                            name,
-                            address.toString(),
-                            describeRole(status),
-                            findMirrorProblem(status))));
+    controllerProbes.add(
+        createProbe(
+            name,
+            address,
+            Kind.CONTROLLER_UNAVAILABLE,
+            NODE_INTERVAL,
+            () ->
+                client
+                    .callMethod(address, RaftProtocol.DESCRIBE_MEMBER, false, TIMEOUT_MS)
+                    .thenApply(
+                        status ->
+                            new ServiceStatus(
+                                name,
+                                address.toString(),
+                                describeRole(status),
+                                findMirrorProblem(status)))));
   }
 
   private static @Nullable Problem findMirrorProblem(MemberStatus status) {
@@ -127,8 +170,8 @@ final class ServiceProbes implements AutoCloseable {
     return status.leader() ? "leader" : "follower";
   }
 
-  private void addVolumeServiceProbe(String name, Address address) {
-    addProbe(
+  private CachedProbe<ServiceStatus> createVolumeServiceProbe(String name, Address address) {
+    return createProbe(
         name,
         address,
         Kind.VOLUME_SERVICE_UNAVAILABLE,
@@ -161,32 +204,33 @@ final class ServiceProbes implements AutoCloseable {
             1);
     stores.add(store);
     String name = "Bucket " + settings.getValue(ObjectStoreSettings.BUCKET);
-    addProbe(
-        name,
-        endpoint,
-        Kind.OBJECT_STORE_UNAVAILABLE,
-        OBJECT_STORE_INTERVAL,
-        () ->
-            store
-                .listObjects(PROBE_PREFIX, null)
-                // A healthy store fails single requests.
-                .exceptionallyCompose(_ -> store.listObjects(PROBE_PREFIX, null))
-                .thenApply(_ -> new ServiceStatus(name, endpoint.toString(), "available", null)));
+    storeProbes.add(
+        createProbe(
+            name,
+            endpoint,
+            Kind.OBJECT_STORE_UNAVAILABLE,
+            OBJECT_STORE_INTERVAL,
+            () ->
+                store
+                    .listObjects(PROBE_PREFIX, null)
+                    // A healthy store fails single requests.
+                    .exceptionallyCompose(_ -> store.listObjects(PROBE_PREFIX, null))
+                    .thenApply(
+                        _ -> new ServiceStatus(name, endpoint.toString(), "available", null))));
   }
 
-  private void addProbe(
+  private static CachedProbe<ServiceStatus> createProbe(
       String name,
       Object address,
       Kind failureKind,
       Duration interval,
       Supplier<CompletableFuture<ServiceStatus>> requestState) {
-    probes.add(
-        new CachedProbe<>(
-            interval,
-            () ->
-                requestState
-                    .get()
-                    .exceptionally(error -> describeFailure(name, address, failureKind, error))));
+    return new CachedProbe<>(
+        interval,
+        () ->
+            requestState
+                .get()
+                .exceptionally(error -> describeFailure(name, address, failureKind, error)));
   }
 
   private static ServiceStatus describeFailure(

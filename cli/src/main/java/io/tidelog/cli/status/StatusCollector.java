@@ -92,6 +92,8 @@ public final class StatusCollector {
         nodes,
         health.map(HealthSample::cluster).map(StatusReport.Totals::of).orElse(null),
         health.map(HealthSample::cluster).map(StatusReport.WalSummary::listWals).orElse(List.of()),
+        VolumeServiceSummary.listServices(
+            health.map(HealthSample::cluster).map(ClusterStatus::volumeServices).orElse(null)),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
         problems);
@@ -154,6 +156,7 @@ public final class StatusCollector {
         Stream.of(controllersFuture.join(), nodes, readerNodes).flatMap(List::stream).toList(),
         StatusReport.Totals.of(status),
         StatusReport.WalSummary.listWals(status),
+        VolumeServiceSummary.listServices(status.volumeServices()),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
         problems);

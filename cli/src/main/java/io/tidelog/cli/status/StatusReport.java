@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param console null for a remote cluster
  * @param cluster null if no controller leader answered
  * @param wals empty if no controller leader answered
+ * @param volumeServices empty if no controller leader answered, or for another back end
  * @param objectStore null if the object service did not answer
  * @param warnings the reasons for missing parts
  * @param problems the conditions on which an operator has to act
@@ -32,6 +33,7 @@ public record StatusReport(
     List<NodeStatus> nodes,
     @Nullable Totals cluster,
     List<WalSummary> wals,
+    List<VolumeServiceSummary> volumeServices,
     @Nullable ObjectUsage objectStore,
     List<String> warnings,
     List<Problem> problems) {

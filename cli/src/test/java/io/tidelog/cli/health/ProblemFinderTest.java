@@ -5,16 +5,40 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
+import io.tidelog.metadata.model.VolumeServicesStatus;
 import io.tidelog.metadata.model.Wal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ProblemFinderTest {
+  @Test
+  void namesTheVolumeServiceWhoseDiskFails() {
+    var member =
+        new VolumeServiceList.Member(new Address("a", 9093), "", VolumeServiceList.Phase.ACTIVE);
+    var services =
+        new VolumeServicesStatus(
+            new VolumeServiceList(0, List.of(member)),
+            List.of(
+                new VolumeServicesStatus.ServiceStatus(
+                    true, List.of(), 0, 2, 1, "A write failed")));
+    var cluster =
+        new ClusterStatus(
+            "cluster", 9, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of(), services);
+
+    assertEquals(
+        Problem.of(Problem.Kind.VOLUME_DISK_PROBLEM, "Volume service 0 at a:9093: A write failed"),
+        ProblemFinder.findProblems(
+                new HealthSample(cluster, List.of(), List.of(), Map.of(), Map.of()), false)
+            .getLast());
+  }
+
   @Test
   void reportsTheSealedTailsOfAWalThatAwaitsItsRecovery() {
     List<Problem> problems = findProblems(0, "", createRevokedWal(0, Wal.UNKNOWN_END, 2));
@@ -103,7 +127,8 @@ class ProblemFinderTest {
             List.of(),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            null);
     return ProblemFinder.findProblems(
         new HealthSample(
             cluster,

@@ -33,6 +33,10 @@ public final class FailureDomains {
     return (int) serviceIds.stream().map(this::getDomain).distinct().count();
   }
 
+  public int countZones(Collection<String> serviceIds) {
+    return (int) serviceIds.stream().map(this::getZone).distinct().count();
+  }
+
   /**
    * Returns up to {@code replicaCount} of {@code candidateIds}, no two in one domain, and in as
    * many zones as possible.

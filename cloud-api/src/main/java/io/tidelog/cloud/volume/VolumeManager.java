@@ -2,8 +2,10 @@ package io.tidelog.cloud.volume;
 
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.common.Completions;
+import io.tidelog.common.VolumeServiceList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -77,12 +79,25 @@ public interface VolumeManager extends AutoCloseable {
     return Map.of();
   }
 
+  /** Applies the list of volume services from the controllers' state. */
+  default void updateServices(VolumeServiceList stored) {}
+
+  /** Returns the services of the settings and of {@link #updateServices}, without I/O. */
+  default VolumeServiceList getServices() {
+    return VolumeServiceList.EMPTY;
+  }
+
   /**
-   * Returns, without I/O, the services that may receive new volumes, each with its zone or an empty
+   * Returns, without I/O, the services that may have volumes, each with its zone or an empty
    * string. Empty for a back end without a choice of services.
    */
   default Map<String, String> getZoneByServiceId() {
-    return Map.of();
+    return getServices().getZoneByServiceId();
+  }
+
+  /** Returns those of {@link #getZoneByServiceId} that may receive no new volumes. */
+  default Set<String> getDrainingServiceIds() {
+    return getServices().listServiceIds(VolumeServiceList.Phase.DRAINING);
   }
 
   /** Returns, without I/O, the disk of each service that reported one in its last listing. */

@@ -1,12 +1,14 @@
 package io.tidelog.cloud.volume;
 
 import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The settings with which a node reaches the volumes. */
 public final class VolumeSettings {
@@ -20,7 +22,7 @@ public final class VolumeSettings {
       Setting.ofList(
           "volume.service.addresses",
           null,
-          "The RPC addresses of the volume service nodes, in the same order on every node. A volume id contains an index into this list, so only append to it.",
+          "The RPC addresses of the volume service nodes, in the same order on every node. A volume id contains an index into this list, so keep its order. `tidelog volumes` changes the services of a running cluster.",
           Address::parseAddress);
   public static final Setting<List<String>> SERVICE_ZONES =
       Setting.ofList(
@@ -52,6 +54,25 @@ public final class VolumeSettings {
       throw new IllegalArgumentException("expected service, rbd, device or ec2");
     }
     return name;
+  }
+
+  /** Returns the services of volume.service.addresses, or none for another back end. */
+  public static VolumeServiceList listServices(Settings settings) {
+    if (!settings.hasValue(SERVICE_ADDRESSES) || !settings.getValue(BACKEND).equals("service")) {
+      return VolumeServiceList.EMPTY;
+    }
+    List<Address> addresses = settings.getValue(SERVICE_ADDRESSES);
+    List<String> zones = settings.getValue(SERVICE_ZONES);
+    return new VolumeServiceList(
+        0,
+        IntStream.range(0, addresses.size())
+            .mapToObj(
+                index ->
+                    new VolumeServiceList.Member(
+                        addresses.get(index),
+                        index < zones.size() ? zones.get(index) : "",
+                        VolumeServiceList.Phase.ACTIVE))
+            .toList());
   }
 
   /** Returns host.id, or its default. */

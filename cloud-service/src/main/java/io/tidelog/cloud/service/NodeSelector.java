@@ -1,21 +1,23 @@
 package io.tidelog.cloud.service;
 
 import io.tidelog.cloud.volume.VolumePlacement;
-import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.VolumeServiceList;
+import io.tidelog.common.VolumeServiceList.Member;
+import io.tidelog.common.VolumeServiceList.Phase;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Selects the volume service node of each new volume. Thread-safe. */
 final class NodeSelector {
   private static final int MAX_CACHED_TOKEN_COUNT = 4_096;
 
-  private final int nodeCount;
-  private final List<String> zones;
+  private final Supplier<VolumeServiceList> services;
   private final Map<String, Boolean> availabilityByServiceId = new HashMap<>();
   private final Map<List<Integer>, Integer> selectionCountByCandidates = new HashMap<>();
 
@@ -25,15 +27,8 @@ final class NodeSelector {
    */
   private final SequencedMap<String, Integer> nodeIndexByToken = new LinkedHashMap<>();
 
-  /** {@code zones} has the zone of each node, or is empty. */
-  NodeSelector(int nodeCount, List<String> zones) {
-    if (!zones.isEmpty() && zones.size() != nodeCount) {
-      throw new ConfigurationException(
-          "volume.service.zones has %d entries, but volume.service.addresses has %d"
-              .formatted(zones.size(), nodeCount));
-    }
-    this.nodeCount = nodeCount;
-    this.zones = zones;
+  NodeSelector(Supplier<VolumeServiceList> services) {
+    this.services = services;
   }
 
   /**
@@ -41,7 +36,8 @@ final class NodeSelector {
    * consecutive numbers are assigned round-robin; a hash would give some nodes twice their share.
    */
   int selectNodeIndex(String clientToken) {
-    return Math.floorMod(getTokenNumber(clientToken), nodeCount);
+    List<Integer> indexes = listActiveIndexes(services.get().members());
+    return indexes.get(Math.floorMod(getTokenNumber(clientToken), indexes.size()));
   }
 
   /**
@@ -53,9 +49,10 @@ final class NodeSelector {
     if (placement.requiredServiceId() != null) {
       return Integer.parseInt(placement.requiredServiceId());
     }
+    List<Member> members = services.get().members();
     List<Integer> availableIndexes =
         preferNodes(
-            IntStream.range(0, nodeCount).boxed().toList(),
+            listActiveIndexes(members),
             serviceId -> availabilityByServiceId.getOrDefault(serviceId, true));
     Integer previousIndex = nodeIndexByToken.get(clientToken);
     if (previousIndex != null && availableIndexes.contains(previousIndex)) {
@@ -68,9 +65,8 @@ final class NodeSelector {
         preferredIndexes.stream()
             .filter(
                 index ->
-                    !zones.isEmpty()
-                        && !placement.zone().isEmpty()
-                        && zones.get(index).equals(placement.zone()))
+                    !placement.zone().isEmpty()
+                        && members.get(index).zone().equals(placement.zone()))
             .toList();
     int nodeIndex =
         candidates.isEmpty()
@@ -87,20 +83,20 @@ final class NodeSelector {
     return nodeIndex;
   }
 
-  Map<String, String> getZoneByServiceId() {
-    Map<String, String> zoneByServiceId = new LinkedHashMap<>();
-    for (int index = 0; index < nodeCount; index++) {
-      zoneByServiceId.put(String.valueOf(index), zones.isEmpty() ? "" : zones.get(index));
-    }
-    return zoneByServiceId;
-  }
-
   synchronized void setAvailable(int nodeIndex, boolean available) {
     availabilityByServiceId.put(String.valueOf(nodeIndex), available);
   }
 
   synchronized Map<String, Boolean> getAvailabilityByServiceId() {
+    availabilityByServiceId.keySet().removeAll(services.get().listServiceIds(Phase.REMOVED));
     return Map.copyOf(availabilityByServiceId);
+  }
+
+  private static List<Integer> listActiveIndexes(List<Member> members) {
+    return IntStream.range(0, members.size())
+        .filter(index -> members.get(index).phase() == Phase.ACTIVE)
+        .boxed()
+        .toList();
   }
 
   /** Returns the nodes whose service id matches, or all {@code nodeIndexes} if none does. */

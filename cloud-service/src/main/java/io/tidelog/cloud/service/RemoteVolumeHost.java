@@ -8,6 +8,7 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
@@ -52,7 +53,7 @@ public final class RemoteVolumeHost implements VolumeHost {
     writeClient = new RpcClient(writeLoop, settings);
     readClient = new RpcClient(readGroup.next(), settings);
     router =
-        VolumeRouter.fromSettings(
+        new VolumeRouter(
             settings,
             address ->
                 request ->
@@ -106,6 +107,11 @@ public final class RemoteVolumeHost implements VolumeHost {
             router.getChannel(volumeId),
             new VolumeRequest.OpenVolume(volumeId, hostId),
             () -> releaseLock(lock));
+  }
+
+  @Override
+  public void updateRoutes(VolumeServiceList stored) {
+    router.updateServices(stored);
   }
 
   @Override

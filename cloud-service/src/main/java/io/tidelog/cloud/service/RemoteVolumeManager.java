@@ -5,13 +5,17 @@ import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumePlacement;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
 import io.tidelog.common.Completions;
+import io.tidelog.common.VolumeServiceList;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The management API of the volume service. */
@@ -27,18 +31,22 @@ public class RemoteVolumeManager implements VolumeManager {
 
   public RemoteVolumeManager(Settings settings, RpcClient client) {
     this(
-        VolumeRouter.fromSettings(
-            settings,
-            address ->
-                request ->
-                    client.callMethod(
-                        address, VolumeRequest.METHOD, request, getTimeoutMs(request))),
-        settings.getValue(VolumeSettings.SERVICE_ZONES));
+        settings,
+        address ->
+            request ->
+                client.callMethod(address, VolumeRequest.METHOD, request, getTimeoutMs(request)));
   }
 
-  RemoteVolumeManager(VolumeRouter router, List<String> zones) {
-    this.router = router;
-    selector = new NodeSelector(router.getChannels().size(), zones);
+  RemoteVolumeManager(Settings settings, Function<Address, VolumeChannel> channelFactory) {
+    router = new VolumeRouter(settings, channelFactory);
+    int zoneCount = settings.getValue(VolumeSettings.SERVICE_ZONES).size();
+    int addressCount = router.getServices().members().size();
+    if (zoneCount != 0 && zoneCount != addressCount) {
+      throw new ConfigurationException(
+          "volume.service.zones has %d entries, but volume.service.addresses has %d"
+              .formatted(zoneCount, addressCount));
+    }
+    selector = new NodeSelector(router::getServices);
   }
 
   /** Returns whether the volume is on the node at {@code nodeIndex} of volume.service.addresses. */
@@ -71,8 +79,7 @@ public class RemoteVolumeManager implements VolumeManager {
         new VolumeRequest.CreateVolume(
             clientToken, VolumeRouter.formatIdPrefix(nodeIndex), capacityBytes);
     return router
-        .getChannels()
-        .get(nodeIndex)
+        .getChannel(nodeIndex)
         .callService(request, VolumeResponse.Created.class, VolumeResponse.Created::volumeId);
   }
 
@@ -108,18 +115,29 @@ public class RemoteVolumeManager implements VolumeManager {
 
   @Override
   public Map<String, ServiceDisk> getDiskByServiceId() {
+    diskByServiceId
+        .keySet()
+        .removeAll(getServices().listServiceIds(VolumeServiceList.Phase.REMOVED));
     return Map.copyOf(diskByServiceId);
   }
 
   @Override
-  public Map<String, String> getZoneByServiceId() {
-    return selector.getZoneByServiceId();
+  public void updateServices(VolumeServiceList stored) {
+    router.updateServices(stored);
+  }
+
+  @Override
+  public VolumeServiceList getServices() {
+    return router.getServices();
   }
 
   @Override
   public CompletableFuture<List<VolumeDescription>> listVolumes() {
     List<CompletableFuture<List<VolumeDescription>>> listings =
-        IntStream.range(0, router.getChannels().size()).mapToObj(this::probeNode).toList();
+        streamNodeIndexes()
+            .filter(index -> !router.isRemoved(index))
+            .mapToObj(this::probeNode)
+            .toList();
     CompletableFuture<Void> completion = Completions.awaitAll(listings);
     return completion
         .exceptionallyCompose(
@@ -138,8 +156,7 @@ public class RemoteVolumeManager implements VolumeManager {
   /** Lists a node's volumes, and records whether it has answered. THROTTLED is an answer. */
   private CompletableFuture<List<VolumeDescription>> probeNode(int nodeIndex) {
     return router
-        .getChannels()
-        .get(nodeIndex)
+        .getChannel(nodeIndex)
         .callService(
             new VolumeRequest.ListVolumes(),
             VolumeResponse.Listed.class,
@@ -155,11 +172,20 @@ public class RemoteVolumeManager implements VolumeManager {
                         || VolumeException.hasKind(error, VolumeException.Kind.THROTTLED)));
   }
 
-  private static CompletableFuture<List<VolumeDescription>> listNodeVolumes(VolumeChannel channel) {
-    return channel.callService(
-        new VolumeRequest.ListVolumes(),
-        VolumeResponse.Listed.class,
-        VolumeResponse.Listed::volumes);
+  private IntStream streamNodeIndexes() {
+    return IntStream.range(0, getServices().members().size());
+  }
+
+  private CompletableFuture<List<VolumeDescription>> listNodeVolumes(int nodeIndex) {
+    if (router.isRemoved(nodeIndex)) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return router
+        .getChannel(nodeIndex)
+        .callService(
+            new VolumeRequest.ListVolumes(),
+            VolumeResponse.Listed.class,
+            VolumeResponse.Listed::volumes);
   }
 
   private CompletableFuture<Void> callOwningNode(String volumeId, VolumeRequest request) {
@@ -177,12 +203,12 @@ public class RemoteVolumeManager implements VolumeManager {
    * all must answer unless the asked node has other volumes of the same index.
    */
   private CompletableFuture<Void> verifyAbsence(String volumeId) {
-    if (router.getChannels().size() == 1) {
+    int nodeIndex = router.getNodeIndex(volumeId);
+    if (getServices().members().size() == 1 || router.isRemoved(nodeIndex)) {
       return CompletableFuture.completedFuture(null);
     }
-    int nodeIndex = router.getNodeIndex(volumeId);
     List<CompletableFuture<List<VolumeDescription>>> listings =
-        router.getChannels().stream().map(RemoteVolumeManager::listNodeVolumes).toList();
+        streamNodeIndexes().mapToObj(this::listNodeVolumes).toList();
     return Completions.awaitAll(listings)
         .handle((_, _) -> listings.stream().map(RemoteVolumeManager::getListedIds).toList())
         .thenCompose(

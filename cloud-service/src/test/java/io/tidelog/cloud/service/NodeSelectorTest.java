@@ -5,15 +5,23 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tidelog.cloud.volume.VolumePlacement;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
-import java.util.List;
+import io.tidelog.common.settings.Settings;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class NodeSelectorTest {
-  private final NodeSelector selector = new NodeSelector(4, List.of("a", "a", "b", "b"));
+  private static final Settings SETTINGS =
+      new Settings(
+          Map.of("volume.service.addresses", "h:0,h:1,h:2,h:3", "volume.service.zones", "a,a,b,b"));
+
+  private final NodeSelector selector =
+      new NodeSelector(() -> VolumeSettings.listServices(SETTINGS));
 
   @Test
   void spreadsConsecutiveVolumesEvenlyOverNodes() {
@@ -58,7 +66,12 @@ final class NodeSelectorTest {
 
   @Test
   void rejectsAZoneListOfAnotherLength() {
-    assertThrows(ConfigurationException.class, () -> new NodeSelector(2, List.of("a")));
+    assertThrows(
+        ConfigurationException.class,
+        () ->
+            new RemoteVolumeManager(
+                SETTINGS.withValue(VolumeSettings.SERVICE_ZONES, "a"),
+                _ -> _ -> new CompletableFuture<>()));
   }
 
   private int selectNode(int volumeNumber, String zone, String... avoidedServiceIds) {

@@ -76,6 +76,9 @@ public final class FeatureLevel {
   /** A link may copy topics from another cluster. */
   public static final int LINKS = 2;
 
+  /** The controllers' state may have volume services that the settings do not list. */
+  public static final int VOLUME_SERVICE_LIST = 2;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

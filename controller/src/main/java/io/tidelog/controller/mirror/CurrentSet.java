@@ -34,6 +34,7 @@ final class CurrentSet implements AutoCloseable {
     if (state.getGeneration() != null && !state.getAppliedCursor().volumeSet().equals(openSet)) {
       close();
       openSet = state.getAppliedCursor().volumeSet();
+      context.updateServices(state);
       volumes = MirrorVolume.openSet(context, openSet);
       volumes.forEach(MirrorVolume::monitorOperations);
       volumes.forEach(MirrorVolume::sendHeartbeats);

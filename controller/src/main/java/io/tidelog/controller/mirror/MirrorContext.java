@@ -3,6 +3,7 @@ package io.tidelog.controller.mirror;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.CredentialCipher;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,13 @@ public record MirrorContext(
     long capacityBytes,
     int maxVolumeCount,
     CredentialCipher cipher) {
+  /** Must precede the opening of a set, whose services only {@code state} may know. */
+  void updateServices(MirroredState state) {
+    VolumeServiceList services = state.getClusterState().getVolumeServices();
+    volumeManager.updateServices(services);
+    volumeHost.updateRoutes(services);
+  }
+
   /** A volume's client token is this prefix and a number, which is unique in the generation. */
   static String getClientTokenPrefix(String clusterId, long generationNumber) {
     return "mirror-" + clusterId + "-" + generationNumber + "-";

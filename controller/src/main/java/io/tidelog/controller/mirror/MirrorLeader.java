@@ -198,7 +198,8 @@ public final class MirrorLeader implements AutoCloseable {
           false,
           rotation == null ? "" : rotation.getSharedServiceId(),
           rotation == null ? "" : rotation.describeMissingRedundancy(),
-          false);
+          false,
+          rotation == null ? Set.of() : rotation.listRequiredServiceIds());
     }
     boolean otherLeaderActive = check != null && check.isOtherLeaderActive();
     boolean volumeMissing =
@@ -231,7 +232,8 @@ public final class MirrorLeader implements AutoCloseable {
         volumeMissing && volumeSet.isIncomplete() && !storageCheck.isVerified(),
         "",
         "",
-        !addressProblem.isEmpty());
+        !addressProblem.isEmpty(),
+        Set.of());
   }
 
   @Override
@@ -389,9 +391,9 @@ public final class MirrorLeader implements AutoCloseable {
     notifyServingStarted(rotation);
   }
 
-  private void notifyServingStarted(BackupSource backupSource) {
+  private void notifyServingStarted(MirrorRotation serving) {
     rollbackCount = state.getRollbackCount();
-    listener.onServingStarted(proposer::submitCommand, backupSource);
+    listener.onServingStarted(serving::submitCommand, serving);
   }
 
   private void awaitStep(CompletableFuture<Void> step, Runnable nextStep) {

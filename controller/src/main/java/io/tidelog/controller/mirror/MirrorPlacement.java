@@ -2,14 +2,15 @@ package io.tidelog.controller.mirror;
 
 import io.tidelog.cloud.volume.FailureDomains;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.codec.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +50,16 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount, boolean stores
     return getDomains().selectServiceIds(serviceIds, maxVolumeCount);
   }
 
+  /** Returns the services that may receive new volumes. */
   Set<String> getServiceIds() {
-    return new TreeSet<>(manager.getZoneByServiceId().keySet());
+    return manager.getServices().listServiceIds(VolumeServiceList.Phase.ACTIVE);
+  }
+
+  /** Returns whether each of {@link #getServiceIds} has answered its last listing. */
+  Map<String, Boolean> getAvailabilityByServiceId() {
+    Map<String, Boolean> availability = new HashMap<>(manager.getAvailabilityByServiceId());
+    availability.keySet().removeAll(manager.getDrainingServiceIds());
+    return availability;
   }
 
   /** Returns the number of domains that the mirror spans while every service is available. */

@@ -104,6 +104,7 @@ final class MirrorReader {
 
   private void openSet() {
     volumes.forEach(MirrorVolume::close);
+    context.updateServices(state);
     volumes = MirrorVolume.openSet(context, state.getAppliedCursor().volumeSet());
     volumeSkipped = false;
     skippedMissingVolumeIds.clear();

@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Completions;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.controller.backup.BackupSource;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.state.SnapshotImage;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -98,6 +103,7 @@ final class MirrorRotation implements BackupSource {
     MirrorCursor cursor = state.getAppliedCursor();
     return cursor.position() >= cursor.volumeSet().getUsableBytes() / 2
         || needsSecondService()
+        || canLeaveDrainingService()
         || isOutdated(cursor.volumeSet())
         || volumeSet.getVolumes().stream()
             .anyMatch(
@@ -152,6 +158,58 @@ final class MirrorRotation implements BackupSource {
     }
   }
 
+  /** Waits while the next set would span fewer domains than it should. */
+  private boolean canLeaveDrainingService() {
+    Set<String> drainingIds = context.volumeManager().getDrainingServiceIds();
+    MirrorPlacement placement = getPlacement();
+    return !drainingIds.isEmpty()
+        && state.getAppliedCursor().volumeSet().volumeIds().stream()
+            .map(context.volumeManager()::getServiceId)
+            .anyMatch(drainingIds::contains)
+        && placement.selectServiceIds(0, Set.of()).size()
+            >= Math.min(countCurrentDomains(), placement.getTargetDomainCount());
+  }
+
+  /** See {@link MirrorStatus#requiredServiceIds}. */
+  Set<String> listRequiredServiceIds() {
+    VolumeManager manager = context.volumeManager();
+    // The next set may have been placed before a service began to drain.
+    Set<String> serviceIds =
+        new TreeSet<>(switching ? manager.getZoneByServiceId().keySet() : Set.of());
+    state
+        .getAppliedCursor()
+        .volumeSet()
+        .volumeIds()
+        .forEach(id -> serviceIds.add(manager.getServiceId(id)));
+    for (String volumeId : state.getRetiredVolumeIds()) {
+      String serviceId = manager.getServiceId(volumeId);
+      if (!deletingVolumeIds.contains(volumeId)
+          || manager.getAvailabilityByServiceId().getOrDefault(serviceId, false)) {
+        serviceIds.add(serviceId);
+      }
+    }
+    return serviceIds;
+  }
+
+  /** Submits {@code command} unless it removes a volume service that the mirror still needs. */
+  CompletableFuture<CommandResult> submitCommand(Command command) {
+    if (command instanceof OperatorCommand.SetVolumeServices(VolumeServiceList services)) {
+      Set<String> serviceIds = services.listServiceIds(VolumeServiceList.Phase.REMOVED);
+      serviceIds.retainAll(context.volumeManager().getDrainingServiceIds());
+      serviceIds.retainAll(listRequiredServiceIds());
+      if (!serviceIds.isEmpty()) {
+        return CompletableFuture.completedFuture(
+            new CommandResult(
+                CommandResult.Status.UNAVAILABLE,
+                "The controllers' mirror still needs volume services " + serviceIds,
+                0,
+                0,
+                List.of()));
+      }
+    }
+    return proposer.submitCommand(command);
+  }
+
   private boolean canSpanMoreDomains() {
     return getPlacement().selectServiceIds(0, Set.of()).size() > countCurrentDomains();
   }
@@ -174,9 +232,7 @@ final class MirrorRotation implements BackupSource {
 
   /** Two volumes on one service are one copy, which is acceptable only while no other answers. */
   private boolean needsSecondService() {
-    return Collections.frequency(
-                context.volumeManager().getAvailabilityByServiceId().values(), true)
-            > 1
+    return Collections.frequency(getPlacement().getAvailabilityByServiceId().values(), true) > 1
         && !getSharedServiceId().isEmpty();
   }
 
@@ -188,7 +244,7 @@ final class MirrorRotation implements BackupSource {
             .map(manager::getServiceId)
             .distinct()
             .toList();
-    return manager.getAvailabilityByServiceId().size() > 1 && serviceIds.size() == 1
+    return getPlacement().getAvailabilityByServiceId().size() > 1 && serviceIds.size() == 1
         ? serviceIds.getFirst()
         : "";
   }

@@ -1,5 +1,7 @@
 package io.tidelog.controller.mirror;
 
+import java.util.Set;
+
 /**
  * One controller's view of the mirror.
  *
@@ -13,6 +15,8 @@ package io.tidelog.controller.mirror;
  * @param redundancyProblem why the failure of one more volume service would stop decisions or a
  *     lossless restore, or empty
  * @param addressesUnconfirmed whether this leader waits because its directory may be a copy
+ * @param requiredServiceIds the volume services that a restart or a restore may need, or that are
+ *     deleting a mirror volume. Empty unless this controller leads and serves
  */
 public record MirrorStatus(
     boolean reachable,
@@ -23,10 +27,11 @@ public record MirrorStatus(
     boolean storageUnverified,
     String sharedServiceId,
     String redundancyProblem,
-    boolean addressesUnconfirmed) {
+    boolean addressesUnconfirmed,
+    Set<String> requiredServiceIds) {
   public static final MirrorStatus UNKNOWN = createForFollower(false);
 
   static MirrorStatus createForFollower(boolean reachable) {
-    return new MirrorStatus(reachable, false, "", "", false, false, "", "", false);
+    return new MirrorStatus(reachable, false, "", "", false, false, "", "", false, Set.of());
   }
 }

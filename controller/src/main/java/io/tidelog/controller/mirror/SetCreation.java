@@ -40,6 +40,7 @@ final class SetCreation {
   SetCreation(MirrorContext context, TaskScope scope, MirroredState state, long generationNumber) {
     this.context = context;
     this.scope = scope;
+    context.updateServices(state);
     tokenPrefix = MirrorContext.getClientTokenPrefix(state.getClusterId(), generationNumber);
     placement = MirrorPlacement.of(context, state);
   }

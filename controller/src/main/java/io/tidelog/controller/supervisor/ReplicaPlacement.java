@@ -2,11 +2,13 @@ package io.tidelog.controller.supervisor;
 
 import io.tidelog.cloud.volume.FailureDomains;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Wal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,22 +24,45 @@ final class ReplicaPlacement {
   private final LeaderContext context;
   private final VolumeManager manager;
   private final SlowVolumeServices services;
-  private final FailureDomains domains;
+  private final ReplicaBalancer balancer;
+
+  /** The value of wal.replicas, where 0 stands for the default. */
   private final int configuredReplicaCount;
+
+  // Derived from the manager's list, which rarely changes.
+  private FailureDomains domains = new FailureDomains(Map.of());
+  private Set<String> activeServiceIds = Set.of();
 
   ReplicaPlacement(LeaderContext context, VolumeManager manager, SlowVolumeServices services) {
     this.context = context;
     this.manager = manager;
     this.services = services;
-    domains = new FailureDomains(manager.getZoneByServiceId());
-    int settingValue = context.settings.getValue(SupervisorSettings.WAL_REPLICAS);
-    int defaultCount =
-        domains.getServiceIds().size() >= DEFAULT_REPLICA_COUNT ? DEFAULT_REPLICA_COUNT : 1;
-    configuredReplicaCount = settingValue == 0 ? defaultCount : settingValue;
+    balancer = new ReplicaBalancer(context, manager, services);
+    configuredReplicaCount = context.settings.getValue(SupervisorSettings.WAL_REPLICAS);
+  }
+
+  /** Must follow each change of the manager's services. */
+  void updateServices() {
+    VolumeServiceList serviceList = manager.getServices();
+    domains = new FailureDomains(serviceList.getZoneByServiceId());
+    activeServiceIds = serviceList.listServiceIds(VolumeServiceList.Phase.ACTIVE);
+  }
+
+  void balanceReplicas() {
+    balancer.reconcileReplicas(listAvailableServiceIds(), getReplicaCount());
   }
 
   int getReplicaCount() {
-    return context.getFeatureLevel() >= FeatureLevel.REPLICATED_WAL ? configuredReplicaCount : 1;
+    if (context.getFeatureLevel() < FeatureLevel.REPLICATED_WAL) {
+      return 1;
+    }
+    int defaultCount = activeServiceIds.size() >= DEFAULT_REPLICA_COUNT ? DEFAULT_REPLICA_COUNT : 1;
+    return configuredReplicaCount == 0 ? defaultCount : configuredReplicaCount;
+  }
+
+  /** Returns whether the service may receive new volumes, once it is available. */
+  boolean isActive(String serviceId) {
+    return activeServiceIds.contains(serviceId);
   }
 
   boolean isReplicated() {
@@ -69,7 +94,15 @@ final class ReplicaPlacement {
 
   /** Returns how many volumes a successor needs to be better than {@code wal}. */
   int getMinSuccessorReplicaCount(Wal wal) {
-    return Math.clamp(countWorkingDomains(wal) + 1L, MIN_REPLICA_COUNT, getReplicaCount());
+    return Math.clamp(
+        countWorkingDomains(wal) + (usesDrainingService(wal) ? 0L : 1L),
+        MIN_REPLICA_COUNT,
+        getReplicaCount());
+  }
+
+  private boolean usesDrainingService(Wal wal) {
+    return activeServiceIds.size() < domains.getServiceIds().size()
+        && !wal.getVolumeIds().stream().map(manager::getServiceId).allMatch(this::isActive);
   }
 
   /** A successor that only has another size need not wait for a service that is down. */
@@ -81,26 +114,32 @@ final class ReplicaPlacement {
 
   /**
    * Returns whether the available services allow a WAL that is closer to wal.replicas than {@code
-   * wal}.
+   * wal}, or an equally redundant one that leaves a draining or an overused service.
    */
   boolean hasBetterPlacement(Wal wal) {
-    if (wal.getVolumeIds().size() > getReplicaCount()) {
+    if (wal.getVolumeIds().size() > getReplicaCount() || balancer.isMoving(wal)) {
       return true;
+    }
+    if (usesDrainingService(wal)) {
+      return domains.countDomains(listAvailableServiceIds())
+          >= (isReplicated() ? getMinSuccessorReplicaCount(wal) : 1);
     }
     return countMissingReplicas(wal) > 0
         && domains.countDomains(listAvailableServiceIds()) >= getMinSuccessorReplicaCount(wal);
   }
 
   /**
-   * Returns the services of a new WAL. {@code preference} orders those that have not failed
-   * recently, and the others.
+   * Returns the services of the host's next WAL. {@code preference} orders those that have not
+   * failed recently, and the others.
    */
-  List<String> selectServiceIds(Comparator<String> preference) {
+  List<String> selectServiceIds(String hostId, Comparator<String> preference) {
+    List<String> balancedIds = balancer.listPreferredServiceIds(hostId);
     Set<String> avoidedIds = services.getAvoidedServiceIds();
     return domains.selectServiceIds(
         listAvailableServiceIds().stream()
             .sorted(
                 Comparator.<String, Boolean>comparing(avoidedIds::contains)
+                    .thenComparing(serviceId -> !balancedIds.contains(serviceId))
                     .thenComparing(preference))
             .toList(),
         getReplicaCount());
@@ -108,7 +147,7 @@ final class ReplicaPlacement {
 
   List<String> listAvailableServiceIds() {
     return domains.getServiceIds().stream()
-        .filter(serviceId -> !services.isServiceUnavailable(serviceId))
+        .filter(serviceId -> isActive(serviceId) && !services.isServiceUnavailable(serviceId))
         .toList();
   }
 }

@@ -96,6 +96,7 @@ final class ReplicaSpares {
 
   private List<String> selectServiceIds(String hostId, Map<String, Volume> spares) {
     return placement.selectServiceIds(
+        hostId,
         Comparator.<String>comparingInt(
                 serviceId -> computeRank(hostId, serviceId, spares.get(serviceId)))
             .thenComparingInt(serviceId -> volumeCountByServiceId.getOrDefault(serviceId, 0)));
@@ -126,6 +127,7 @@ final class ReplicaSpares {
 
   private boolean isUsable(Volume spare) {
     return spare.location() != null
+        && placement.isActive(spare.location().serviceId())
         && spare.capacityBytes() == sizing.selectCapacityBytes(spare.writerHostId())
         && !driver.isCreationFailing(spare);
   }

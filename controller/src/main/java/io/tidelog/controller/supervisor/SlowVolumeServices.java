@@ -71,7 +71,9 @@ final class SlowVolumeServices {
   Set<Long> releaseSlowSpares() {
     expiryMsByServiceId.values().removeIf(expiryMs -> expiryMs <= context.getTimeMs());
     FleetTable fleet = context.getFleet();
+    Set<String> drainingIds = manager.getDrainingServiceIds();
     if (expiryMsByServiceId.isEmpty()
+        && drainingIds.isEmpty()
         && !manager.getAvailabilityByServiceId().containsValue(false)) {
       return Set.of();
     }
@@ -84,6 +86,7 @@ final class SlowVolumeServices {
           && volume.location() == null
           && volume.volumeId() != null
           && (isUnavailable(volume.volumeId())
+              || drainingIds.contains(manager.getServiceId(volume.volumeId()))
               || (hasBetterService && isAvoided(volume.volumeId())))) {
         volumeNumbers.add(volume.volumeNumber());
         context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));

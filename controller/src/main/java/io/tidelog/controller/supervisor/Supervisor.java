@@ -53,6 +53,7 @@ public final class Supervisor implements AutoCloseable {
   private final WalManager wals;
   private final SlowVolumeServices slowServices;
   private final ReplicaPlacement replicas;
+  private final VolumeServiceMembership volumeServices;
   private final WalSizing sizing;
   private final WalReplacer replacer;
   private final FollowerPlanner followers;
@@ -133,6 +134,7 @@ public final class Supervisor implements AutoCloseable {
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     replicas = new ReplicaPlacement(context, volumeManager, slowServices);
     sizing = new WalSizing(context, loads, stateRings, volumeManager, replicas);
+    volumeServices = new VolumeServiceMembership(context, state, volumeManager, replicas);
     replacer = new WalReplacer(context, replicas, sizing, slowWals, moveQueue, stalls, loads);
     volumeDriver = new VolumeDriver(context, volumeManager, slowServices, replacer);
     var spares = new ReplicaSpares(context, replicas, volumeDriver, sizing);
@@ -235,6 +237,9 @@ public final class Supervisor implements AutoCloseable {
     if (command instanceof OperatorCommand.AbandonWal(long walEpoch, _)) {
       return losses.findRefusal(walEpoch, state.getVersion());
     }
+    if (command instanceof OperatorCommand.SetVolumeServices change) {
+      return volumeServices.findRefusal(change.services());
+    }
     if (!(command instanceof BrokerCommand.RetireSlowWal(long walEpoch))) {
       return stateRings.findRefusal(command, state);
     }
@@ -272,6 +277,10 @@ public final class Supervisor implements AutoCloseable {
       case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());
       case OperatorCommand.AbandonWal(long walEpoch, _) -> {
         events.logAbandonment(walEpoch);
+        fleetChanged = true;
+      }
+      case OperatorCommand.SetVolumeServices _ -> {
+        volumeServices.updateServices();
         fleetChanged = true;
       }
       case BrokerCommand.DropWalReplicas drop -> {
@@ -366,6 +375,7 @@ public final class Supervisor implements AutoCloseable {
   private void updateEstimates() {
     moveQueue.refreshManualMoves();
     replacer.expireBackoffs();
+    replicas.balanceReplicas();
     loads.removeObsoleteEntries();
     coordinatorStates.recordChanges();
     capacities.updateEstimates();
@@ -454,7 +464,10 @@ public final class Supervisor implements AutoCloseable {
                 status.warnings())
             .flatMap(List::stream)
             .toList(),
-        Stream.concat(status.notices().stream(), autoscaler.listNotices().stream()).toList());
+        Stream.of(status.notices(), autoscaler.listNotices(), volumeServices.listNotices())
+            .flatMap(List::stream)
+            .toList(),
+        volumeServices.describeServices());
   }
 
   private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {

@@ -4,6 +4,7 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.volume.model.EmulatedVolumeService;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +31,9 @@ import java.util.stream.IntStream;
 public final class FakeVolumeService extends RemoteVolumeManager {
   /** The number of nodes. They share the injected faults, and have volume.service.zones. */
   public static final String NODE_COUNT_KEY = "simulation.volume.node.count";
+
+  /** The number of nodes that volume.service.addresses lists. Defaults to all. */
+  public static final String CONFIGURED_COUNT_KEY = "simulation.volume.configured.count";
 
   private static final long MAX_NETWORK_DELAY_NS = 100_000;
   private static final long FROZEN_REQUEST_TIMEOUT_MS = 120_000;
@@ -46,13 +51,25 @@ public final class FakeVolumeService extends RemoteVolumeManager {
   public FakeVolumeService(
       Scheduler scheduler, RandomGenerator random, Map<String, String> modelSettings) {
     var fleet = new Fleet(scheduler, random, modelSettings);
+    int configuredCount =
+        Integer.parseInt(
+            modelSettings.getOrDefault(CONFIGURED_COUNT_KEY, String.valueOf(fleet.nodes.size())));
     super(
-        new VolumeRouter(
-            IntStream.range(0, fleet.nodes.size()).mapToObj(fleet::createChannel).toList()),
-        new Settings(modelSettings).getValue(VolumeSettings.SERVICE_ZONES));
+        new Settings(modelSettings)
+            .withValue(VolumeSettings.BACKEND, "service")
+            .withValue(
+                VolumeSettings.SERVICE_ADDRESSES,
+                IntStream.range(0, configuredCount)
+                    .mapToObj(index -> getAddress(index).toString())
+                    .collect(Collectors.joining(","))),
+        address -> fleet.createChannel(address.port()));
     this.scheduler = scheduler;
     this.random = random;
     this.fleet = fleet;
+  }
+
+  public static Address getAddress(int nodeIndex) {
+    return new Address("simulated", nodeIndex);
   }
 
   /** Replaces the service by one that starts with {@code volumes}, which read as zeros. */

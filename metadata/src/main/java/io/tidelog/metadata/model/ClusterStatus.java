@@ -1,6 +1,7 @@
 package io.tidelog.metadata.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A summary of the cluster for operators. Load, events and {@code desiredBrokerCount} come from the
@@ -12,6 +13,7 @@ import java.util.List;
  * @param events the most recent first
  * @param warnings the conditions of the fleet on which an operator should act, as sentences
  * @param notices explanations of a healthy fleet, as sentences
+ * @param volumeServices null for another back end, or from a leader of 0.3.0
  */
 public record ClusterStatus(
     String clusterId,
@@ -26,7 +28,8 @@ public record ClusterStatus(
     List<Volume> volumes,
     List<Event> events,
     List<String> warnings,
-    List<String> notices) {
+    List<String> notices,
+    @Nullable VolumeServicesStatus volumeServices) {
   public List<WalStatus> listUnderReplicatedWals() {
     return wals.stream().filter(wal -> wal.missingReplicaCount() > 0).toList();
   }

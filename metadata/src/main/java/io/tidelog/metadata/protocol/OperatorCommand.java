@@ -1,5 +1,6 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Tag;
@@ -64,6 +65,14 @@ public sealed interface OperatorCommand extends Command {
   @Tag(355)
   @Since(FeatureLevel.REPLICATED_WAL)
   record DeclareVolumesLost(Set<String> volumeIds) implements OperatorCommand {}
+
+  /**
+   * Stores the volume services, unless {@code services} is not the next list. The leader submits it
+   * only if the WALs keep their replica count, and nothing needs a service that it removes.
+   */
+  @Tag(365)
+  @Since(FeatureLevel.VOLUME_SERVICE_LIST)
+  record SetVolumeServices(VolumeServiceList services) implements OperatorCommand {}
 
   /**
    * Steps the expiry time to {@code timeMs}, or to the nodes' wall time if that is earlier. Refused

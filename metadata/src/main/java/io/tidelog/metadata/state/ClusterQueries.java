@@ -82,7 +82,8 @@ final class ClusterQueries {
                 tables.staticDefaults.listWarnings().stream(),
                 TopicSizes.listWarnings(tables.topics).stream())
             .toList(),
-        tables.unverifiedEnds.listNotices(tables.getExpiryTimeMs()));
+        tables.unverifiedEnds.listNotices(tables.getExpiryTimeMs()),
+        null);
   }
 
   private ClusterStatus.BrokerStatus describeBroker(Broker broker) {

@@ -2,6 +2,7 @@ package io.tidelog.metadata.state;
 
 import static io.tidelog.common.Invariants.checkState;
 
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.state.HistoryState;
@@ -83,6 +84,10 @@ public final class ClusterState {
 
   public Homes getHomes() {
     return Homes.readEntry(tables.topics.getEntries());
+  }
+
+  public VolumeServiceList getVolumeServices() {
+    return VolumeServiceList.readEntry(tables.topics.getEntries());
   }
 
   /** Returns the topics whose deletion has begun. */
@@ -363,6 +368,8 @@ public final class ClusterState {
       }
       case OperatorCommand.DeclareVolumesLost(Set<String> volumeIds) ->
           new WalTransitions(tables).declareVolumesLost(volumeIds);
+      case OperatorCommand.SetVolumeServices(VolumeServiceList services) ->
+          new VolumeTransitions(tables).setServices(services);
       case OperatorCommand.AbandonWal(long walEpoch, _) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }

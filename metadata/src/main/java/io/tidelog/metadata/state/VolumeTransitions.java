@@ -3,6 +3,7 @@ package io.tidelog.metadata.state;
 import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
@@ -14,6 +15,7 @@ import io.tidelog.metadata.protocol.SupervisorCommand.RemoveVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.RequestReplicaVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.RequestVolume;
 import io.tidelog.metadata.protocol.SupervisorCommand.UpdateAttachment;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +23,23 @@ import org.jspecify.annotations.Nullable;
 /** The life cycle of volumes and their attachments. */
 final class VolumeTransitions {
   private final FleetTable fleet;
+  private final TopicTable topics;
 
   VolumeTransitions(Tables tables) {
     fleet = tables.fleet;
+    topics = tables.topics;
+  }
+
+  void setServices(VolumeServiceList services) {
+    VolumeServiceList current = VolumeServiceList.readEntry(topics.getEntries());
+    requireCondition(
+        services.changeCount() == current.changeCount() + 1 || services.equals(current),
+        Status.CONFLICT,
+        "changeCount=%d of the volume services does not follow %d",
+        services.changeCount(),
+        current.changeCount());
+    topics.replaceEntries(
+        TopicTransitions.mergeMaps(topics.getEntries(), services.createEntry(), List.of()));
   }
 
   /** Returns the number of the volume that the command concerns. */

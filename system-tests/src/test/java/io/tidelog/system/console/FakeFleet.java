@@ -189,7 +189,8 @@ final class FakeFleet implements ConsoleBackend {
                                 333)))
             .toList(),
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   @Override
