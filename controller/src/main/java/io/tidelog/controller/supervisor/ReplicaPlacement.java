@@ -87,6 +87,11 @@ final class ReplicaPlacement {
         wal.getVolumeIds().stream().filter(services::isUnavailable).toList());
   }
 
+  /** A successor on a service that has just failed would cost a handoff, and add no replica. */
+  private int countConfirmedDomains() {
+    return domains.countDomains(listAvailableServiceIds().stream().filter(id -> !services.isSuspect(id)).toList());
+  }
+
   private int countWorkingDomains(Wal wal) {
     return domains.countDomains(
         services.listWorkingVolumeIds(wal).stream().map(manager::getServiceId).toList());
@@ -121,11 +126,11 @@ final class ReplicaPlacement {
       return true;
     }
     if (usesDrainingService(wal)) {
-      return domains.countDomains(listAvailableServiceIds())
+      return countConfirmedDomains()
           >= (isReplicated() ? getMinSuccessorReplicaCount(wal) : 1);
     }
     return countMissingReplicas(wal) > 0
-        && domains.countDomains(listAvailableServiceIds()) >= getMinSuccessorReplicaCount(wal);
+        && countConfirmedDomains() >= getMinSuccessorReplicaCount(wal);
   }
 
   /**

@@ -23,6 +23,11 @@ final class SlowVolumeServices {
   private final VolumeManager manager;
   private final Map<String, Long> expiryMsByServiceId = new HashMap<>();
 
+  /** The services that have failed a write since the start of the last completed listing. */
+  private final Map<String, Long> failureNumberBySuspectId = new HashMap<>();
+
+  private long failureCount;
+
   SlowVolumeServices(LeaderContext context, VolumeManager manager) {
     this.context = context;
     this.manager = manager;
@@ -37,6 +42,23 @@ final class SlowVolumeServices {
 
   void recordFailedVolume(String volumeId) {
     expiryMsByServiceId.put(manager.getServiceId(volumeId), context.getTimeMs() + AVOIDANCE_MS);
+  }
+
+  /** The service may have stopped, although its last listing succeeded. */
+  void recordDroppedReplica(String volumeId) {
+    recordFailedVolume(volumeId);
+    failureNumberBySuspectId.put(manager.getServiceId(volumeId), ++failureCount);
+  }
+
+  /** Returns whether the service's availability has yet to be checked after a dropped replica. */
+  boolean isSuspect(String serviceId) {
+    return failureNumberBySuspectId.containsKey(serviceId);
+  }
+
+  /** Call it before a listing, and run the result once that has completed. */
+  Runnable prepareListing() {
+    long lastFailureNumber = failureCount;
+    return () -> failureNumberBySuspectId.values().removeIf(number -> number <= lastFailureNumber);
   }
 
   /** Returns whether one service has a volume of each WAL. */

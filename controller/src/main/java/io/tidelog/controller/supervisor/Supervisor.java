@@ -130,7 +130,7 @@ public final class Supervisor implements AutoCloseable {
 
     followers = new FollowerPlanner(context);
 
-    volumeAuditor = new VolumeAuditor(context, volumeManager);
+    volumeAuditor = new VolumeAuditor(context, volumeManager, slowServices);
     moveQueue = new MoveQueue(context, detector, symptoms, attempts);
     replicas = new ReplicaPlacement(context, volumeManager, slowServices);
     sizing = new WalSizing(context, loads, stateRings, volumeManager, replicas);
@@ -284,7 +284,7 @@ public final class Supervisor implements AutoCloseable {
         fleetChanged = true;
       }
       case BrokerCommand.DropWalReplicas drop -> {
-        drop.volumeIds().forEach(slowServices::recordFailedVolume);
+        drop.volumeIds().forEach(slowServices::recordDroppedReplica);
         fleetChanged = true;
       }
       case SupervisorCommand.AssignReplicatedWal assign

@@ -41,11 +41,13 @@ final class VolumeAuditor {
 
   private final LeaderContext context;
   private final VolumeManager manager;
+  private final SlowVolumeServices services;
   private final ArrayDeque<Map<Long, Volume>> recentStates = new ArrayDeque<>();
   private long listingCount;
   private Set<String> leakedVolumeIds = Set.of();
 
-  VolumeAuditor(LeaderContext context, VolumeManager manager) {
+  VolumeAuditor(LeaderContext context, VolumeManager manager, SlowVolumeServices services) {
+ this.services = services;
     this.context = context;
     this.manager = manager;
   }
@@ -61,9 +63,11 @@ final class VolumeAuditor {
     if (recentStates.size() > RECENT_AUDIT_COUNT) {
       recentStates.removeFirst();
     }
+    Runnable onListed = services.prepareListing();
     context.onCompletion(
         manager.listVolumes(),
         descriptions -> {
+ onListed.run();
           auditVolumes(descriptions);
           context.scheduleMs(INTERVAL_MS, this::runAudit);
         },
