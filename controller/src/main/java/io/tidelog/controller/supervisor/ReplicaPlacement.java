@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides how many replicas a WAL should have, and on which volume services. Confined to the
@@ -87,9 +88,8 @@ final class ReplicaPlacement {
         wal.getVolumeIds().stream().filter(services::isUnavailable).toList());
   }
 
-  /** A successor on a service that has just failed would cost a handoff, and add no replica. */
-  private int countConfirmedDomains() {
-    return domains.countDomains(listAvailableServiceIds().stream().filter(id -> !services.isSuspect(id)).toList());
+  private int countAvailableDomains(Predicate<String> isCounted) {
+    return domains.countDomains(listAvailableServiceIds().stream().filter(isCounted).toList());
   }
 
   private int countWorkingDomains(Wal wal) {
@@ -122,15 +122,25 @@ final class ReplicaPlacement {
    * wal}, or an equally redundant one that leaves a draining or an overused service.
    */
   boolean hasBetterPlacement(Wal wal) {
+    // A successor on a service that has just stopped would cost a handoff, and add no replica.
+    return hasBetterPlacement(wal, id -> !services.isSuspect(id));
+  }
+
+  /** Like {@link #hasBetterPlacement}, but counts the services that have just failed a write. */
+  boolean mayHaveBetterPlacement(Wal wal) {
+    return hasBetterPlacement(wal, _ -> true);
+  }
+
+  private boolean hasBetterPlacement(Wal wal, Predicate<String> isCounted) {
     if (wal.getVolumeIds().size() > getReplicaCount() || balancer.isMoving(wal)) {
       return true;
     }
     if (usesDrainingService(wal)) {
-      return countConfirmedDomains()
+      return countAvailableDomains(isCounted)
           >= (isReplicated() ? getMinSuccessorReplicaCount(wal) : 1);
     }
     return countMissingReplicas(wal) > 0
-        && countConfirmedDomains() >= getMinSuccessorReplicaCount(wal);
+        && countAvailableDomains(isCounted) >= getMinSuccessorReplicaCount(wal);
   }
 
   /**

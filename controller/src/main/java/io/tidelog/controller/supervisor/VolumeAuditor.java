@@ -47,7 +47,7 @@ final class VolumeAuditor {
   private Set<String> leakedVolumeIds = Set.of();
 
   VolumeAuditor(LeaderContext context, VolumeManager manager, SlowVolumeServices services) {
- this.services = services;
+    this.services = services;
     this.context = context;
     this.manager = manager;
   }
@@ -67,7 +67,7 @@ final class VolumeAuditor {
     context.onCompletion(
         manager.listVolumes(),
         descriptions -> {
- onListed.run();
+          onListed.run();
           auditVolumes(descriptions);
           context.scheduleMs(INTERVAL_MS, this::runAudit);
         },

@@ -144,7 +144,7 @@ final class WalReplacer {
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
     return backoff != null
         && (context.getTimeMs() - backoff.startTimeMs() < STABLE_DURATION_MS
-            || (wal != null && placement.hasBetterPlacement(wal)));
+            || (wal != null && placement.mayHaveBetterPlacement(wal)));
   }
 
   private boolean isStuck(Wal wal) {

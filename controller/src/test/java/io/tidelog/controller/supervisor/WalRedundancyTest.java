@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,31 @@ class WalRedundancyTest {
         () ->
             fleet.state.getFleet().getVolumes().stream()
                 .noneMatch(volume -> volume.phase() == Volume.Phase.RELEASED));
+  }
+
+  /** The first three brokers have spares, also on the service that has just failed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void assignsNoSuccessorBeforeTheAuditHasNoticedAFailedService(boolean paused) {
+    SimulatedFleet fleet = createReplicatedFleet(3, "a,b,c");
+    fleet.scheduler.runFor(20_000);
+    List<Long> walEpochs = listWalEpochs(fleet);
+
+    if (paused) {
+      fleet.volumes.getNode(0).setPaused(true);
+    } else {
+      fleet.volumes.getNode(0).killProcess();
+    }
+    for (Wal wal : List.copyOf(listWals(fleet))) {
+      Set<String> droppedIds =
+          wal.getVolumeIds().stream()
+              .filter(id -> id.startsWith("vol-0-"))
+              .collect(Collectors.toSet());
+      fleet.applyCommand(new BrokerCommand.DropWalReplicas(wal.walEpoch(), droppedIds));
+    }
+    fleet.scheduler.runFor(20_000);
+
+    assertEquals(walEpochs, listWalEpochs(fleet));
   }
 
   @Test
