@@ -112,11 +112,39 @@ class HomeBrokerTest {
     anomalies.forEach((variant, actual) -> assertEquals(0, actual.lostCount(), variant.name()));
   }
 
+  /** Prints the table of docs/readers.md. A client's home is then one of the readers. */
+  @Test
+  @EnabledIfSystemProperty(named = "tidelog.test.homeExits", matches = "true")
+  void losesNoAcknowledgedRecordThroughReaders() throws IOException {
+    harness.getCluster().scaleReaders(2);
+    startClients("readers", harness.getCluster().getReaderBootstrap());
+    spreadPartitions(1, BROKER_COUNT);
+    fixture.killAndReplaceBroker(0, clients.getFirst().topic);
+    stopProducers()
+        .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
+    stopClients();
+    clients.clear();
+
+    startClients("reader-kills", harness.getCluster().getReaderBootstrap());
+    for (int readerId = 0; readerId < 2; readerId++) {
+      harness.getCluster().getNode(Role.READER, readerId).killProcess();
+      waitForAcknowledgements();
+      harness.getCluster().scaleReaders(2);
+    }
+    Map<Variant, Anomalies> anomalies = stopProducers();
+    anomalies.remove(Variant.KAFKAJS_WITHOUT_ACKS);
+    anomalies.forEach((variant, actual) -> assertEquals(0, actual.lostCount(), variant.name()));
+  }
+
   private void startClients(String topicPrefix) {
+    startClients(topicPrefix, fixture.getBootstrap());
+  }
+
+  private void startClients(String topicPrefix, String bootstrap) {
     for (Variant variant : Variant.listAvailableVariants()) {
       String topic = topicPrefix + "-" + variant;
       fixture.createTopic(topic, PARTITION_COUNT);
-      clients.add(new StreamClient(variant, fixture.getBootstrap(), topic));
+      clients.add(new StreamClient(variant, bootstrap, topic));
     }
     waitForAcknowledgements();
     spreadPartitions(0, BROKER_COUNT);
