@@ -24,6 +24,7 @@ import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.ReplicatedState;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -75,6 +76,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private final BackupStore backups;
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
   private final Map<Integer, BrokerConnection> connectionsByBrokerId = new ConcurrentHashMap<>();
+  private final Map<Integer, RpcConnection> connectionsByReaderId = new ConcurrentHashMap<>();
   private final Scheduler scheduler;
   private final Workers workers;
   private final LeadershipFactory leadershipFactory;
@@ -126,7 +128,9 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                 ? CompletableFuture.failedFuture(
                     new IOException("This controller has no cluster id yet"))
                 : backups.isProbeMissing(clusterId, key));
-    server.addHandler(ControllerProtocol.QUERY, request -> answerQuery(raftMember, request));
+    server.addHandler(
+        ControllerProtocol.QUERY,
+        (request, connection) -> answerQuery(raftMember, request, connection));
     server.addHandler(
         ControllerProtocol.POLL_UPDATE, poll -> callLeadership(leader -> leader.pollUpdate(poll)));
     server.addHandler(
@@ -304,12 +308,15 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
 
   /** A query changes nothing, so one that fails is reported to its sender only. */
   private CompletableFuture<QueryResponse> answerQuery(
-      RaftMember raftMember, QueryRequest request) {
+      RaftMember raftMember, QueryRequest request, RpcConnection connection) {
     Query<?> query;
     try {
       query = RecordCodec.of(Query.class).decodeValue(request.query());
     } catch (CodecException e) {
       return describeQueryFailure(e);
+    }
+    if (query instanceof ReaderQuery.ReportReader report) {
+      watchReader(report.reader(), connection);
     }
     // These reports are frequent, and tolerate an answer that is older than this confirmation.
     boolean confirmed =
@@ -318,6 +325,18 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     return (confirmed ? CompletableFuture.completedFuture(null) : raftMember.confirmLeadership())
         .thenCompose(
             _ -> runQuery(query).exceptionallyCompose(ControllerService::describeQueryFailure));
+  }
+
+  /** Removes a killed reader before its report times out. A live one returns with its next. */
+  private void watchReader(Reader reader, RpcConnection connection) {
+    if (!connection.equals(connectionsByReaderId.put(reader.readerId(), connection))) {
+      connection.addCloseListener(
+          () -> {
+            if (connectionsByReaderId.remove(reader.readerId(), connection)) {
+              var _ = runQuery(new ReaderQuery.ReportReader(reader, /* stopping= */ true));
+            }
+          });
+    }
   }
 
   private <R> CompletableFuture<QueryResponse> runQuery(Query<R> query) {

@@ -253,7 +253,9 @@ public final class ChainReader {
   /** Returns the link that has {@code offset}, or fails {@code result} if the owner changed. */
   private @Nullable Link findLink(long offset, long endOffset, CompletableFuture<?> result) {
     Partition current = source.findChain();
+    // A fenced broker's view has no tails, and is published before its partitions are CLOSED.
     if (current == null
+        || current.tails().isEmpty()
         || current.leaderEpoch() != partition.getLeaderEpoch()
         || partition.getStatus() == ReadablePartition.Status.CLOSED) {
       result.completeExceptionally(

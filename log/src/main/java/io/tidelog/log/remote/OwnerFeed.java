@@ -123,6 +123,7 @@ public final class OwnerFeed implements Log.Listener {
     // The log applies a view before it removes the transactions that the view shows as uploaded.
     Partition partition = log.getView().findPartition(known.partitionId());
     if (partition == null
+        || partition.tails().isEmpty()
         || partition.leaderEpoch() != owned.getLeaderEpoch()
         || !isActive(owned)) {
       return null;
