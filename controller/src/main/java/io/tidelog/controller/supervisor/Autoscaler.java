@@ -203,7 +203,7 @@ final class Autoscaler {
                     switch (wal.phase()) {
                       case ASSIGNED, RETIRED -> false;
                       case OPEN -> loads.isWalNearlyFull(wal);
-                      case REVOKED -> true;
+                      case REVOKED -> context.getOwnedCount(wal) > 0;
                     })
         || context.getFleet().getActiveBrokers().stream().anyMatch(this::areUploadsFailing);
   }

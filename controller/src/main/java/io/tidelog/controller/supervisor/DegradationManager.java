@@ -86,6 +86,16 @@ final class DegradationManager {
 
     /** Whether the symptom of the last evacuation was partial. */
     boolean partialFault;
+
+    void recordFailedIncrease(long nowMs) {
+      if (increaseTimeMs != null) {
+        refillIntervalMs =
+            nowMs - increaseTimeMs < MAX_REFILL_INTERVAL_MS
+                ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * refillIntervalMs)
+                : STEP_INTERVAL_MS;
+        increaseTimeMs = null;
+      }
+    }
   }
 
   private final LeaderContext context;
@@ -216,6 +226,10 @@ final class DegradationManager {
       if (canEvacuate(broker)) {
         detector.recordEvacuation(broker.brokerId(), cause);
         timers.partialFault = symptom.partial();
+        if (cause == Cause.PEER_NETWORK) {
+          // A link that saturates is fast again without load, so every trial reaches that load.
+          timers.recordFailedIncrease(context.getTimeMs());
+        }
         timers.evacuationMs =
             Math.clamp(2 * timers.evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
         setWeight(broker, cause, 0);
@@ -258,13 +272,7 @@ final class DegradationManager {
         shortageEndMs = nowMs + STEP_INTERVAL_MS;
       }
     } else {
-      if (timers.increaseTimeMs != null) {
-        timers.refillIntervalMs =
-            increaseAgeMs < MAX_REFILL_INTERVAL_MS
-                ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * timers.refillIntervalMs)
-                : STEP_INTERVAL_MS;
-        timers.increaseTimeMs = null;
-      }
+      timers.recordFailedIncrease(nowMs);
       if (!slowWals.isFleetHealthy(wal)) {
         timers.refillIntervalMs =
             Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);

@@ -298,6 +298,16 @@ class DegradationTest {
   }
 
   @Test
+  void rarelyEvacuatesABrokerWhoseLinkFailsUnderLoad() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    for (int second = 0; second < 900; second++) {
+      fleet.getBroker(1).peerRoundTripMs = fleet.getPartitionCount(1) > SHARE_COUNT / 3 ? 200 : 0;
+      fleet.scheduler.runFor(1000);
+    }
+    assertTrue(fleet.committedMoveCount < 8 * SHARE_COUNT, "count=" + fleet.committedMoveCount);
+  }
+
+  @Test
   void givesBrokersOfHalfTheSpeedHalfTheLoadAlsoAfterAnElection() {
     SimulatedFleet fleet = createLoadedFleet(6);
     fleet
