@@ -3,6 +3,9 @@ package io.tidelog.link.control;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.link.source.KafkaSourceClient;
+import io.tidelog.link.source.ResponseMemory;
+import io.tidelog.link.source.SourceClient;
 import io.tidelog.metadata.model.LinkCredentials;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -27,21 +29,14 @@ import org.apache.kafka.clients.admin.BoundedAdminFactory;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.GroupType;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
@@ -54,7 +49,10 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches a source through Kafka's Admin client, which it creates on demand. */
+/**
+ * Reaches a source through Kafka's Admin client and a {@link SourceTopicClient}, both created on
+ * demand.
+ */
 public final class AdminSourceCluster implements SourceCluster {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
@@ -62,16 +60,21 @@ public final class AdminSourceCluster implements SourceCluster {
   private static final int TOPICS_PER_CONFIG_REQUEST = 500;
 
   private final String bootstrapServers;
+  private final LinkCredentials credentials;
   private final Map<String, String> properties;
 
   @GuardedBy("this")
   private @Nullable Admin admin;
 
   @GuardedBy("this")
+  private @Nullable SourceTopicClient topicClient;
+
+  @GuardedBy("this")
   private boolean closed;
 
   public AdminSourceCluster(String bootstrapServers, LinkCredentials credentials) {
     this.bootstrapServers = bootstrapServers;
+    this.credentials = credentials;
     String timeoutMs = Long.toString(DEFAULT_TIMEOUT.toMillis());
     properties = new HashMap<>(credentials.properties());
     properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
@@ -88,26 +91,8 @@ public final class AdminSourceCluster implements SourceCluster {
   }
 
   @Override
-  public Map<String, UUID> listTopics(Duration timeout) {
-    var options = new ListTopicsOptions().timeoutMs(toMillis(timeout));
-    return awaitResult(getAdmin().listTopics(options).listings()).stream()
-        .collect(Collectors.toMap(TopicListing::name, listing -> toUuid(listing.topicId())));
-  }
-
-  @Override
-  public Results<String, TopicLayout> describeTopics(Collection<String> names, Duration timeout) {
-    var options = new DescribeTopicsOptions().timeoutMs(toMillis(timeout));
-    return awaitResults(
-        names,
-        () -> getAdmin().describeTopics(names, options).topicNameValues()::get,
-        topic ->
-            new TopicLayout(
-                toUuid(topic.topicId()),
-                topic.partitions().size(),
-                topic.partitions().stream()
-                    .mapToInt(partition -> partition.replicas().size())
-                    .max()
-                    .orElse(1)));
+  public Map<String, TopicLayout> listTopics(Duration timeout) {
+    return getTopicClient().readLayouts(timeout);
   }
 
   @Override
@@ -130,17 +115,7 @@ public final class AdminSourceCluster implements SourceCluster {
   @Override
   public Results<TopicPartition, EpochOffset> listOffsets(
       Collection<TopicPartition> partitions, OffsetKind kind, Duration timeout) {
-    OffsetSpec spec = kind == OffsetKind.LOG_START ? OffsetSpec.earliest() : OffsetSpec.latest();
-    var options =
-        new ListOffsetsOptions(
-                kind == OffsetKind.LAST_STABLE
-                    ? IsolationLevel.READ_COMMITTED
-                    : IsolationLevel.READ_UNCOMMITTED)
-            .timeoutMs(toMillis(timeout));
-    return awaitResults(
-        partitions,
-        () -> getAdmin().listOffsets(mapKeys(partitions, spec), options)::partitionResult,
-        info -> new EpochOffset(info.offset(), info.leaderEpoch().orElse(-1)));
+    return getTopicClient().listOffsets(partitions, kind, timeout);
   }
 
   @Override
@@ -230,12 +205,30 @@ public final class AdminSourceCluster implements SourceCluster {
   public synchronized void close() {
     closed = true;
     discardAdmin();
+    if (topicClient != null) {
+      topicClient.close();
+    }
   }
 
-  private synchronized Admin getAdmin() {
+  private synchronized void requireOpen() {
     if (closed) {
       throw LinkException.createRetriable("The link's connection settings have changed.");
     }
+  }
+
+  private synchronized SourceTopicClient getTopicClient() {
+    requireOpen();
+    if (topicClient == null || topicClient.hasFailed()) {
+      SourceClient.Factory factory =
+          KafkaSourceClient.createFactory(new ResponseMemory(MAX_RESPONSE_BYTES));
+      topicClient =
+          new SourceTopicClient(factory.startClient("control", credentials), bootstrapServers);
+    }
+    return topicClient;
+  }
+
+  private synchronized Admin getAdmin() {
+    requireOpen();
     if (admin == null) {
       try {
         admin = BoundedAdminFactory.createAdmin(properties, MAX_RESPONSE_BYTES);
@@ -339,10 +332,6 @@ public final class AdminSourceCluster implements SourceCluster {
 
   private static <K, V> Map<K, V> mapKeys(Collection<K> keys, V value) {
     return keys.stream().collect(Collectors.toMap(key -> key, _ -> value));
-  }
-
-  private static UUID toUuid(Uuid id) {
-    return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
   private static int toMillis(Duration timeout) {

@@ -128,6 +128,10 @@ final class LinkWorker {
   }
 
   void runDueSteps(LinkContext context) {
+    if (topicLock.isLocked()) {
+      // These requests would queue ahead of those of a promotion.
+      return;
+    }
     sampleStep.runIfDue(context);
     LinkStatus status = lastStatus;
     if (status == null

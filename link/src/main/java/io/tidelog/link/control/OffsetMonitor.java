@@ -140,7 +140,7 @@ final class OffsetMonitor {
 
   /** Omits the partitions that were added here after a promotion. */
   private static List<Topic> selectExisting(LinkContext context, List<Topic> topics) {
-    Map<String, UUID> sourceIds = context.source().listTopics(TIMEOUT);
+    Map<String, UUID> sourceIds = context.source().listTopicIds(TIMEOUT);
     return topics.stream()
         .filter(topic -> topic.topicId().equals(sourceIds.get(topic.name())))
         .map(

@@ -20,7 +20,7 @@ final class PositionRollback {
   /** Returns the report. Throws if any group cannot return, after copying all the others. */
   static List<String> copyPositionsBack(LinkContext context) {
     context.verifySource(SourceCluster.DEFAULT_TIMEOUT);
-    Map<String, UUID> sourceIds = context.source().listTopics(SourceCluster.DEFAULT_TIMEOUT);
+    Map<String, UUID> sourceIds = context.source().listTopicIds(SourceCluster.DEFAULT_TIMEOUT);
     // An offset of a failed topic may name another record on the source.
     Map<Long, TopicPartition> partitions =
         LinkContext.listPartitions(

@@ -205,8 +205,8 @@ final class Promoter {
                     + ".");
           }
         });
-    Map<Long, Long> firstEnds = readSourceEnds(context, remaining.get());
     long quietEndNs = context.time().nanoseconds() + QUIET_TIME.toNanos();
+    Map<Long, Long> firstEnds = readSourceEnds(context, remaining.get());
     requireSameLayouts(context, remaining.get());
     context
         .time()
@@ -249,7 +249,13 @@ final class Promoter {
   private Map<Long, Long> readSourceEnds(LinkContext context, Duration timeout) {
     var results =
         context.source().listOffsets(partitions.values(), OffsetKind.HIGH_WATERMARK, timeout);
-    requireResults(results, "ends");
+    if (!results.failures().isEmpty()) {
+      throw LinkException.createRetriable(
+          "The ends of %s are unknown. %s"
+              .formatted(
+                  Phrases.abbreviateList(results.failures().keySet()),
+                  results.failures().values().iterator().next().getMessage()));
+    }
     Map<Long, Long> ends = new HashMap<>();
     partitions.forEach(
         (id, partition) -> ends.put(id, requireNonNull(results.values().get(partition)).offset()));
@@ -257,39 +263,25 @@ final class Promoter {
   }
 
   private void requireSameLayouts(LinkContext context, Duration timeout) {
-    var results =
-        context.source().describeTopics(topics.stream().map(Topic::name).toList(), timeout);
-    requireResults(results, "partitions");
-    if (completesLink) {
-      Map<String, UUID> added = new HashMap<>(context.source().listTopics(timeout));
-      added
-          .keySet()
-          .removeIf(LinkNames.compilePattern(context.link().options().topicPattern()).negate());
-      added.keySet().removeAll(target.getView().topicsByName().keySet());
-      added.values().removeAll(context.link().promotedTopicIds());
-      if (!added.isEmpty()) {
-        throw LinkException.createRetriable(
-            "The source has the new topic " + Phrases.abbreviateList(added.keySet()) + ".");
-      }
-    }
+    Map<String, TopicLayout> layouts = context.source().listTopics(timeout);
     for (Topic topic : topics) {
-      TopicLayout layout = requireNonNull(results.values().get(topic.name()));
-      if (!layout.topicId().equals(topic.topicId())
+      TopicLayout layout = layouts.get(topic.name());
+      if (layout == null
+          || !layout.topicId().equals(topic.topicId())
           || layout.partitionCount() != topic.partitionCount()) {
         throw LinkException.createRetriable(
             "Topic " + topic.name() + " has changed on the source.");
       }
     }
-  }
-
-  private static void requireResults(SourceCluster.Results<?, ?> results, String subject) {
-    if (!results.failures().isEmpty()) {
+    Map<String, UUID> added = SourceCluster.selectIds(layouts);
+    added
+        .keySet()
+        .removeIf(LinkNames.compilePattern(context.link().options().topicPattern()).negate());
+    added.keySet().removeAll(target.getView().topicsByName().keySet());
+    added.values().removeAll(context.link().promotedTopicIds());
+    if (completesLink && !added.isEmpty()) {
       throw LinkException.createRetriable(
-          "The %s of %s are unknown. %s"
-              .formatted(
-                  subject,
-                  Phrases.abbreviateList(results.failures().keySet()),
-                  results.failures().values().iterator().next().getMessage()));
+          "The source has the new topic " + Phrases.abbreviateList(added.keySet()) + ".");
     }
   }
 

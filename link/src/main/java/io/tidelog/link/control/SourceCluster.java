@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
@@ -38,10 +39,19 @@ public interface SourceCluster extends AutoCloseable {
 
   String readClusterId(Duration timeout);
 
-  /** Returns the ids by name, without the internal topics. */
-  Map<String, UUID> listTopics(Duration timeout);
+  /** Returns the topics by name, without the internal ones. */
+  Map<String, TopicLayout> listTopics(Duration timeout);
 
-  Results<String, TopicLayout> describeTopics(Collection<String> names, Duration timeout);
+  default Map<String, UUID> listTopicIds(Duration timeout) {
+    return selectIds(listTopics(timeout));
+  }
+
+  /** Returns a modifiable map in the order of the names. */
+  static Map<String, UUID> selectIds(Map<String, TopicLayout> layouts) {
+    Map<String, UUID> ids = new TreeMap<>();
+    layouts.forEach((name, layout) -> ids.put(name, layout.topicId()));
+    return ids;
+  }
 
   Results<String, Map<String, ConfigValue>> describeConfigs(Collection<String> topicNames);
 

@@ -15,6 +15,7 @@ import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.LinkCommand.SourceTopic;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,7 +90,7 @@ final class TopicSynchronizer {
   }
 
   static Map<String, UUID> listMatchingTopics(SourceCluster source, String pattern) {
-    Map<String, UUID> sourceIds = new TreeMap<>(source.listTopics(SourceCluster.DEFAULT_TIMEOUT));
+    Map<String, UUID> sourceIds = source.listTopicIds(SourceCluster.DEFAULT_TIMEOUT);
     sourceIds.keySet().removeIf(LinkNames.compilePattern(pattern).negate());
     return sourceIds;
   }
@@ -97,15 +98,12 @@ final class TopicSynchronizer {
   void synchronizeTopics(LinkContext context, Scope scope) {
     // Read before the source, which has then had each of these topics.
     ClusterView view = context.target().getView();
-    Map<String, UUID> sourceIds = context.source().listTopics(SourceCluster.DEFAULT_TIMEOUT);
-    Map<String, String> problems = new TreeMap<>();
-    List<String> names = selectTopics(context, view, sourceIds, problems);
     Map<String, TopicLayout> layouts =
-        takeValues(context.source().describeTopics(names, SourceCluster.DEFAULT_TIMEOUT), problems);
-    // The next pass handles a topic that was re-created between the two calls.
-    layouts
-        .entrySet()
-        .removeIf(entry -> !entry.getValue().topicId().equals(sourceIds.get(entry.getKey())));
+        new TreeMap<>(context.source().listTopics(SourceCluster.DEFAULT_TIMEOUT));
+    Map<String, String> problems = new TreeMap<>();
+    Set<String> names =
+        new HashSet<>(selectTopics(context, view, SourceCluster.selectIds(layouts), problems));
+    layouts.keySet().retainAll(names);
     if (scope == Scope.LAYOUTS) {
       layouts
           .entrySet()
@@ -123,9 +121,15 @@ final class TopicSynchronizer {
                   && topic.configs().equals(configs.get(entry.getKey()));
             });
     boolean startsAtEnd = scope == Scope.NEW_PATTERN && context.link().options().startsAtEnd();
-    submitTopics(
-        context, describeChanges(context, view, layouts, configs, startsAtEnd, problems), problems);
-    omissionsByTopic.keySet().retainAll(Set.copyOf(names));
+    List<SourceTopic> changes =
+        new ArrayList<>(describeChanges(context, view, layouts, configs, startsAtEnd, problems));
+    if (!changes.isEmpty()) {
+      // Configs and offsets are requested by name. A re-created topic's must not reach this one.
+      Map<String, UUID> currentIds = context.source().listTopicIds(SourceCluster.DEFAULT_TIMEOUT);
+      changes.removeIf(change -> !change.topicId().equals(currentIds.get(change.name())));
+    }
+    submitTopics(context, changes, problems);
+    omissionsByTopic.keySet().retainAll(names);
     unlinkedTopics = problems;
   }
 
@@ -184,7 +188,10 @@ final class TopicSynchronizer {
       LinkContext context, Set<String> names, Map<String, String> problems) {
     var translator = new TopicConfigTranslator(context.target());
     Map<String, Map<String, String>> configs = new HashMap<>();
-    takeValues(context.source().describeConfigs(names), problems)
+    var results = context.source().describeConfigs(names);
+    results.failures().forEach((name, failure) -> problems.put(name, failure.getMessage()));
+    results
+        .values()
         .forEach(
             (name, sourceConfigs) -> {
               TopicConfigTranslator.Translation translation =
@@ -284,11 +291,5 @@ final class TopicSynchronizer {
     return topic != null
         && LinkContext.getTopicLink(topic).isCopied()
         && topic.partitionCount() >= layout.partitionCount();
-  }
-
-  private static <V> Map<String, V> takeValues(
-      Results<String, V> results, Map<String, String> problems) {
-    results.failures().forEach((name, failure) -> problems.put(name, failure.getMessage()));
-    return new TreeMap<>(results.values());
   }
 }

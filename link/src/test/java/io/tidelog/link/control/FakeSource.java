@@ -53,15 +53,9 @@ final class FakeSource implements SourceCluster {
   }
 
   @Override
-  public Map<String, UUID> listTopics(Duration timeout) {
+  public Map<String, TopicLayout> listTopics(Duration timeout) {
     requireReachable();
-    return layouts.keySet().stream()
-        .collect(Collectors.toMap(name -> name, name -> layouts.get(name).topicId()));
-  }
-
-  @Override
-  public Results<String, TopicLayout> describeTopics(Collection<String> names, Duration timeout) {
-    return answerKeys(names, layouts::get);
+    return Map.copyOf(layouts);
   }
 
   @Override

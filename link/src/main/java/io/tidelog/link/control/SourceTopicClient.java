@@ -1,0 +1,332 @@
+package io.tidelog.link.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.common.Address;
+import io.tidelog.common.Scheduler;
+import io.tidelog.link.control.SourceCluster.EpochOffset;
+import io.tidelog.link.control.SourceCluster.OffsetKind;
+import io.tidelog.link.control.SourceCluster.Results;
+import io.tidelog.link.control.SourceCluster.TopicLayout;
+import io.tidelog.link.source.SourceClient;
+import io.tidelog.link.source.SourceMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a source's topics with one Metadata request, and their offsets with one more request to
+ * each leader. For 40,000 partitions, Kafka's Admin client takes seconds for either, during which a
+ * promotion would pause the writes. Thread-safe. Calls block.
+ */
+final class SourceTopicClient implements AutoCloseable {
+  private static final long RETRY_DELAY_MS = 100;
+
+  private final SourceClient client;
+  private final List<Address> bootstrapAddresses;
+  private final AtomicInteger addressIndex = new AtomicInteger();
+  private volatile List<Address> addresses;
+
+  /** Completes once the broker's connection is free. Confined to the client's scheduler. */
+  private final Map<Address, CompletableFuture<?>> lastCalls = new HashMap<>();
+
+  SourceTopicClient(SourceClient client, String bootstrapServers) {
+    this.client = client;
+    bootstrapAddresses =
+        Arrays.stream(bootstrapServers.split(",", -1)).map(Address::parseAddress).toList();
+    addresses = bootstrapAddresses;
+  }
+
+  boolean hasFailed() {
+    return client.getFailure().isDone();
+  }
+
+  /** Returns every topic but the internal ones, by name. */
+  Map<String, TopicLayout> readLayouts(Duration timeout) {
+    return readMetadata(System.nanoTime() + timeout.toNanos()).topics().stream()
+        .filter(topic -> !topic.isInternal() && !topic.partitions().isEmpty())
+        .collect(
+            Collectors.toMap(
+                MetadataResponseTopic::name,
+                topic ->
+                    new TopicLayout(
+                        new UUID(
+                            topic.topicId().getMostSignificantBits(),
+                            topic.topicId().getLeastSignificantBits()),
+                        topic.partitions().size(),
+                        Math.max(1, topic.partitions().getFirst().replicaNodes().size()))));
+  }
+
+  /** Repeats the partitions that have a retriable error, until the timeout. */
+  Results<TopicPartition, EpochOffset> listOffsets(
+      Collection<TopicPartition> partitions, OffsetKind kind, Duration timeout) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    var results = new Results<TopicPartition, EpochOffset>(new HashMap<>(), new HashMap<>());
+    Collection<TopicPartition> remaining = partitions;
+    while (!remaining.isEmpty()) {
+      MetadataResponseData metadata;
+      try {
+        metadata = readMetadata(deadlineNs);
+      } catch (LinkException e) {
+        remaining.forEach(partition -> results.failures().putIfAbsent(partition, e));
+        break;
+      }
+      requestOffsets(metadata, remaining, kind, deadlineNs, results);
+      remaining =
+          results.failures().entrySet().stream()
+              .filter(failure -> failure.getValue().isRetriable())
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!remaining.isEmpty() && !awaitRetry(deadlineNs)) {
+        break;
+      }
+    }
+    return results;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** Moves each of {@code partitions} to one of the maps of {@code results}. */
+  private void requestOffsets(
+      MetadataResponseData metadata,
+      Collection<TopicPartition> partitions,
+      OffsetKind kind,
+      long deadlineNs,
+      Results<TopicPartition, EpochOffset> results) {
+    Map<String, Map<Integer, MetadataResponsePartition>> leaders = new HashMap<>();
+    Map<Address, List<TopicPartition>> partitionsByLeader = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      MetadataResponsePartition leader =
+          leaders
+              .computeIfAbsent(
+                  partition.topic(), name -> indexPartitions(metadata.topics().find(name)))
+              .get(partition.partition());
+      var broker = leader == null ? null : metadata.brokers().find(leader.leaderId());
+      if (broker == null) {
+        results
+            .failures()
+            .put(
+                partition,
+                describeError(
+                    leader == null
+                        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                        : Errors.LEADER_NOT_AVAILABLE));
+      } else {
+        partitionsByLeader
+            .computeIfAbsent(new Address(broker.host(), broker.port()), _ -> new ArrayList<>())
+            .add(partition);
+      }
+    }
+    Map<Address, CompletableFuture<AbstractResponse>> calls = new HashMap<>();
+    partitionsByLeader.forEach(
+        (address, led) ->
+            calls.put(
+                address,
+                sendRequest(
+                    address,
+                    buildRequest(
+                        led,
+                        kind,
+                        partition ->
+                            requireNonNull(
+                                    requireNonNull(leaders.get(partition.topic()))
+                                        .get(partition.partition()))
+                                .leaderEpoch()),
+                    deadlineNs)));
+    partitionsByLeader.forEach(
+        (address, led) -> {
+          LinkException failure = describeError(Errors.NOT_LEADER_OR_FOLLOWER);
+          try {
+            led.forEach(results.failures()::remove);
+            addOffsets(
+                (ListOffsetsResponse) awaitResponse(requireNonNull(calls.get(address))), results);
+          } catch (LinkException e) {
+            failure = e;
+          }
+          for (TopicPartition partition : led) {
+            if (!results.values().containsKey(partition)) {
+              results.failures().putIfAbsent(partition, failure);
+            }
+          }
+        });
+  }
+
+  /** With the leader epoch, a broker that knows of a later one refuses to answer. */
+  private static ListOffsetsRequest.Builder buildRequest(
+      List<TopicPartition> partitions,
+      OffsetKind kind,
+      ToIntFunction<TopicPartition> getLeaderEpoch) {
+    Map<String, ListOffsetsTopic> topics = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      topics
+          .computeIfAbsent(partition.topic(), name -> new ListOffsetsTopic().setName(name))
+          .partitions()
+          .add(
+              new ListOffsetsPartition()
+                  .setPartitionIndex(partition.partition())
+                  .setCurrentLeaderEpoch(getLeaderEpoch.applyAsInt(partition))
+                  .setTimestamp(
+                      kind == OffsetKind.LOG_START
+                          ? ListOffsetsRequest.EARLIEST_TIMESTAMP
+                          : ListOffsetsRequest.LATEST_TIMESTAMP));
+    }
+    return ListOffsetsRequest.Builder.forConsumer(
+            /* requireTimestamp= */ true,
+            kind == OffsetKind.LAST_STABLE
+                ? IsolationLevel.READ_COMMITTED
+                : IsolationLevel.READ_UNCOMMITTED)
+        .setTargetTimes(List.copyOf(topics.values()));
+  }
+
+  private static void addOffsets(
+      ListOffsetsResponse response, Results<TopicPartition, EpochOffset> results) {
+    for (var topic : response.topics()) {
+      for (var answer : topic.partitions()) {
+        var partition = new TopicPartition(topic.name(), answer.partitionIndex());
+        if (answer.errorCode() == Errors.NONE.code()) {
+          results.values().put(partition, new EpochOffset(answer.offset(), answer.leaderEpoch()));
+        } else {
+          results.failures().put(partition, describeError(Errors.forCode(answer.errorCode())));
+        }
+      }
+    }
+  }
+
+  private static Map<Integer, MetadataResponsePartition> indexPartitions(
+      @Nullable MetadataResponseTopic topic) {
+    return topic == null
+        ? Map.of()
+        : topic.partitions().stream()
+            .collect(
+                Collectors.toMap(
+                    MetadataResponsePartition::partitionIndex, partition -> partition));
+  }
+
+  private static LinkException describeError(Errors error) {
+    String message = SourceMetadata.describeError("ListOffsets", error) + ".";
+    return error.exception() instanceof RetriableException
+        ? LinkException.createRetriable(message)
+        : LinkException.createRefusal(message);
+  }
+
+  /** Asks the next broker after each failure, until the deadline. */
+  private MetadataResponseData readMetadata(long deadlineNs) {
+    while (true) {
+      List<Address> known = addresses;
+      Address address = known.get(Math.floorMod(addressIndex.get(), known.size()));
+      try {
+        var response =
+            (MetadataResponse)
+                awaitResponse(
+                    sendRequest(address, MetadataRequest.Builder.allTopics(), deadlineNs));
+        if (response.topLevelError() != Errors.NONE) {
+          throw LinkException.createRetriable(
+              SourceMetadata.describeError("Metadata", response.topLevelError()) + ".");
+        }
+        addresses =
+            Stream.concat(
+                    bootstrapAddresses.stream(),
+                    response.data().brokers().stream()
+                        .sorted(Comparator.comparingInt(broker -> broker.nodeId()))
+                        .map(broker -> new Address(broker.host(), broker.port())))
+                .distinct()
+                .toList();
+        return response.data();
+      } catch (LinkException e) {
+        addressIndex.incrementAndGet();
+        if (!awaitRetry(deadlineNs)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<AbstractResponse> sendRequest(
+      Address address, AbstractRequest.Builder<?> request, long deadlineNs) {
+    var response = new CompletableFuture<AbstractResponse>();
+    Scheduler scheduler = client.getScheduler();
+    scheduler.execute(
+        () -> {
+          var finished = new CompletableFuture<Void>();
+          Runnable send =
+              () -> {
+                if (response.isDone()) {
+                  finished.complete(null);
+                  return;
+                }
+                client.sendRequest(
+                    new SourceClient.Endpoint(address, "control"),
+                    request,
+                    (int)
+                        Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime())),
+                    answer -> {
+                      response.complete(answer.body());
+                      finished.complete(null);
+                    },
+                    failure -> {
+                      response.completeExceptionally(
+                          LinkException.createRetriable(failure.reason() + "."));
+                      finished.complete(null);
+                    });
+              };
+          var _ =
+              lastCalls
+                  .getOrDefault(address, CompletableFuture.completedFuture(null))
+                  .thenRunAsync(send, scheduler);
+          lastCalls.put(address, finished);
+        });
+    return response.orTimeout(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  private static AbstractResponse awaitResponse(CompletableFuture<AbstractResponse> response) {
+    try {
+      return response.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof LinkException failure
+          ? failure
+          : LinkException.createRetriable("The source does not answer.");
+    }
+  }
+
+  /** Returns false if no time would remain for another attempt. */
+  private static boolean awaitRetry(long deadlineNs) {
+    if (TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime()) < 2 * RETRY_DELAY_MS) {
+      return false;
+    }
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MS));
+    return !Thread.currentThread().isInterrupted();
+  }
+}
