@@ -11,7 +11,7 @@ set -euo pipefail
 (($# >= 4)) || { sed -n '4,8s/^# //p' "$0" >&2; exit 2; }
 readonly directory=$1 port=$2 fill_seconds=$3 steps=$4 options=("${@:5}")
 readonly tidelog=$(dirname "$0")/../tidelog
-readonly WARMUP_SECONDS=3 MEASURED_SECONDS=10 START_DELAY_SECONDS=9
+readonly WARMUP_SECONDS=3 MEASURED_SECONDS=10 START_DELAY_SECONDS=8
 
 start_cluster() {
   local settings=(wal.capacity.bytes=4294967296 balancer.enabled=false) scope
@@ -30,7 +30,7 @@ fill_topics() {
 
 run_live_load() {
   taskset -c 6-7 "$tidelog" bench --dir "$directory" --topic-prefix live --client light --payload random --rate 50 \
-    --start-time "$1" --warmup $WARMUP_SECONDS --duration $MEASURED_SECONDS 2>"$directory/live.log" |
+    --warmup $WARMUP_SECONDS --duration $MEASURED_SECONDS "$@" 2>"$directory/live.log" |
     grep -E '^(Acknowledgement|Steal|Verification)'
 }
 
@@ -48,7 +48,7 @@ run_step() {
   local reader_count=${1%:kill} start_time
   ((reader_count == 0)) || "$tidelog" up --dir "$directory" --detach --readers "$reader_count" >/dev/null 2>&1
   start_time=$(date -u -d "+$START_DELAY_SECONDS seconds" +%FT%T.%3NZ)
-  run_live_load "$start_time" &
+  run_live_load --start-time "$start_time" &
   if [[ $1 == *:kill ]]; then
     (sleep $((START_DELAY_SECONDS + 4)) && kill -KILL "$(head -1 "$directory/nodes/reader-$((reader_count - 1))/pid")") &
     run_replay "$start_time" "$reader_count" 3600
@@ -62,6 +62,7 @@ trap '"$tidelog" down --dir "$directory" >/dev/null' EXIT
 start_cluster
 fill_time=$(date -u +%FT%TZ)
 fill_topics
+run_live_load >/dev/null
 for step in ${steps//,/ }; do
   echo "== $step"
   run_step "$step" | tr -s ' ' || echo "The step failed. See live.log and replay.log in $directory."

@@ -87,11 +87,14 @@ public final class BrokerMemory {
     return scaled;
   }
 
-  /** As {@link #getScaledSettings}, but the cold cache also gets the unused hot cache's share. */
+  /**
+   * As {@link #getScaledSettings}, but the cold cache also gets half of the unused hot cache's
+   * share. Its allocator needs most of the other half.
+   */
   public Settings getReaderSettings() {
     long coldBytes =
         getScaledDefault(HistorySettings.CACHE_COLD_BYTES)
-            + getScaledDefault(LogSettings.HOT_CACHE_BYTES);
+            + getScaledDefault(LogSettings.HOT_CACHE_BYTES) / 2;
     return getScaledSettings()
         .withValue(LogSettings.HOT_CACHE_BYTES, Integer.toString(1 << 20))
         .withValue(
