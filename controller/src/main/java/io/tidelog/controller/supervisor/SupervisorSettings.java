@@ -92,21 +92,21 @@ public final class SupervisorSettings {
   public static final Setting<Long> AUTOSCALE_BYTES_IN =
       Setting.ofLong(
           "autoscale.broker.bytes.in.per.second",
-          25_000_000,
+          100_000_000,
           1,
           Long.MAX_VALUE,
           "The produced bytes per second that one broker should carry.");
   public static final Setting<Long> AUTOSCALE_BYTES_OUT =
       Setting.ofLong(
           "autoscale.broker.bytes.out.per.second",
-          100_000_000,
+          400_000_000,
           1,
           Long.MAX_VALUE,
           "The fetched bytes per second that one broker should carry.");
   public static final Setting<Long> AUTOSCALE_BATCHES =
       Setting.ofLong(
           "autoscale.broker.batches.per.second",
-          35_000,
+          140_000,
           1,
           Long.MAX_VALUE,
           "The produced batches per second that one broker should carry.");

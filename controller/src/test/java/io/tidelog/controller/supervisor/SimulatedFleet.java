@@ -50,6 +50,13 @@ final class SimulatedFleet {
   private static final long PROBE_TIMEOUT_MS = 300;
   private static final long TIMEOUT_MS = 300_000;
 
+  /** The tests' rates are relative to these. */
+  private static final Map<String, String> BROKER_CAPACITIES =
+      Map.of(
+          "autoscale.broker.bytes.in.per.second", "25000000",
+          "autoscale.broker.bytes.out.per.second", "100000000",
+          "autoscale.broker.batches.per.second", "35000");
+
   long commitDelayMs = 2;
   boolean walLossStored = true;
   final ManualScheduler scheduler = new ManualScheduler();
@@ -97,12 +104,18 @@ final class SimulatedFleet {
     this.partitionCapacity = partitionCapacity;
     this.zoneByBrokerId = zoneByBrokerId;
     this.zonalVolumes = zonalVolumes;
-    this.settings = new Settings(settings);
+    this.settings = createSettings(settings);
     random = new SplittableRandom(seed);
     volumes = new FakeVolumeService(scheduler, random, settings);
     supervisor = startSupervisor();
     IntStream.range(0, brokerCount).forEach(this::startBroker);
     runUntil(this::isSettled);
+  }
+
+  private static Settings createSettings(Map<String, String> overrides) {
+    var entries = new HashMap<>(BROKER_CAPACITIES);
+    entries.putAll(overrides);
+    return new Settings(entries);
   }
 
   String getZone(int brokerId) {
@@ -138,7 +151,7 @@ final class SimulatedFleet {
   }
 
   void replaceLeader(Map<String, String> newSettings) {
-    settings = new Settings(newSettings);
+    settings = createSettings(newSettings);
     replaceLeader();
   }
 
