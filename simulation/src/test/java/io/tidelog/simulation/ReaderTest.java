@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Reader;
@@ -240,20 +241,27 @@ class ReaderTest {
     waitUntilUploaded();
     appendRecords(2);
     assertEquals(listOffsets(0, 4), readOffsets(0, 4));
-    long walEpoch = getPartition().walEpoch();
-    cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(true));
-    cluster.getBroker(0).killProcess(false);
-    cluster.runUntil(
-        "the revocation", () -> !cluster.getState().getFleet().findWal(walEpoch).isWritable());
-    cluster.submitCommand(new OperatorCommand.AbandonWal(walEpoch));
-    cluster.runUntil("the loss", () -> !getPartition().lostRanges().isEmpty());
-    cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(false));
-    waitUntilServed();
+    abandonWal();
     assertError(Errors.OFFSET_OUT_OF_RANGE, fetchPartition(2));
     assertEquals(0, reader.getRemoteLog().getCachedTailBytes());
     cluster.runUntil("the lost tail is uploaded", () -> getPartition().tails().size() == 1);
     cluster.getScheduler().runFor(100);
     assertEquals(listOffsets(0, 2), getOffsets(fetchPartition(0)));
+  }
+
+  /** The request was confirmed before the loss, and the holder now has an empty batch there. */
+  @Test
+  void failsAReadThatStartsAfterItsTailWasLost() {
+    cluster.getObjects().setUnavailable(true);
+    appendRecords(2);
+    ReadablePartition partition = reader.getRemoteLog().findReadablePartition(partitionId);
+    cluster
+        .getScheduler()
+        .awaitResult(partition.requestRefresh(cluster.getScheduler().getTimeNs(), 0));
+    abandonWal();
+    var read = partition.readCold(0, 2, 1 << 20);
+    cluster.runUntil("the read has ended", read::isDone);
+    assertTrue(read.isCompletedExceptionally(), () -> read.join().toString());
   }
 
   /** The former owner's end offset would make the consumer reset its position. */
@@ -318,6 +326,19 @@ class ReaderTest {
     second.getProcess().killProcess(true);
     cluster.getScheduler().runFor(2_000);
     assertEquals(Set.of(Reader.FIRST_NODE_ID), getReaderIds());
+  }
+
+  /** Returns once the partition has a lost range and a new owner. */
+  private void abandonWal() {
+    long walEpoch = getPartition().walEpoch();
+    cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(true));
+    cluster.getBroker(0).killProcess(false);
+    cluster.runUntil(
+        "the revocation", () -> !cluster.getState().getFleet().findWal(walEpoch).isWritable());
+    cluster.submitCommand(new OperatorCommand.AbandonWal(walEpoch));
+    cluster.runUntil("the loss", () -> !getPartition().lostRanges().isEmpty());
+    cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(false));
+    waitUntilServed();
   }
 
   private Set<Integer> getReaderIds() {

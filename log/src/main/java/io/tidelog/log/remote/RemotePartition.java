@@ -1,7 +1,7 @@
 package io.tidelog.log.remote;
 
 import io.netty.buffer.ByteBuf;
-import io.tidelog.common.Completions;
+import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
@@ -17,7 +17,6 @@ import io.tidelog.metadata.model.AbortedTransaction;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -175,39 +174,31 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
     }
   }
 
-  /**
-   * A lost range holds a batch without records, which must not move a consumer past the range. If
-   * the result has such a batch, the owner therefore confirms the lost ranges after the read too.
-   */
   @Override
   public CompletableFuture<ReadResult> readCold(
       long offset, long endOffset, int maxBytes, IntPredicate reservation) {
-    var result = new CompletableFuture<ReadResult>();
-    var _ =
-        Completions.cancelWith(
-                result,
-                new ChainReader(this, this).readBatches(offset, endOffset, maxBytes, reservation))
-            .thenCompose(
-                read ->
-                    (hasEmptyBatch(read.batches())
-                            ? freshness.queueRefresh(false)
-                            : CompletableFuture.completedFuture(true))
-                        .thenAccept(confirmed -> completeRead(result, read, confirmed)))
-            .exceptionally(
-                failure -> {
-                  result.completeExceptionally(Completions.unwrapFailure(failure));
-                  return null;
-                });
-    return result;
+    return new ChainReader(this, this).readBatches(offset, endOffset, maxBytes, reservation);
   }
 
-  private void completeRead(
-      CompletableFuture<ReadResult> result, ReadResult read, boolean confirmed) {
-    if (!confirmed || !result.complete(read)) {
-      read.batches().release();
-      result.completeExceptionally(
-          new IOException("The owner of partitionId=" + partitionId + " did not confirm a read"));
-    }
+  /**
+   * A tail may have been lost since the last refresh. Its holder then has a batch without records,
+   * which must not move a consumer past the range, so the owner confirms such a response.
+   */
+  private CompletableFuture<PeerResponse> readWal(PeerRequest.ReadTail request, long timeoutMs) {
+    return log.callHolder(request, timeoutMs)
+        .thenCompose(
+            response ->
+                response instanceof PeerResponse.TailBatches read
+                        && hasEmptyBatch(Unpooled.wrappedBuffer(read.batches()))
+                    ? freshness
+                        .queueRefresh(false)
+                        .thenApply(
+                            confirmed ->
+                                confirmed
+                                    ? response
+                                    : new PeerResponse.Refused(
+                                        "The owner did not confirm the lost ranges"))
+                    : CompletableFuture.completedFuture(response));
   }
 
   private static boolean hasEmptyBatch(ByteBuf batches) {
@@ -226,7 +217,7 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
     if (!(request instanceof PeerRequest.ReadTail read)) {
       return log.callHolder(request, timeoutMs);
     }
-    return tail.readBatches(read, missing -> log.callHolder(missing, timeoutMs))
+    return tail.readBatches(read, missing -> readWal(missing, timeoutMs))
         .whenComplete(
             (response, _) -> {
               if (!(response instanceof PeerResponse.TailBatches batches)) {
