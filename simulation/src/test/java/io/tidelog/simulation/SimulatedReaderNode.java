@@ -13,6 +13,7 @@ import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.broker.reader.HostWithoutVolumes;
 import io.tidelog.broker.reader.ReaderClock;
 import io.tidelog.broker.reader.ReaderSession;
 import io.tidelog.broker.security.BrokerSecurity;
@@ -78,7 +79,7 @@ final class SimulatedReaderNode {
                 process,
                 process,
                 Unpooled::buffer,
-                null,
+                new HostWithoutVolumes(),
                 controller,
                 this::callPeer,
                 history));

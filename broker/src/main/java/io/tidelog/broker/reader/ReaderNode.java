@@ -21,8 +21,6 @@ import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.cloud.volume.BlockVolume;
-import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Address;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
@@ -326,18 +324,5 @@ public final class ReaderNode implements Node {
   /** A client would otherwise ignore a new assignment until its metadata expires, after minutes. */
   private void redirectConsumers() {
     sessionScheduler.scheduleMs(LIST_DELAY_MS / 2, listener.getServer()::requestMetadataRefresh);
-  }
-
-  private static final class HostWithoutVolumes implements VolumeHost {
-    @Override
-    public String getHostId() {
-      return "";
-    }
-
-    @Override
-    public CompletableFuture<BlockVolume> openVolume(String volumeId) {
-      return CompletableFuture.failedFuture(
-          new IllegalStateException("A reader cannot open volumeId=" + volumeId));
-    }
   }
 }
