@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -169,7 +170,10 @@ public final class JavaClient {
 
   private KafkaProducer<String, String> createProducer() {
     var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
-    topics.forEach(producer::partitionsFor);
+    // Concurrent calls share their Metadata requests.
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      topics.forEach(topic -> executor.execute(() -> producer.partitionsFor(topic)));
+    }
     return producer;
   }
 

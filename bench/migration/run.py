@@ -4,6 +4,7 @@ Usage, with a Python that has confluent-kafka: run.py KAFKA_LIB_DIRECTORY WORK_D
 
 It starts three Kafka brokers and three Tidelog brokers. Java and librdkafka applications move to Tidelog, roll
 back, and move again before the promotion. Each consumer must get every acknowledged record once, at its offset.
+With the class path of the system tests in TEST_CLASS_PATH, it also compares Tidelog with Kafka's segment files.
 """
 
 import json
@@ -206,6 +207,10 @@ def run_migration(kafka_nodes, producers, transactions, consumers):
     assert (status["state"], status["alerts"], len(status["topics"])) == ("PROMOTED", [], len(TOPICS))
     check_idle_groups()
     check_records([*producers, transactions], consumers)
+    if "TEST_CLASS_PATH" in os.environ:
+        subprocess.run(
+            ["java", "-cp", os.environ["TEST_CLASS_PATH"], "io.tidelog.system.upgrade.SegmentComparison", KAFKA, TIDELOG,
+             DIRECTORY / "kafka-1"], check=True)
 
 
 def main():
