@@ -81,7 +81,8 @@ public final class ControlPlane implements AutoCloseable {
             logAccess,
             scheduler,
             executor);
-    var topicCreator = new TopicCreator(settings, logAccess, controller, new SecureRandom());
+    var topicCreator =
+        new TopicCreator(settings, logAccess, controller, new SecureRandom(), this::checkTopicName);
     var transactions =
         new TransactionApis(
             settings,
@@ -175,6 +176,10 @@ public final class ControlPlane implements AutoCloseable {
     links.close();
     groups.close();
     thread.close();
+  }
+
+  private CompletableFuture<Void> checkTopicName(String name) {
+    return links.checkTopicName(name);
   }
 
   private CompletableFuture<Void> writeOffsetsMarker(

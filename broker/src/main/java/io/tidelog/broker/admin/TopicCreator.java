@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -41,12 +42,21 @@ public final class TopicCreator {
   private final LogAccess logAccess;
   private final ControllerAccess controller;
   private final RandomGenerator random;
+  private final Function<String, CompletableFuture<Void>> checkName;
   private final DynamicBrokerSettings settings;
   private final Map<String, CompletableFuture<Errors>> pendingByName = new ConcurrentHashMap<>();
 
-  /** {@code random} must be thread-safe. */
+  /**
+   * {@code random} must be thread-safe. The future of {@code checkName} fails for a topic that must
+   * not be created on demand at present.
+   */
   public TopicCreator(
-      Settings settings, LogAccess logAccess, ControllerAccess controller, RandomGenerator random) {
+      Settings settings,
+      LogAccess logAccess,
+      ControllerAccess controller,
+      RandomGenerator random,
+      Function<String, CompletableFuture<Void>> checkName) {
+    this.checkName = checkName;
     this.logAccess = logAccess;
     this.controller = controller;
     this.random = random;
@@ -101,6 +111,10 @@ public final class TopicCreator {
 
   private CompletableFuture<String> createWithDefaults(String name) {
     org.apache.kafka.common.internals.Topic.validate(name);
+    return checkName.apply(name).thenCompose(_ -> submitDefaultCreation(name));
+  }
+
+  private CompletableFuture<String> submitDefaultCreation(String name) {
     return controller
         .createSharedSubmitter()
         .submitAndAwaitEffect(

@@ -13,6 +13,7 @@ import io.tidelog.link.ProgressReader;
 import io.tidelog.link.control.AdminSourceCluster;
 import io.tidelog.link.control.LinkException;
 import io.tidelog.link.control.LinkManager;
+import io.tidelog.link.control.LinkNames;
 import io.tidelog.link.control.LinkRequest;
 import io.tidelog.link.control.LinkResponse;
 import io.tidelog.link.control.Position;
@@ -38,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Time;
 
 /**
@@ -159,6 +161,26 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
             if (!linked.isEmpty() && PositionCopier.copiesPositions(link)) {
               connections.getConnection(link).positions().refreshPositions(groupId, linked);
             }
+          }
+        },
+        threads);
+  }
+
+  /**
+   * Fails if a link may be about to create the topic. A client that asks for a topic that is new on
+   * the source must not take its name.
+   */
+  public CompletableFuture<Void> checkTopicName(String name) {
+    List<Link> links =
+        getLinks().stream().filter(link -> LinkNames.mayCreateTopic(link, name)).toList();
+    if (links.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.runAsync(
+        () -> {
+          if (links.stream()
+              .anyMatch(link -> connections.getConnection(link).mayCopyTopic(link, name))) {
+            throw Errors.LEADER_NOT_AVAILABLE.exception();
           }
         },
         threads);

@@ -74,7 +74,12 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
         new GroupSettings(settings),
         logAccess,
         controller,
-        new TopicCreator(settings, logAccess, controller, new SplittableRandom(1)));
+        new TopicCreator(
+            settings,
+            logAccess,
+            controller,
+            new SplittableRandom(1),
+            _ -> CompletableFuture.completedFuture(null)));
     security = new BrokerSecurity(settings, () -> localView, new PrometheusRegistry());
     security.registerHandlers(registry, controller);
     registerBroker();

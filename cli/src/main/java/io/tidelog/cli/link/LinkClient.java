@@ -44,10 +44,6 @@ final class LinkClient implements AutoCloseable {
     client = new RpcClient(group.next(), settings);
   }
 
-  ClusterAdmin getAdmin() {
-    return admin;
-  }
-
   Link getLink(String name) {
     Link link = LinkEntries.findLink(admin.fetchView().entries(), name);
     if (link == null) {

@@ -17,7 +17,6 @@ import io.tidelog.link.control.LinkStatus;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
-import io.tidelog.metadata.protocol.LinkCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -234,21 +233,8 @@ public final class LinkCommands {
   static final class Delete extends NamedCommand {
     @Override
     Function<LinkClient, List<String>> prepareOperation() {
-      return client -> {
-        client.getAdmin().submitCommand(new LinkCommand.DeleteLink(client.getLink(name).linkId()));
-        long readOnlyCount =
-            client.getAdmin().fetchView().topicsByName().values().stream()
-                .filter(topic -> topic.isLinkedBy(name) && topic.isUnpromoted())
-                .count();
-        return List.of(
-            "Deleted link '"
-                + name
-                + "'."
-                + (readOnlyCount == 0
-                    ? ""
-                    : " Its %d unpromoted topics stay read-only. Delete them, link them again, or run `tidelog link promote %s --force`."
-                        .formatted(readOnlyCount, name)));
-      };
+      return client ->
+          sendRequest(client, new LinkRequest.Delete(name, client.getLink(name).linkId())).lines();
     }
   }
 }

@@ -55,7 +55,7 @@ final class RestoreCommand implements Runnable {
   @Option(
       names = "--discard-credentials",
       description =
-          "Omits the backup's SCRAM users if the cluster.secret that encrypted them is lost.")
+          "Omits the backup's SCRAM users and links' credentials if the cluster.secret that encrypted them is lost.")
   private boolean discardsCredentials;
 
   @Mixin private TargetOptions target = new TargetOptions();

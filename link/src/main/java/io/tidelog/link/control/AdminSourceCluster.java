@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -92,7 +93,7 @@ public final class AdminSourceCluster implements SourceCluster {
 
   @Override
   public Map<String, TopicLayout> listTopics(Duration timeout) {
-    return getTopicClient().readLayouts(timeout);
+    return getTopicClient().readLayouts(/* names= */ null, timeout);
   }
 
   @Override
@@ -116,6 +117,12 @@ public final class AdminSourceCluster implements SourceCluster {
   public Results<TopicPartition, EpochOffset> listOffsets(
       Collection<TopicPartition> partitions, OffsetKind kind, Duration timeout) {
     return getTopicClient().listOffsets(partitions, kind, timeout);
+  }
+
+  @Override
+  public @Nullable UUID findTopicId(String name, Duration timeout) {
+    TopicLayout layout = getTopicClient().readLayouts(List.of(name), timeout).get(name);
+    return layout == null ? null : layout.topicId();
   }
 
   @Override

@@ -89,6 +89,7 @@ public final class LinkManager {
         case LinkRequest.Update update -> LinkResponse.createReport(updateLink(update));
         case LinkRequest.SetPaused(String name, boolean paused) ->
             LinkResponse.createReport(setPaused(name, paused));
+        case LinkRequest.Delete delete -> LinkResponse.createReport(deleteLink(delete));
         case LinkRequest.Describe describe ->
             new LinkResponse(LinkResponse.Outcome.DONE, List.of(), describeLink(describe));
         case LinkRequest.Promote promote -> LinkResponse.createReport(promoteTopics(promote));
@@ -206,6 +207,25 @@ public final class LinkManager {
             : "Link '" + linkName + "' is running.");
   }
 
+  private List<String> deleteLink(LinkRequest.Delete request) {
+    String name = request.name();
+    List<String> report = new ArrayList<>();
+    Link link = LinkEntries.findLink(target.getView().entries(), name);
+    if (link != null && link.linkId().equals(request.linkId())) {
+      report.addAll(getWorker(link.linkId()).copyLastPositions(createContext(link)));
+    }
+    target.submitCommand(new LinkCommand.DeleteLink(request.linkId()));
+    long readOnlyCount =
+        LinkContext.listTopics(target.getView(), name).stream().filter(Topic::isUnpromoted).count();
+    report.addFirst("Deleted link '" + name + "'.");
+    if (readOnlyCount > 0) {
+      report.add(
+          "Its %s not promoted, and so read-only. Delete them, link them again, or run `tidelog link promote %s --force`."
+              .formatted(readOnlyCount == 1 ? "1 topic is" : readOnlyCount + " topics are", name));
+    }
+    return report;
+  }
+
   private LinkStatus describeLink(LinkRequest.Describe request) {
     Link link = getLink(request.name());
     return getWorker(link.linkId()).readCurrentStatus(createContext(link));
@@ -227,7 +247,7 @@ public final class LinkManager {
 
   private List<String> rollBack(String linkName) {
     Link link = getLink(linkName);
-    if (link.phase() == Link.Phase.PROMOTED || link.phase() == Link.Phase.FAILED_OVER) {
+    if (link.isPromoted()) {
       throw LinkException.createRefusal(
           "Link '%s' is promoted, so the source lacks the newer records. Returning to it takes a link in the other direction."
               .formatted(linkName));

@@ -1,6 +1,8 @@
 package io.tidelog.link.control;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.Topic;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -17,6 +19,13 @@ public final class LinkNames {
           "Invalid link name '%s': expected up to 100 letters, digits, dots, dashes and underscores."
               .formatted(name));
     }
+  }
+
+  /** Returns whether the link would copy a topic of this name if the source had one. */
+  public static boolean mayCreateTopic(Link link, String topicName) {
+    return !link.isPromoted()
+        && !Topic.isInternalName(topicName)
+        && compilePattern(link.options().topicPattern()).test(topicName);
   }
 
   /** Returns a test of whole topic names. */

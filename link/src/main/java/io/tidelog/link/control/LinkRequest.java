@@ -33,5 +33,8 @@ public sealed interface LinkRequest {
   @Tag(6)
   record SetPaused(String name, boolean paused) implements LinkRequest {}
 
+  @Tag(7)
+  record Delete(String name, UUID linkId) implements LinkRequest {}
+
   String name();
 }

@@ -241,19 +241,26 @@ final class LinkWorker {
   /** Needs no lock: the controller refuses the drained promotion of a topic that this one takes. */
   List<String> promoteByForce(LinkContext context, @Nullable String pattern) {
     var promoter = new Promoter(context.target(), context.link().name(), pattern);
-    Link.Phase phase = context.link().phase();
-    if (promoter.getTopics().isEmpty()
-        && (pattern != null || phase == Link.Phase.PROMOTED || phase == Link.Phase.FAILED_OVER)) {
+    if (promoter.getTopics().isEmpty() && (pattern != null || context.link().isPromoted())) {
       return List.of("These topics are already promoted.");
     }
-    LinkStatus status = lastStatus;
-    if ((status == null || status.sourceError().isEmpty())
-        && measureStatus(context).sourceError().isEmpty()) {
-      copyPositions(context);
-    }
+    copyLastPositions(context);
     List<String> report = promoter.promoteByForce(offsets::getSourceEnd);
     LOG.warn("Link {}: {}", context.link().name(), String.join(" ", report.subList(0, 2)));
     return report;
+  }
+
+  /** Does not wait for a source that has already failed. Returns the last alerts. */
+  @CanIgnoreReturnValue
+  List<String> copyLastPositions(LinkContext context) {
+    LinkStatus status = lastStatus;
+    if (status == null || status.sourceError().isEmpty()) {
+      status = measureStatus(context);
+    }
+    if (status.sourceError().isEmpty()) {
+      copyPositions(context);
+    }
+    return status.alerts();
   }
 
   private void requireLinkedTopics(@Nullable String pattern) {

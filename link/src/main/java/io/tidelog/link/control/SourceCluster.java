@@ -10,6 +10,7 @@ import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The administrative API of a link's source. Thread-safe. Every call blocks, and throws {@link
@@ -41,6 +42,9 @@ public interface SourceCluster extends AutoCloseable {
 
   /** Returns the topics by name, without the internal ones. */
   Map<String, TopicLayout> listTopics(Duration timeout);
+
+  /** Returns null unless the source describes the topic to the link. */
+  @Nullable UUID findTopicId(String name, Duration timeout);
 
   default Map<String, UUID> listTopicIds(Duration timeout) {
     return selectIds(listTopics(timeout));

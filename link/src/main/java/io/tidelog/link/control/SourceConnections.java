@@ -5,6 +5,7 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,19 @@ import org.apache.kafka.common.utils.Time;
 /** One broker's connection to each link's source. Thread-safe. */
 public final class SourceConnections implements AutoCloseable {
   /** The clients of one link. */
-  public record Connection(SourceCluster source, PositionCopier positions) {}
+  public record Connection(SourceCluster source, PositionCopier positions) {
+    /**
+     * Returns true unless the source is known to have no such topic for the link to copy. Blocks.
+     */
+    public boolean mayCopyTopic(Link link, String topicName) {
+      try {
+        UUID topicId = source.findTopicId(topicName, Duration.ofSeconds(2));
+        return topicId != null && !link.promotedTopicIds().contains(topicId);
+      } catch (LinkException _) {
+        return true;
+      }
+    }
+  }
 
   private record Key(UUID linkId, String bootstrapServers, LinkCredentials credentials) {}
 

@@ -71,9 +71,11 @@ final class SourceTopicClient implements AutoCloseable {
     return client.getFailure().isDone();
   }
 
-  /** Returns every topic but the internal ones, by name. */
-  Map<String, TopicLayout> readLayouts(Duration timeout) {
-    return readMetadata(System.nanoTime() + timeout.toNanos()).topics().stream()
+  /**
+   * Returns those of {@code names} that exist, or all topics if it is null, but no internal one.
+   */
+  Map<String, TopicLayout> readLayouts(@Nullable List<String> names, Duration timeout) {
+    return readMetadata(names, System.nanoTime() + timeout.toNanos()).topics().stream()
         .filter(topic -> !topic.isInternal() && !topic.partitions().isEmpty())
         .collect(
             Collectors.toMap(
@@ -96,7 +98,9 @@ final class SourceTopicClient implements AutoCloseable {
     while (!remaining.isEmpty()) {
       MetadataResponseData metadata;
       try {
-        metadata = readMetadata(deadlineNs);
+        metadata =
+            readMetadata(
+                remaining.stream().map(TopicPartition::topic).distinct().toList(), deadlineNs);
       } catch (LinkException e) {
         remaining.forEach(partition -> results.failures().putIfAbsent(partition, e));
         break;
@@ -243,15 +247,16 @@ final class SourceTopicClient implements AutoCloseable {
   }
 
   /** Asks the next broker after each failure, until the deadline. */
-  private MetadataResponseData readMetadata(long deadlineNs) {
+  private MetadataResponseData readMetadata(@Nullable List<String> names, long deadlineNs) {
+    var request =
+        names == null
+            ? MetadataRequest.Builder.allTopics()
+            : new MetadataRequest.Builder(names, /* allowAutoTopicCreation= */ false);
     while (true) {
       List<Address> known = addresses;
       Address address = known.get(Math.floorMod(addressIndex.get(), known.size()));
       try {
-        var response =
-            (MetadataResponse)
-                awaitResponse(
-                    sendRequest(address, MetadataRequest.Builder.allTopics(), deadlineNs));
+        var response = (MetadataResponse) awaitResponse(sendRequest(address, request, deadlineNs));
         if (response.topLevelError() != Errors.NONE) {
           throw LinkException.createRetriable(
               SourceMetadata.describeError("Metadata", response.topLevelError()) + ".");

@@ -76,6 +76,11 @@ final class FakeSource implements SourceCluster {
   }
 
   @Override
+  public UUID findTopicId(String name, Duration timeout) {
+    return listTopicIds(timeout).get(name);
+  }
+
+  @Override
   public List<String> listGroups() {
     requireReachable();
     return List.copyOf(positions.keySet());

@@ -14,7 +14,6 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink.State;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
-import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.ByteArrayInputStream;
@@ -225,10 +224,12 @@ class SynchronizationTest extends LinkFixture {
   void aNewLinkAdoptsTheTopicsOfADeletedOne() {
     createLink();
     int topicNumber = target.getTopic("orders").topicNumber();
-    target.submitCommand(new LinkCommand.DeleteLink(getLink().linkId()));
+    var deletion = new LinkRequest.Delete(NAME, getLink().linkId());
+    assertOutcome(DONE, "2 topics are not promoted", deletion);
     assertEquals(State.DETACHED, getState(ORDERS));
 
     createLink();
+    assertOutcome(DONE, "Deleted", deletion);
     assertEquals(State.MIRRORING, getState(ORDERS));
     assertEquals(topicNumber, target.getTopic("orders").topicNumber());
   }

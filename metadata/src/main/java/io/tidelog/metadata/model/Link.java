@@ -61,6 +61,10 @@ public record Link(
     FAILED_OVER
   }
 
+  public boolean isPromoted() {
+    return phase == Phase.PROMOTED || phase == Phase.FAILED_OVER;
+  }
+
   public Link withOptions(Options newOptions) {
     return new Link(
         linkId, name, sourceClusterId, newOptions, phase, minProducerId, promotedTopicIds);

@@ -310,11 +310,7 @@ final class LinkTransitions {
 
   private Link requireUnpromotedLink(UUID linkId) {
     Link link = requireLink(linkId);
-    requireCondition(
-        link.phase() == Link.Phase.RUNNING || link.phase() == Link.Phase.PAUSED,
-        Status.INVALID,
-        "Link '%s' is promoted",
-        link.name());
+    requireCondition(!link.isPromoted(), Status.INVALID, "Link '%s' is promoted", link.name());
     return link;
   }
 }

@@ -88,6 +88,7 @@ class MigrationTest {
             .all());
     produceRecords(kafka.getBootstrap());
     runLink(0, "create", "--source", kafka.getBootstrap());
+    verifyThatAClientDoesNotTakeANewTopicsName();
     verifyLaterChanges();
 
     consumeRecords(kafka.getBootstrap());
@@ -110,6 +111,18 @@ class MigrationTest {
     verifyAlertAfterALateWrite();
   }
 
+  private void verifyThatAClientDoesNotTakeANewTopicsName() {
+    try (var producer = createProducer(cluster.getBootstrap(), Map.of())) {
+      assertEquals(1, producer.partitionsFor("local").size());
+      getResult(kafkaAdmin.createTopics(List.of(new NewTopic("payments", 3, (short) 1))).all());
+      try (var consumer = createConsumer(kafka.getBootstrap(), Map.of())) {
+        TestCluster.waitUntil(
+            "Kafka's broker has the topic", () -> !consumer.partitionsFor("payments").isEmpty());
+      }
+      assertEquals(3, producer.partitionsFor("payments").size());
+    }
+  }
+
   private void verifyLaterChanges() {
     var acl =
         new AclBinding(
@@ -125,17 +138,14 @@ class MigrationTest {
                         entity, List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6)))))
             .all());
     getResult(kafkaAdmin.createPartitions(Map.of("orders", NewPartitions.increaseTo(2))).all());
-    getResult(kafkaAdmin.createTopics(List.of(new NewTopic("payments", 1, (short) 1))).all());
     KafkaClients.deleteRecords(kafkaAdmin, ORDERS, 10);
     consumedCount = 10;
 
     TestCluster.waitUntil(
         "the changes are copied",
         () -> {
-          try (var consumer =
-              createConsumer(cluster.getBootstrap(), Map.of("allow.auto.create.topics", "false"))) {
+          try (var consumer = createConsumer(cluster.getBootstrap(), Map.of())) {
             return consumer.partitionsFor("orders").size() == 2
-                && consumer.partitionsFor("payments").size() == 1
                 && consumer.beginningOffsets(List.of(ORDERS)).get(ORDERS) == 10
                 && getResult(tidelogAdmin.describeAcls(AclBindingFilter.ANY).values()).contains(acl)
                 && getResult(tidelogAdmin.describeClientQuotas(ClientQuotaFilter.all()).entities())
@@ -177,7 +187,7 @@ class MigrationTest {
     try (var producer = createProducer(kafka.getBootstrap(), Map.of("transactional.id", "payer"))) {
       producer.initTransactions();
       producer.beginTransaction();
-      getResult(producer.send(new ProducerRecord<>("payments", "payment")));
+      getResult(producer.send(new ProducerRecord<>("payments", 0, "key", "payment")));
       runLink(1, "promote").assertErrorContains("open transaction in payments-0");
       producer.commitTransaction();
     }
@@ -193,7 +203,7 @@ class MigrationTest {
 
   private void verifyAlertAfterALateWrite() throws IOException {
     try (var producer = createProducer(kafka.getBootstrap(), Map.of())) {
-      getResult(producer.send(new ProducerRecord<>("payments", "late")));
+      getResult(producer.send(new ProducerRecord<>("payments", 0, "key", "late")));
     }
     JsonNode status = new ObjectMapper().readTree(runLink(0, "status", "--json").getOutput());
     assertEquals(
