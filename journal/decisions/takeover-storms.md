@@ -103,3 +103,16 @@ The changes were not measured one by one, nor alternately with 0.3.0.
 - **A commit of the controller took about 80 ms in the storms,** and a recoverer had one in flight. It now has up to three. Both changes came after these runs.
 - **A large takeover moves 25,000 to 40,000 partitions a second,** and a restart 40,000 with twelve recoverers. A profile showed no dominant method on the recoverer's log thread.
 - **Not built:** sending the states while the end is being committed, which would save one commit. It changes the handoff's order, and so needs the model.
+
+## A second series
+
+Three storms at `3a0dbdf41`, with the same log statements and 0.15 cores of steal time, **missed the required 1 s again.** The first series had slowest acknowledgements of 1.47, 1.12 and 0.87 s.
+
+| Run | Decision | Fence committed | End committed | Last transfer stored | Writable | Slowest acknowledgement |
+|---|---|---|---|---|---|---|
+| 1 | 29 | 229 | 529 | 733 | 829 | 1,327 |
+| 2 | 15 | 112 | 405 | 582 | 644 | 3,260 |
+| 3 | 10 | 273 | 538 | 834 | 1,009 | 1,376 |
+
+The recoverer now read under 7 MB. The fence's single commit took 97 to 263 ms. The probable cause is the one disk, to which all brokers begin to upload at that moment; a run
+in memory would tell. I meant to pipeline the fence and the choice of the recoverer, but the fence already promotes the follower. The 3.26 s came after a fast takeover, and are not traced.
