@@ -47,6 +47,12 @@ final class MoveQueue {
   /** A round may move 1/64 of its source's partitions, which bounds the rounds of a drain. */
   private static final int ROUND_SHARE_DIVISOR = 64;
 
+  /**
+   * The time between the rounds to a successor. A client's requests queue behind one that waits for
+   * a paused partition, and without this gap they would wait for the next round too.
+   */
+  private static final long SUCCESSOR_ROUND_GAP_MS = 80;
+
   private static final int MAX_EXAMINED_TARGET_COUNT = 16;
 
   private static final long MIN_RETRY_DELAY_MS = 2_000;
@@ -60,6 +66,12 @@ final class MoveQueue {
   /** The moves from one WAL. A busy target costs a round one test, however many moves it has. */
   private static final class SourceQueue {
     final SequencedMap<Long, Deque<Move>> movesByTarget = new LinkedHashMap<>();
+
+    /** The time between the end of a round and the next. */
+    long gapMs;
+
+    /** Long.MAX_VALUE from the start of a round until its end has been noticed. */
+    long nextRoundTimeMs = Long.MIN_VALUE;
 
     void addMove(Move move) {
       movesByTarget.computeIfAbsent(move.targetWalEpoch(), _ -> new ArrayDeque<>()).add(move);
@@ -111,6 +123,7 @@ final class MoveQueue {
         walEpoch,
         _ -> {
           var queue = new SourceQueue();
+ queue.gapMs = SUCCESSOR_ROUND_GAP_MS;
           context.getPartitions().getOwnedIds(walEpoch).stream()
               .sorted(partitionOrder)
               .forEachOrdered(
@@ -221,13 +234,24 @@ final class MoveQueue {
             if (!isUsable(source)) {
               queue.movesByTarget.clear();
             } else if (attempts.getAttemptCount(source) == 0
+                && hasGapEnded(queue)
                 && !attempts.isSourceBackedOff(source)
                 && attemptCount + moves.size() < MAX_FLEET_MOVE_COUNT
                 && usedSources.add(source)) {
               takeSourceMoves(source, queue, planned);
+              queue.nextRoundTimeMs = queue.gapMs > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
             }
           });
       queues.values().removeIf(queue -> queue.movesByTarget.isEmpty());
+    }
+
+    /** Call it only while the source has no attempt. The first call starts the gap. */
+    private boolean hasGapEnded(SourceQueue queue) {
+      if (queue.nextRoundTimeMs == Long.MAX_VALUE) {
+        queue.nextRoundTimeMs = context.getTimeMs() + queue.gapMs;
+        context.scheduleMs(queue.gapMs, context::requestReconciliation);
+      }
+      return context.getTimeMs() >= queue.nextRoundTimeMs;
     }
 
     /** Takes moves for the first targets that are not busy, and rotates those to the end. */
