@@ -150,7 +150,7 @@ public final class BrokerNode implements Node {
                 controller,
                 peers,
                 history));
-    RpcPeerClient.serveRequests(rpcServer, scheduler, log);
+    peers.serveRequests(brokerId, rpcServer, scheduler, log);
     forwarder =
         new RequestForwarder(settings, this::getView, rpcServer, new HomeSelector(settings));
     log.addListener(forwarder);

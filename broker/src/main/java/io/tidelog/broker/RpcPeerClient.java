@@ -12,10 +12,21 @@ import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Carries requests between logs. Handoffs and tail reads use separate connections. */
 public final class RpcPeerClient implements PeerClient {
+  private record LocalLog(int brokerId, Scheduler scheduler, BrokerLog log) {
+    CompletableFuture<PeerResponse> handleRequest(PeerRequest request) {
+      // An exception in supplyAsync would fail the call instead of halting the process.
+      var response = new CompletableFuture<CompletableFuture<PeerResponse>>();
+      scheduler.execute(() -> response.complete(log.handlePeerRequest(request)));
+      return response.thenCompose(Function.identity());
+    }
+  }
+
   private static final RpcMethod<PeerRequest, PeerResponse> METHOD =
       new RpcMethod<>("log.peerRequest", PeerRequest.class, PeerResponse.class);
 
@@ -25,6 +36,7 @@ public final class RpcPeerClient implements PeerClient {
   private final EventLoop eventLoop;
   private final RpcClient handoffClient;
   private final RpcClient readClient;
+  private volatile @Nullable LocalLog localLog;
 
   public RpcPeerClient(Settings settings, EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -32,30 +44,37 @@ public final class RpcPeerClient implements PeerClient {
     readClient = new RpcClient(eventLoop, settings);
   }
 
-  /** Passes the requests that {@code server} receives to {@code log}, on its scheduler. */
-  static void serveRequests(RpcServer server, Scheduler scheduler, BrokerLog log) {
+  /**
+   * Passes the requests that {@code server} receives to {@code log}, on its scheduler. A handoff
+   * between two WALs of {@code brokerId} takes the same path without the network.
+   */
+  void serveRequests(int brokerId, RpcServer server, Scheduler scheduler, BrokerLog log) {
+    var local = new LocalLog(brokerId, scheduler, log);
+    localLog = local;
     server.addHandler(
         METHOD,
-        request -> {
-          // An exception in supplyAsync would fail the call instead of halting the process.
-          var response = new CompletableFuture<CompletableFuture<PeerResponse>>();
-          scheduler.execute(() -> response.complete(log.handlePeerRequest(request)));
-          return response
-              .thenCompose(Function.identity())
-              .thenApply(
-                  result ->
-                      result instanceof PeerResponse.TailBatches
-                              && server.getUnsentBodyBytes() > MAX_UNSENT_BYTES
-                          ? new PeerResponse.Refused(
-                              "The unsent responses exceed maxUnsentBytes=" + MAX_UNSENT_BYTES)
-                          : result);
-        });
+        request ->
+            local
+                .handleRequest(request)
+                .thenApply(
+                    result ->
+                        result instanceof PeerResponse.TailBatches
+                                && server.getUnsentBodyBytes() > MAX_UNSENT_BYTES
+                            ? new PeerResponse.Refused(
+                                "The unsent responses exceed maxUnsentBytes=" + MAX_UNSENT_BYTES)
+                            : result));
   }
 
   /** Encodes the request on the event loop, because the caller is the log's thread. */
   @Override
   public CompletableFuture<PeerResponse> sendRequest(
       Broker broker, PeerRequest request, long timeoutMs) {
+    LocalLog local = localLog;
+    if (local != null
+        && local.brokerId() == broker.brokerId()
+        && request instanceof PeerRequest.TransferStates) {
+      return local.handleRequest(request).orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
+    }
     RpcClient client = request instanceof PeerRequest.TransferStates ? handoffClient : readClient;
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(

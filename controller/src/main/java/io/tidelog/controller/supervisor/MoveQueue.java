@@ -123,7 +123,7 @@ final class MoveQueue {
         walEpoch,
         _ -> {
           var queue = new SourceQueue();
- queue.gapMs = SUCCESSOR_ROUND_GAP_MS;
+          queue.gapMs = SUCCESSOR_ROUND_GAP_MS;
           context.getPartitions().getOwnedIds(walEpoch).stream()
               .sorted(partitionOrder)
               .forEachOrdered(
