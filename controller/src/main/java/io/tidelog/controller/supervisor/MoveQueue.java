@@ -123,7 +123,11 @@ final class MoveQueue {
         walEpoch,
         _ -> {
           var queue = new SourceQueue();
-          queue.gapMs = SUCCESSOR_ROUND_GAP_MS;
+          // Clients may already be waiting for the space of a larger successor.
+          boolean growing =
+              requireNonNull(context.getFleet().findWal(successorWalEpoch)).capacityBytes()
+                  > requireNonNull(context.getFleet().findWal(walEpoch)).capacityBytes();
+          queue.gapMs = growing ? 0 : SUCCESSOR_ROUND_GAP_MS;
           context.getPartitions().getOwnedIds(walEpoch).stream()
               .sorted(partitionOrder)
               .forEachOrdered(

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,23 @@ class WalRedundancyTest {
     fleet.scheduler.runFor(20_000);
 
     assertEquals(walEpochs, listWalEpochs(fleet));
+  }
+
+  @Test
+  void leavesAGapBetweenTheRoundsToASuccessor() {
+    SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
+    long walEpoch = fleet.getWal(0).walEpoch();
+    IntSupplier countOwned = () -> fleet.state.getPartitions().getOwnedIds(walEpoch).size();
+    fleet.volumes.getNode(0).restartProcess(FakeVolumeNode.DiskImage.EMPTY);
+    fleet.scheduler.runUntil(() -> countOwned.getAsInt() < 50, 60_000);
+
+    while (countOwned.getAsInt() > 0) {
+      int ownedCount = countOwned.getAsInt();
+      long startTimeNs = fleet.scheduler.getTimeNs();
+      fleet.scheduler.runUntil(() -> countOwned.getAsInt() < ownedCount, 1_000);
+      assertTrue(
+          fleet.scheduler.getTimeNs() - startTimeNs >= 80_000_000, "ownedCount=" + ownedCount);
+    }
   }
 
   @Test
