@@ -86,9 +86,7 @@ class ReaderTest {
     waitUntilUploaded();
     cluster.getObjects().setLatencyMs(1_000, 1_001);
     appendRecords(2);
-    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
-    cluster.runUntil("the move", () -> cluster.findHolder(partitionId).getBrokerId() == 1);
-    waitUntilServed();
+    movePartition();
     cluster.getObjects().setLatencyMs(1, 2);
     appendRecords(2);
     assertEquals(2, getPartition().tails().size());
@@ -254,11 +252,13 @@ class ReaderTest {
   void failsAReadThatStartsAfterItsTailWasLost() {
     cluster.getObjects().setUnavailable(true);
     appendRecords(2);
+    movePartition();
     ReadablePartition partition = reader.getRemoteLog().findReadablePartition(partitionId);
     cluster
         .getScheduler()
         .awaitResult(partition.requestRefresh(cluster.getScheduler().getTimeNs(), 0));
     abandonWal();
+    cluster.getScheduler().runFor(1_000);
     var read = partition.readCold(0, 2, 1 << 20);
     cluster.runUntil("the read has ended", read::isDone);
     assertTrue(read.isCompletedExceptionally(), () -> read.join().toString());
@@ -328,9 +328,16 @@ class ReaderTest {
     assertEquals(Set.of(Reader.FIRST_NODE_ID), getReaderIds());
   }
 
-  /** Returns once the partition has a lost range and a new owner. */
+  private void movePartition() {
+    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, 1)));
+    cluster.runUntil("the move", () -> cluster.findHolder(partitionId).getBrokerId() == 1);
+    waitUntilServed();
+    cluster.getScheduler().runFor(20);
+  }
+
+  /** Loses the first tail, which is on broker 0. Returns once the partition is served again. */
   private void abandonWal() {
-    long walEpoch = getPartition().walEpoch();
+    long walEpoch = getPartition().tails().getFirst().walEpoch();
     cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(true));
     cluster.getBroker(0).killProcess(false);
     cluster.runUntil(
