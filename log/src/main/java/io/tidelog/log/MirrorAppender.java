@@ -54,6 +54,11 @@ final class MirrorAppender implements MirroredPartition {
   }
 
   @Override
+  public boolean hasFirstSequence(long producerId) {
+    return state.hasFirstSequence(producerId);
+  }
+
+  @Override
   public boolean hasOpenTransaction(long producerId) {
     return state.hasOpenTransaction(producerId, state.getProducerEpoch(producerId));
   }

@@ -27,6 +27,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * Compares a linked partition with its {@link SourceLog}, as a read_committed consumer sees both.
  */
 final class CopyChecker {
+  private static final long READ_TIMEOUT_MS = 10_000;
+
   private final SimulatedCluster cluster;
   private final Topic topic;
   private final SourceLog source;
@@ -88,6 +90,8 @@ final class CopyChecker {
     for (long offset = startOffset; offset < endOffset; ) {
       cluster.runUntil("the partition has an owner", () -> findPartition() != null);
       var read = findPartition().readCold(offset, endOffset, 1 << 16).exceptionally(_ -> null);
+      // A drained broker exits without an answer.
+      cluster.getScheduler().scheduleMs(READ_TIMEOUT_MS, () -> read.complete(null));
       ReadResult result = cluster.getScheduler().awaitResult(read);
       if (result != null) {
         MemoryRecords.readableRecords(ByteBuffer.wrap(ByteBufUtil.getBytes(result.batches())))

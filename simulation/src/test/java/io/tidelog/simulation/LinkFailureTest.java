@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -152,12 +153,31 @@ class LinkFailureTest {
     assertEquals(20_000, bytesPerSecond, 3000);
   }
 
+  /** librdkafka would take a plain success to mean that the earlier batch is stored, too. */
   @Test
-  void aBatchCannotOvertakeItsProducersFirstOne() {
+  void aBatchWithoutItsProducersFirstOneIsRelayedOnlyInTheThirdRoundAndAcknowledgedAlone() {
     startLink(Map.of(), Map.of(), 0);
+    var connection =
+        new SimulatedConnection(
+            cluster, cluster.findHolder(partitionId).getBrokerId(), "librdkafka");
     assertEquals(
-        Errors.NOT_ENOUGH_REPLICAS, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 1))));
-    assertEquals(0, source.endOffset);
+        List.of(
+            Errors.NOT_ENOUGH_REPLICAS,
+            Errors.NOT_ENOUGH_REPLICAS,
+            Errors.DUPLICATE_SEQUENCE_NUMBER,
+            Errors.DUPLICATE_SEQUENCE_NUMBER),
+        Stream.of(1, 1, 1, 2)
+            .map(
+                sequence ->
+                    getError(
+                        sendBatch(connection, createIdempotentBatch(OWN_PRODUCER_ID, sequence))))
+            .toList());
+    assertEquals(2, source.endOffset);
+    for (int sequence = 0; sequence < 2; sequence++) {
+      assertEquals(
+          Errors.NONE,
+          getError(sendBatch(connection, createIdempotentBatch(OWN_PRODUCER_ID + 1, sequence))));
+    }
   }
 
   @Test
@@ -250,22 +270,28 @@ class LinkFailureTest {
   }
 
   private CompletableFuture<PartitionProduceResponse> sendBatch(MemoryRecords batch) {
+    return sendBatch(
+        new SimulatedConnection(
+                cluster, cluster.findHolder(partitionId).getBrokerId(), "apache-kafka-java")
+            .withTimeout(60_000),
+        batch);
+  }
+
+  private CompletableFuture<PartitionProduceResponse> sendBatch(
+      SimulatedConnection connection, MemoryRecords batch) {
     var response = new CompletableFuture<PartitionProduceResponse>();
-    new SimulatedConnection(
-            cluster, cluster.findHolder(partitionId).getBrokerId(), "apache-kafka-java")
-        .withTimeout(60_000)
-        .sendRequest(
-            RetryingProducer.createRequest(new TopicPartition(TOPIC, 0), batch).setTimeoutMs(8000),
-            12,
-            Long.MAX_VALUE,
-            data ->
-                response.complete(
-                    ((ProduceResponseData) data.orElseThrow())
-                        .responses()
-                        .iterator()
-                        .next()
-                        .partitionResponses()
-                        .getFirst()));
+    connection.sendRequest(
+        RetryingProducer.createRequest(new TopicPartition(TOPIC, 0), batch).setTimeoutMs(8000),
+        12,
+        Long.MAX_VALUE,
+        data ->
+            response.complete(
+                ((ProduceResponseData) data.orElseThrow())
+                    .responses()
+                    .iterator()
+                    .next()
+                    .partitionResponses()
+                    .getFirst()));
     return response;
   }
 

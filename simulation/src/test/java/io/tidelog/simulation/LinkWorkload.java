@@ -4,6 +4,7 @@ import static io.tidelog.simulation.ClusterConfiguration.drawValue;
 
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -98,6 +99,15 @@ final class LinkWorkload {
     stopped = true;
     // Every pending send gets its outcome, and every interruption ends.
     cluster.getScheduler().runFor(8000);
+    cluster
+        .getController()
+        .addCommandListener(
+            command -> {
+              // A repeated command may arrive after the later ones.
+              if (command instanceof LinkCommand.SetLinkPaused(_, boolean paused) && paused) {
+                cluster.getClientProcess().execute(() -> operator.setPaused(false));
+              }
+            });
     operator.setPaused(false);
     cluster.runUntil(
         "the relayed topic is promoted",

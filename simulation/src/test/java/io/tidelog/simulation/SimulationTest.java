@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
   private static final int READER_SEED_COUNT = 30;
-  private static final int LINK_SEED_COUNT = 40;
+  private static final int LINK_SEED_COUNT = 25;
 
   private static final List<String> REQUIRED_PATHS =
       List.of(

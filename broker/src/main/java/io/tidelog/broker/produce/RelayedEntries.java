@@ -54,6 +54,7 @@ final class RelayedEntries {
         };
     entry.error = result.error();
     entry.atFirstLeader = false;
+    entry.resumed = result.resumed();
     entry.baseOffset = result.isStored() ? result.baseOffset() : -1;
     entry.logAppendTimeMs = result.logAppendTimeMs();
     entry.logStartOffset = result.logStartOffset();

@@ -72,6 +72,7 @@ final class RelayTracker {
               linked.partition.getPartitionId(),
               request,
               producerId >= 0 && linked.partition.getProducerEpoch(producerId) >= 0,
+              producerId >= 0 && linked.mirror.hasFirstSequence(producerId),
               response -> scheduler.execute(() -> handleResponse(this, response)));
     }
 

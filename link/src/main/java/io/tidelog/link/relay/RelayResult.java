@@ -8,15 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param error UNKNOWN_PRODUCER_ID means that the batch may have overtaken its producer's first
  * @param message for the client, or null
+ * @param resumed whether a success implies nothing about the producer's earlier batches
  */
 public record RelayResult(
     Errors error,
     @Nullable String message,
     long baseOffset,
     long logAppendTimeMs,
-    long logStartOffset) {
+    long logStartOffset,
+    boolean resumed) {
   public static RelayResult ofError(Errors error, String message) {
-    return new RelayResult(error, message, -1, -1, -1);
+    return new RelayResult(error, message, -1, -1, -1, false);
   }
 
   public boolean isStored() {

@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,8 +77,11 @@ public final class RelaySender {
   private final Map<QueueKey, BatchQueue> queuesByKey = new HashMap<>();
   private final Map<Address, Destination> destinationsByAddress = new HashMap<>();
 
-  /** The producers of which the source has stored a batch, while the copy may not have it yet. */
-  private final LinkedHashSet<QueueKey> knownProducers = new LinkedHashSet<>();
+  /**
+   * The producers of which the source has stored a batch, while the copy may not have it yet. The
+   * value is whether the source has their sequence 0.
+   */
+  private final LinkedHashMap<QueueKey, Boolean> knownProducers = new LinkedHashMap<>();
 
   public RelaySender(SourceClient client, SourceMetadata metadata) {
     this.client = client;
@@ -105,7 +107,7 @@ public final class RelaySender {
         continue;
       }
       // Kafka accepts any sequence of an unknown producer, and would then refuse the earlier ones.
-      if (!batch.cannotOvertake && !knownProducers.contains(queue.key)) {
+      if (!batch.cannotOvertake && !knownProducers.containsKey(queue.key)) {
         batch.onResponse.accept(
             RelayResult.ofError(Errors.UNKNOWN_PRODUCER_ID, "An earlier batch is missing"));
         continue;
@@ -254,6 +256,9 @@ public final class RelaySender {
           SourceMetadata.describeError("Produce", error));
       return;
     }
+    RelayedBatch batch = queue.batches.removeFirst();
+    boolean hasFirstSequence =
+        batch.hasFirstSequence || knownProducers.getOrDefault(queue.key, false);
     String detail = answer.errorMessage() == null ? "" : ": " + answer.errorMessage();
     var result =
         new RelayResult(
@@ -261,14 +266,15 @@ public final class RelaySender {
             error == Errors.NONE ? null : SourceMetadata.describeError("Produce", error) + detail,
             answer.baseOffset(),
             answer.logAppendTimeMs(),
-            answer.logStartOffset());
-    if (result.isStored() && queue.batches.getFirst().producerId >= 0) {
-      knownProducers.addLast(queue.key);
+            answer.logStartOffset(),
+            !hasFirstSequence);
+    if (result.isStored() && batch.producerId >= 0) {
+      knownProducers.putLast(queue.key, hasFirstSequence);
       if (knownProducers.size() > MAX_KNOWN_PRODUCER_COUNT) {
-        knownProducers.removeFirst();
+        knownProducers.pollFirstEntry();
       }
     }
-    queue.batches.removeFirst().onResponse.accept(result);
+    batch.onResponse.accept(result);
     routeQueue(queue);
   }
 

@@ -20,6 +20,9 @@ public final class RelayedBatch {
   /** Whether the source either accepts only the producer's next sequence, or this is it. */
   final boolean cannotOvertake;
 
+  /** Whether the source is known to have its producer's sequence 0, if this is not it. */
+  final boolean hasFirstSequence;
+
   final Consumer<RelayResult> onResponse;
   private final byte[] bytes;
   private final long deadlineNs;
@@ -29,6 +32,7 @@ public final class RelayedBatch {
    * Copies the batch.
    *
    * @param isProducerKnown whether the source has had a batch of the producer on this partition
+   * @param hasFirstSequence whether it has had all of them
    * @param onResponse runs at most once, on the source client's scheduler
    */
   public RelayedBatch(
@@ -36,6 +40,7 @@ public final class RelayedBatch {
       long partitionId,
       RelayRequest request,
       boolean isProducerKnown,
+      boolean hasFirstSequence,
       Consumer<RelayResult> onResponse) {
     this.topic = topic;
     this.partitionId = partitionId;
@@ -47,11 +52,9 @@ public final class RelayedBatch {
     RecordBatches.clearLogAppendTime(batch, 0);
     producerId = RecordBatches.getProducerId(batch, 0);
     orderKey = producerId < 0 ? request.connection() : producerId;
-    cannotOvertake =
-        producerId < 0
-            || isProducerKnown
-            || request.oldest()
-            || RecordBatches.getBaseSequence(batch, 0) == 0;
+    this.hasFirstSequence =
+        hasFirstSequence || producerId < 0 || RecordBatches.getBaseSequence(batch, 0) == 0;
+    cannotOvertake = this.hasFirstSequence || isProducerKnown || request.oldest();
   }
 
   public int getSizeBytes() {

@@ -29,6 +29,9 @@ public interface MirroredPartition {
   /** Records that {@code ageSeconds} ago, the source had no record beyond the high watermark. */
   void markAsComplete(int ageSeconds);
 
+  /** Returns whether the copy has the producer's latest epoch from sequence 0 on. */
+  boolean hasFirstSequence(long producerId);
+
   /** Returns whether the producer has a transaction without a marker, in any epoch. */
   boolean hasOpenTransaction(long producerId);
 

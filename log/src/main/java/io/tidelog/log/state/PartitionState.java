@@ -358,6 +358,10 @@ public final class PartitionState {
     sourcePosition = getSourcePosition().withCompleteTime(timeSeconds);
   }
 
+  public boolean hasFirstSequence(long producerId) {
+    return producers.hasFirstSequence(producers.findEntry(producerId));
+  }
+
   /** Returns whether the producer has an entry, or is evicted. */
   public boolean hasProducer(long producerId) {
     return producerId >= 0

@@ -176,6 +176,11 @@ final class ProducerTable {
     return entry == NO_ENTRY ? -1 : entries.getBuffer().getShort(entry + EPOCH);
   }
 
+  /** Returns whether the partition has seen the entry's epoch from sequence 0. */
+  boolean hasFirstSequence(int entry) {
+    return entry != NO_ENTRY && entries.getBuffer().getInt(entry + NEXT_SEQUENCE) >= 0;
+  }
+
   int getCoordinatorEpoch(int entry) {
     return entry == NO_ENTRY
         ? -1
