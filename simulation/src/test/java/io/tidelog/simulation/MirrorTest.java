@@ -246,12 +246,14 @@ class MirrorTest {
     assertEquals(1, allocateProducerId());
   }
 
-  @Test
-  void keepsRetiredPairsUntilABackupAndRestoresThroughThem() {
+  /** A host attaches 27 volumes. */
+  @ParameterizedTest
+  @ValueSource(ints = {9, 36})
+  void keepsRetiredPairsUntilABackupAndRestoresThroughThem(int volumeCount) {
     cluster.getObjects().setUnavailable(true);
     Set<String> volumeIds = new TreeSet<>();
     long allocatedCount = 0;
-    while (volumeIds.size() < 9) {
+    while (volumeIds.size() < volumeCount) {
       allocatedCount = allocateProducerId() + 1;
       cluster.getScheduler().runFor(20);
       volumeIds.addAll(getMirrorVolumeIds());

@@ -73,6 +73,7 @@ final class MirrorReader {
   private final Set<String> missingVolumeIds = new HashSet<>();
 
   private final List<String> skippedMissingVolumeIds = new ArrayList<>();
+  private final List<String> passedVolumeIds = new ArrayList<>();
   private List<MirrorVolume> volumes = List.of();
   private long lockedDurationMs;
 
@@ -152,9 +153,25 @@ final class MirrorReader {
     if (state.getAppliedCursor().volumeSet().equals(frame.start().volumeSet())) {
       replayNextFrame();
     } else {
-
       openSet();
+      passedVolumeIds.addAll(frame.start().volumeSet().volumeIds());
+      while (passedVolumeIds.size() > MirrorRotation.MAX_ATTACHED_RETIRED_COUNT) {
+        detachVolume(passedVolumeIds.removeFirst());
+      }
     }
+  }
+
+  /** An outage of the bucket may have left more sets than this host can attach. */
+  private void detachVolume(String volumeId) {
+    var _ =
+        scope.retryCall(
+            "detach the mirror's retired volumeId=" + volumeId,
+            TaskScope.CLOUD_TIMEOUT_MS,
+            () ->
+                MirrorRotation.ignoreMissingVolume(
+                    context
+                        .volumeManager()
+                        .forceDetachVolume(volumeId, context.volumeHost().getHostId())));
   }
 
   /** Continues without a missing volume, whose operations never complete. */

@@ -32,6 +32,9 @@ final class MirrorRotation implements BackupSource {
   private static final int FAILED_HEARTBEAT_COUNT = 30;
   private static final long LISTING_INTERVAL_MS = 2_000;
 
+  /** Two sets. The next leader may need the latest one. */
+  static final int MAX_ATTACHED_RETIRED_COUNT = 6;
+
   private final MirrorContext context;
   private final TaskScope scope;
   private final MirroredState state;
@@ -43,6 +46,8 @@ final class MirrorRotation implements BackupSource {
 
   /** The retired volumes whose deletion has started. */
   private final Set<String> deletingVolumeIds = new HashSet<>();
+
+  private final Set<String> detachingVolumeIds = new HashSet<>();
 
   // The setStartIndex for which PublishConfirmedIndex was last submitted, and last applied.
   private long publishingIndex;
@@ -76,7 +81,26 @@ final class MirrorRotation implements BackupSource {
       } else {
         publishSwitch();
       }
+    } else if (isBackupRequired()) {
+      detachOldVolumes();
     }
+  }
+
+  /** An outage of the bucket retains any number of sets, which would use up the attachments. */
+  private void detachOldVolumes() {
+    List<String> retiredIds = List.copyOf(state.getRetiredVolumeIds());
+    detachingVolumeIds.retainAll(retiredIds);
+    retiredIds.stream()
+        .limit(Math.max(0, retiredIds.size() - MAX_ATTACHED_RETIRED_COUNT))
+        .filter(detachingVolumeIds::add)
+        .forEach(
+            volumeId -> {
+              var _ =
+                  scope.retryCall(
+                      "detach the mirror's retired volumeId=" + volumeId,
+                      TaskScope.CLOUD_TIMEOUT_MS,
+                      () -> ignoreMissingVolume(detachAllHosts(volumeId, true)));
+            });
   }
 
   @Override
