@@ -1,7 +1,7 @@
 # fleet-11: takeovers stopped after about 20 in one object store outage
 
-**State:** open. Partly fixed.
-**Expected-to-fail test:** `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts`
+**State:** fixed.
+**Test:** `AttachmentLimitTest.continuesTakeoversBeyondTheAttachmentLimitOfAllHosts`, `OverflowWalTest.keepsTheRecordsOfMoreTakeoversThanTheHostsCanAttach`
 
 - **Found by** the independent test of the fleet (`findings/fleet/takeovers-stop-at-attachment-limit`).
 - **Symptom:** with three brokers, takeover 21 got no recoverer, and its partitions stayed offline until the outage ended.
@@ -14,3 +14,9 @@
   Three simulated brokers now complete 69 takeovers in one outage. More would need either unreadable records or the copying of a backlog
   between WALs, which is a new feature. Another broker on a new host raises the limit.
 - **Tests:** `AttachmentLimitTest`. Its `continuesTakeoversBeyondTheAttachmentLimitOfAllHosts` is expected to fail.
+
+## The fix of the rest
+
+When an open WAL can get no standby, `DetachWal` takes the oldest recovered WAL without partitions from its holder, and detaches it. It gets a recoverer again
+once a host has fewer than 23 attachments. Its records are unreadable until then, which harms less than offline partitions.
+It needs feature level 2. See [the decision](../decisions/overflow-wal.md#attachments).

@@ -1,6 +1,6 @@
 # rotation-2: the run lists' fixed size stops producers long before the WAL is full
 
-**State:** open. Tried without success: see [rotation-2](rotation-2-run-lists-fixed-size-stops-producers.md) and [digests-1](digests-1-backlog-blocks-takeover-larger-broker.md).
+**State:** open. Partly fixed.
 **Expected-to-fail test:** `findings/rotation/run-lists-stop-sole-survivor`
 
 **Found by** the independent check of the fix of [survivors-1](survivors-1-survivor-backlog-blocks-takeover.md), which caused it. In an object store outage, small batches on 30,000 partitions
@@ -20,3 +20,9 @@ Its 60,000 partitions need about 0.23 of the ring for the run lists of a full WA
 
 **Tests.** `StateCapacityTest.acceptsRunListsBeyondAnEighthWhileThePartitionStateLeavesRoom` and `findings/rotation/run-lists-stop-appends-early`.
 `findings/rotation/run-lists-stop-sole-survivor` is expected to fail.
+
+## With overflow WALs
+
+The broker now continues on an [overflow WAL](../decisions/overflow-wal.md). The script fills the run lists within 3 s of the outage's start, before that WAL exists, so its request still exceeds its 10 s.
+With a timeout of 60 s, all 900,000 records were acknowledged. Four requests waited for 1.3 to 8.6 s on an overloaded machine, while the volume was created and 60,000 partitions moved.
+What remains is that pause.
