@@ -44,12 +44,18 @@ final class Flusher {
   /** A flush is stalled once it exceeds the time that it was given by this much. */
   private static final long STALL_TIMEOUT_MS = 5_000;
 
+  /** The time that remains for a flush whose rate is no longer limited. */
+  private static final long UNLIMITED_STALL_TIMEOUT_MS = 3_000;
+
   /** The time for building the slices, the commit, and the view that shows it. */
   private static final long FLUSH_OVERHEAD_MS = 1000;
 
   // A backlog is uploaded at this multiple of the rate of the appends, and at least at this rate.
   private static final int BACKLOG_RATE_FACTOR = 4;
   private static final long MIN_BACKLOG_BYTES_PER_SECOND = 96 << 20;
+
+  /** Reads that delay no write reach about this rate. */
+  private static final long FAST_BACKLOG_BYTES_PER_SECOND = 400 << 20;
 
   /** A flush of a writer's backlog takes what that rate uploads in this time. */
   private static final int BACKLOG_FLUSH_SECONDS = 2;
@@ -160,10 +166,20 @@ final class Flusher {
     History history = context.dependencies.history();
     if (urgency == Urgency.AWAITED || (urgency == Urgency.ACTIVE && nearlyFull)) {
       history.setFlushRate(wal.holderEpoch(), Long.MAX_VALUE);
+      if (stallTimeNs != null) {
+        limitStallTime(UNLIMITED_STALL_TIMEOUT_MS);
+      }
     } else if (urgency == Urgency.INACTIVE) {
       history.setFlushRate(wal.holderEpoch(), MIN_BACKLOG_BYTES_PER_SECOND);
     } else if (late) {
       history.setFlushRate(wal.holderEpoch(), computeBacklogRate());
+    }
+  }
+
+  private void limitStallTime(long timeoutMs) {
+    long timeNs = context.scheduler.getTimeNs() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    if (stallTimeNs == null || timeNs - stallTimeNs < 0) {
+      stallTimeNs = timeNs;
     }
   }
 
@@ -235,10 +251,17 @@ final class Flusher {
     long readEndNumber = firstNumber + 2 * segmentCount;
     // Small flushes are slower than a fast writer, whose cached segments would be evicted too.
     boolean reachesCache = segments.isInMemory(readEndNumber);
+    SegmentSource.Priority priority = SegmentSource.Priority.LOW;
+    if (segmentCount > sharedCount) {
+      priority =
+          computeBacklogRate() > FAST_BACKLOG_BYTES_PER_SECOND
+              ? SegmentSource.Priority.HIGH
+              : SegmentSource.Priority.MEDIUM;
+    }
     return segments.reserveSegments(
         runs.stream().filter(run -> run.segmentNumber() < readEndNumber).toList(),
         reachesCache ? fullEndNumber : firstNumber + segmentCount,
-        segmentCount > sharedCount);
+        priority);
   }
 
   /** A fast writer fills several segments within one tick, which does not make its flush late. */
@@ -277,11 +300,7 @@ final class Flusher {
         flush.createSlices(context.dependencies.worker()),
         slices -> {
           readFailureCount = 0;
-          if (stallTimeNs == null) {
-            stallTimeNs =
-                context.scheduler.getTimeNs()
-                    + TimeUnit.MILLISECONDS.toNanos(availableMs * 2 / 3 + STALL_TIMEOUT_MS);
-          }
+          limitStallTime(availableMs * 2 / 3 + STALL_TIMEOUT_MS);
           context.scheduler.onCompletion(
               context
                   .dependencies

@@ -53,13 +53,7 @@ final class HotCache {
 
   /** Adds a segment of {@code sizeBytes}. Those from {@code firstUnconfirmedNumber} stay cached. */
   HotSegment openSegment(long number, int sizeBytes, long firstUnconfirmedNumber) {
-    reclaimBuffers();
-    while (!segmentsByNumber.isEmpty()
-        && segmentsByNumber.firstKey() < firstUnconfirmedNumber
-        && needsEviction(sizeBytes)) {
-      evictOldestSegment();
-    }
-    evictStoppedCaches(sizeBytes);
+    evictSegments(sizeBytes, firstUnconfirmedNumber);
     ByteBuf buffer = spareBuffer;
     if (buffer != null && sizeBytes == segmentSizeBytes) {
       spareBuffer = null;
@@ -76,6 +70,20 @@ final class HotCache {
       allocateSpare();
     }
     return segment;
+  }
+
+  /** Makes room for {@code sizeBytes}, and for what flushes have borrowed. */
+  void evictSegments(int sizeBytes, long firstUnconfirmedNumber) {
+    if (stopped) {
+      return;
+    }
+    reclaimBuffers();
+    while (!segmentsByNumber.isEmpty()
+        && segmentsByNumber.firstKey() < firstUnconfirmedNumber
+        && needsEviction(sizeBytes)) {
+      evictOldestSegment();
+    }
+    evictStoppedCaches(sizeBytes);
   }
 
   @Nullable HotSegment findByNumber(long number) {
@@ -159,8 +167,7 @@ final class HotCache {
    * is evicted only at a hard limit, starting with the WALs whose upload needs their volume anyway.
    */
   private void evictStoppedCaches(int additionalBytes) {
-    while (context.getSegmentBytes() + context.uploadBudget.getUsedBytes() + additionalBytes
-        > budgetBytes * 3 / 2) {
+    while (context.getOffHeapSegmentBytes() + additionalBytes > budgetBytes * 3 / 2) {
       HotCache cache =
           context.stoppedCaches.stream()
               .filter(HotCache::hasUnpinnedSegment)
@@ -224,7 +231,7 @@ final class HotCache {
     if (spareBuffer == null && !stopped && buffer.capacity() == segmentSizeBytes) {
       spareBuffer = buffer;
     } else {
-      buffer.release();
+      context.freeBuffer(buffer);
     }
   }
 

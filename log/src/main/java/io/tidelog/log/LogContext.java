@@ -1,5 +1,6 @@
 package io.tidelog.log;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.metadata.model.ClusterView;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
@@ -133,19 +135,34 @@ final class LogContext {
     fullWalEpoch = parent.fullWalEpoch;
   }
 
-  /** Returns the memory that counts against the hot cache's budget. */
+  /**
+   * Returns the memory that counts against the hot cache's budget. A loan's first quarter of that
+   * budget does not, so that tail consumers keep half of it.
+   */
   long getSegmentBytes() {
-    return segmentBytes + borrowBudget.getUsedBytes();
+    return segmentBytes + Math.max(0, borrowBudget.getUsedBytes() - hotCacheBytes / 4);
   }
 
-  /** The hot cache shrinks only when it opens a segment, so each loan may exceed it by little. */
+  /** Returns the memory of all cached segments, and of those that flushes have read. */
+  long getOffHeapSegmentBytes() {
+    return segmentBytes + borrowBudget.getUsedBytes() + uploadBudget.getUsedBytes();
+  }
+
   boolean canBorrow(int sizeBytes) {
-    return borrowBudget.hasCapacity(sizeBytes)
-        && getSegmentBytes() + sizeBytes <= hotCacheBytes * 5 / 4;
+    return flushPinnedBytes + borrowBudget.getUsedBytes() + sizeBytes <= hotCacheBytes * 3 / 4;
   }
 
   void addSegmentBytes(long deltaBytes) {
     segmentBytes += deltaBytes;
+  }
+
+  /** Unmapping a segment takes about a millisecond, and a flush frees dozens at once. */
+  void freeBuffer(ByteBuf buffer) {
+    try {
+      dependencies.worker().execute(buffer::release);
+    } catch (RejectedExecutionException _) {
+      buffer.release();
+    }
   }
 
   long getFlushPinnedBytes() {

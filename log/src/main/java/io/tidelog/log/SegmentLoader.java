@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * memory. Confined to the log's thread.
  */
 final class SegmentLoader implements SegmentSource {
-  private static final int READ_PARALLELISM = 3;
+  private static final int READ_PARALLELISM = 2;
+  private static final int FAST_READ_PARALLELISM = 8;
   private static final long INITIAL_TIMEOUT_MS = 10_000;
 
   /** A segment that has not been read yet. Each of the results gets a reference to its buffer. */
@@ -53,6 +54,7 @@ final class SegmentLoader implements SegmentSource {
   private final long holderEpoch;
   private final Ring ring;
   private final RingReader reader;
+  private final RingReader fastReader;
   private final @Nullable HotCache hotCache;
   private final LongSupplier getEndPosition;
   private final LongSupplier getWritePosition;
@@ -68,6 +70,7 @@ final class SegmentLoader implements SegmentSource {
   private long firstNeededNumber;
   private boolean loading;
   private boolean uploadIsNext;
+  private Priority uploadPriority = Priority.LOW;
 
   /** Doubles whenever it expires, so that a volume that is merely slow is read. */
   private long timeoutMs = INITIAL_TIMEOUT_MS;
@@ -90,6 +93,7 @@ final class SegmentLoader implements SegmentSource {
     this.ring = store.getLayout().dataRing();
     this.hotCache = hotCache;
     this.reader = new RingReader(store, ring, context.dependencies.worker(), READ_PARALLELISM);
+    fastReader = new RingReader(store, ring, context.dependencies.worker(), FAST_READ_PARALLELISM);
     this.getEndPosition = getEndPosition;
     this.getWritePosition = getWritePosition;
   }
@@ -120,7 +124,8 @@ final class SegmentLoader implements SegmentSource {
   }
 
   @Override
-  public long reserveSegments(List<SegmentRun> runs, long endNumber, boolean mayBorrow) {
+  public long reserveSegments(List<SegmentRun> runs, long endNumber, Priority priority) {
+    uploadPriority = priority;
     reservedSegments.values().removeIf(CompletableFuture::isCompletedExceptionally);
     for (SegmentRun run : runs) {
       long number = run.segmentNumber();
@@ -132,7 +137,7 @@ final class SegmentLoader implements SegmentSource {
       }
       Load load = createLoad(run);
       LoadBudget budget =
-          mayBorrow
+          priority != Priority.LOW
                   && context.canBorrow(load.sizeBytes())
                   && !context.uploadBudget.hasCapacity(load.sizeBytes())
               ? context.borrowBudget
@@ -153,6 +158,7 @@ final class SegmentLoader implements SegmentSource {
 
   @Override
   public void releaseReservations() {
+    uploadPriority = Priority.LOW;
     releaseResults(reservedSegments);
   }
 
@@ -242,12 +248,18 @@ final class SegmentLoader implements SegmentSource {
           startNextLoad();
         };
     context.scheduler.onCompletion(
-        forReaders ? readSegment(number, null) : readOffHeap(reserved.load()),
+        forReaders ? readAndIndex(number) : readOffHeap(reserved.load()),
         segment -> {
           finishLoad.accept(() -> completeLoad(reserved, segment, forReaders));
           segment.buffer().release();
         },
         error -> finishLoad.accept(() -> failLoad(reserved, classifyFailure(number, error))));
+  }
+
+  /** The readers of all partitions would otherwise each scan the whole segment. */
+  private CompletableFuture<SegmentBatches> readAndIndex(long number) {
+    return readSegment(number, null)
+        .thenApplyAsync(SegmentBatches::indexByTail, context.dependencies.worker());
   }
 
   /**
@@ -258,6 +270,9 @@ final class SegmentLoader implements SegmentSource {
   private CompletableFuture<SegmentBatches> readOffHeap(Load load) {
     Executor worker = context.dependencies.worker();
     UploadBufferPool pool = context.uploadBuffers;
+    if (hotCache != null) {
+      hotCache.evictSegments(0, ring.getSegmentNumber(getEndPosition.getAsLong()));
+    }
     return CompletableFuture.supplyAsync(() -> pool.acquireBuffer(ring.segmentSizeBytes()), worker)
         .thenComposeAsync(
             target ->
@@ -291,7 +306,7 @@ final class SegmentLoader implements SegmentSource {
     context.countEvent(LogEvent.SEGMENT_LOADED);
     var builder = new SegmentBatches.Builder();
     long endPosition = Math.min(getEndPosition.getAsLong(), ring.getSegmentPosition(number + 1));
-    return reader
+    return (uploadPriority == Priority.HIGH ? fastReader : reader)
         .readFrames(
             ring.getSegmentPosition(number),
             endPosition,

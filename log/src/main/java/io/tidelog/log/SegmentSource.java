@@ -5,6 +5,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Provides the unuploaded segments of one WAL. Confined to the log's thread. */
 interface SegmentSource {
+  /** What the loads for a flush may take from the rest of the broker. */
+  enum Priority {
+    /** The memory that the flushes of all WALs share. */
+    LOW,
+    /** Also memory of the hot cache. */
+    MEDIUM,
+    /** Also enough of the volume's bandwidth to delay the WAL's writes. */
+    HIGH
+  }
+
   /** Returns the segment of {@code run}, on the log's thread. The caller releases its buffer. */
   CompletableFuture<SegmentBatches> acquireForRead(SegmentRun run);
 
@@ -16,10 +26,9 @@ interface SegmentSource {
    * Those from {@code endNumber} are for the next flush.
    *
    * @param runs one run of each segment, in WAL order
-   * @param mayBorrow whether the hot cache yields the memory that the flushes' budget lacks
    * @return {@code endNumber}, or the first segment below it that is not reserved
    */
-  default long reserveSegments(List<SegmentRun> runs, long endNumber, boolean mayBorrow) {
+  default long reserveSegments(List<SegmentRun> runs, long endNumber, Priority priority) {
     return endNumber;
   }
 

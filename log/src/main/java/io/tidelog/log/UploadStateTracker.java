@@ -24,11 +24,13 @@ final class UploadStateTracker {
   void updateState(Collection<HeldWal> wals, @Nullable WriterWal writer, long nowNs) {
     if (wals.stream().anyMatch(HeldWal::isUploadStalled)) {
       lastStallTimeNs = nowNs;
+    } else if (state == UploadState.CURRENT) {
+      return;
+    }
+    if (nowNs - lastStallTimeNs < RECOVERY_DELAY_NS) {
       state = writer != null && writer.isHalfFull() ? UploadState.OVERFLOWING : UploadState.BEHIND;
-    } else if (state != UploadState.CURRENT) {
-      boolean behind =
-          nowNs - lastStallTimeNs < RECOVERY_DELAY_NS || (writer != null && writer.hasBacklog());
-      state = behind ? UploadState.BEHIND : UploadState.CURRENT;
+    } else {
+      state = writer != null && writer.hasBacklog() ? UploadState.BEHIND : UploadState.CURRENT;
     }
   }
 }

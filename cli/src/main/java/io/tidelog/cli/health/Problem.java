@@ -26,7 +26,7 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
   public enum Kind {
     OBJECT_STORE_UNAVAILABLE(
         Severity.CRITICAL,
-        "Producers block once the WALs are full. Check the store, object.bucket and the credentials."),
+        "Producers block once the WALs and their overflow WALs are full. Check the store, object.bucket and the credentials."),
     VOLUME_SERVICE_UNAVAILABLE(
         Severity.CRITICAL,
         "Start it, or repair the network to it. If its disk is lost, start it with an empty one. Other volume services take its writes meanwhile, if there are enough."),

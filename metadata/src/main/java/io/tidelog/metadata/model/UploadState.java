@@ -5,6 +5,6 @@ public enum UploadState {
   CURRENT,
   /** A flush is stalled, or one was and the broker has yet to catch up. */
   BEHIND,
-  /** A flush is stalled, and the WAL that takes the appends is half full. */
+  /** A flush is stalled or just was, and the WAL that takes the appends is half full. */
   OVERFLOWING
 }
