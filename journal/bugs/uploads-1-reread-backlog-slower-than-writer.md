@@ -1,6 +1,6 @@
 # uploads-1: A backlog outside the hot cache is uploaded more slowly than a fast writer fills it
 
-**State:** open.
+**State:** open. Partly fixed.
 
 Once more than about 256 MiB of a WAL's backlog has left the hot cache, each flush reads 128 MiB from the volume, and takes about 0.66 s.
 A broker that ingests more than those 200 MB/s never catches up: its WAL fills, and producers are held to that rate. Nothing is lost.
@@ -19,3 +19,21 @@ The second run's trigger was not traced. A flush that was planned at 100 MB/s ha
 the cache has room for 1.7 s. A PUT that stalls until its timeout has the same effect.
 
 A fix needs larger or overlapping flushes of reread segments, whose buffers are now on the heap, and more than one read at a time.
+
+## Larger flushes, off the heap
+
+Rereads now go into reused off-heap buffers, a fast writer's flushes borrow from the hot cache and reach 512 MiB, and a stalled PUT is repeated after about 0.75 s.
+`BacklogUploadTest` covers the catching up. Each row is one run with the default memory, three groups and the settings above. Another cluster ran on other cores.
+
+| Build | Load | Accepted, MB/s | Acknowledgement p99 | Backlog | Steal, cores |
+|---|---|---|---|---|---|
+| Before | 300 MB/s, and an outage of 2 s | 192 | 14.5 s | Full to the end | 1.07 |
+| Borrowing three quarters | 300 MB/s | 300 | 20.9 ms | From 2.2 GB to 0.3 within 15 s, so about 430 MB/s | 0.36 |
+| The same | 300 MB/s, and an outage of 2 s | 255 | 12.3 s | Full to the end | 0.07 |
+| The same | 400 MB/s, and an outage of 2 s | 183 | 20.6 s | Full to the end | 0.09 |
+
+After the outage, the consumers were up to 43 s behind. The likely cause, which was not profiled: a quarter of the cache is less than the burst that follows each flush of a full WAL.
+Their reads then take every second turn on the volume, and their scans queue before the flush's checksums on the two workers.
+
+The consumers therefore now keep half of the cache, a segment is indexed once for its readers, a fast writer has eight reads in flight instead of three, and a stall that has just
+ended also gets an overflow WAL. **That version has not been timed on an idle machine.** If it is not enough, overlap several smaller flushes, which frees the WAL evenly and needs less memory.
