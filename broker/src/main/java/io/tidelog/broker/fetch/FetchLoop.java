@@ -72,7 +72,7 @@ final class FetchLoop {
     step = scheduler.createStep(CycleStage.FETCH, this::runStep);
     nextCycleNs = scheduler.getTimeNs();
     cycleStartNs = nextCycleNs;
-    turns = new TurnQueue(nextCycleNs);
+    turns = new TurnQueue(pacer.getMaxCycleNs(), nextCycleNs);
   }
 
   /**

@@ -11,8 +11,8 @@ import org.agrona.collections.IntArrayQueue;
  * session has at most one turn, and the earliest request for it applies. Not thread-safe. See
  * journal/decisions/fetch-path.md.
  *
- * <p>A few consumers share every fourth cycle, so that only the first reads the new batches from
- * memory. With many, the responses cost more than the records in them. Each is then answered a
+ * <p>A few consumers share a cycle about every 20 ms, so that only the first reads the new batches
+ * from memory. With many, the responses cost more than the records in them. Each is then answered a
  * fixed time after its first new batch, which gives the fewest responses for that maximum delay.
  * The time by which a stall has delayed that batch counts toward it.
  */
@@ -20,8 +20,8 @@ final class TurnQueue {
   static final int NO_SESSION = -1;
   static final int MAX_DELAY_CYCLES = 50;
 
-  private static final int SHARED_PERIOD_CYCLES = 4;
-  private static final int HOLD_CYCLES = 4;
+  private static final long TARGET_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_BATCH_DELAY_CYCLES = 4;
 
   // The consumers that get records within one window. Holding does not halve their number.
   private static final int MIN_COUNT_TO_START_HOLDING = 64;
@@ -39,6 +39,9 @@ final class TurnQueue {
   private final IntArrayQueue tailSessions = new IntArrayQueue(NO_SESSION);
   private final IntArrayQueue laggingSessions = new IntArrayQueue(NO_SESSION);
 
+  /** The period of a few consumers, and the delay of each of many. */
+  private final int batchDelayCycles;
+
   private long[] cycleBySession = new long[0];
   private long cycleNumber;
 
@@ -51,7 +54,10 @@ final class TurnQueue {
   private int windowSessionCount;
   private boolean holding;
 
-  TurnQueue(long nowNs) {
+  TurnQueue(long maxCycleNs, long nowNs) {
+    batchDelayCycles =
+        Math.clamp(
+            Math.round((double) TARGET_DELAY_NS / (double) maxCycleNs), 1, MAX_BATCH_DELAY_CYCLES);
     windowStartNs = nowNs;
   }
 
@@ -79,7 +85,7 @@ final class TurnQueue {
 
   /** Returns the cycles between two responses of a consumer that always has new records. */
   private int getPeriodCycles() {
-    return holding ? HOLD_CYCLES + 1 : SHARED_PERIOD_CYCLES;
+    return holding ? batchDelayCycles + 1 : batchDelayCycles;
   }
 
   /** Returns the delay of a request that follows a response of {@code elapsedCycles} ago. */
@@ -93,9 +99,9 @@ final class TurnQueue {
   /** Returns the delay of a session whose first new batch is found at or after a cycle's start. */
   int getChangeDelayCycles(boolean cycleStart) {
     if (holding) {
-      return HOLD_CYCLES - stalledCycleCount;
+      return batchDelayCycles - stalledCycleCount;
     }
-    return cycleStart ? getCyclesUntilShared() % SHARED_PERIOD_CYCLES : getCyclesUntilShared();
+    return cycleStart ? getCyclesUntilShared() % batchDelayCycles : getCyclesUntilShared();
   }
 
   /** Gives {@code session} a turn within {@code delayCycles}, from 0 to MAX_DELAY_CYCLES. */
@@ -136,7 +142,9 @@ final class TurnQueue {
     if (lastCommitCycle != cycleNumber) {
       stalledCycleCount =
           Math.clamp(
-              cycleNumber - lastCommitCycle - 1, Math.max(0, stalledCycleCount - 1), HOLD_CYCLES);
+              cycleNumber - lastCommitCycle - 1,
+              Math.max(0, stalledCycleCount - 1),
+              batchDelayCycles);
       lastCommitCycle = cycleNumber;
     }
   }
@@ -169,7 +177,7 @@ final class TurnQueue {
   }
 
   private int getCyclesUntilShared() {
-    return SHARED_PERIOD_CYCLES - (int) (cycleNumber % SHARED_PERIOD_CYCLES);
+    return batchDelayCycles - (int) (cycleNumber % batchDelayCycles);
   }
 
   private void addDueTurn(int session, IntArrayQueue sessions) {

@@ -9,22 +9,30 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TurnQueueTest {
   private static final int SESSION_COUNT = 900;
 
-  private final TurnQueue turns = new TurnQueue(0);
+  private TurnQueue turns = createQueue(5);
   private final long[] responseTimesNs = new long[SESSION_COUNT];
   private long nowNs;
-
-  TurnQueueTest() {
-    IntStream.range(0, SESSION_COUNT).forEach(turns::resetSession);
-  }
 
   @Test
   void answersAFewConsumersTogetherInEveryFourthCycle() {
     assertEquals(
         List.of(0, 0, 0, 12, 0, 0, 0, 12), countResponsesByCycle(12, 1, 308).subList(300, 308));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4", "2, 4", "5, 4", "6, 3", "7, 3", "10, 2", "100, 1"})
+  void delaysBatchesForFewerCyclesIfTheyAreLonger(int maxCycleMs, int expectedCycleCount) {
+    turns = createQueue(maxCycleMs);
+    assertEquals(12 * 60 / expectedCycleCount, sumLast(countResponsesByCycle(12, 1, 120), 60));
+
+    var _ = countResponsesByCycle(900, 1, 60);
+    assertEquals(expectedCycleCount, turns.getChangeDelayCycles(true));
   }
 
   @Test
@@ -112,6 +120,12 @@ class TurnQueueTest {
       counts.add(answered.size());
     }
     return counts;
+  }
+
+  private static TurnQueue createQueue(int maxCycleMs) {
+    var queue = new TurnQueue(TimeUnit.MILLISECONDS.toNanos(maxCycleMs), 0);
+    IntStream.range(0, SESSION_COUNT).forEach(queue::resetSession);
+    return queue;
   }
 
   private void advanceCycle() {

@@ -67,7 +67,8 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>();
     // A network thread wakes up with cold caches, so a TLB miss of code or heap is costly.
     options.add("-XX:+UseTransparentHugePages");
-    // Callers would each compile a copy of medium-sized methods (journal/decisions/cpu-roofline.md).
+    // Callers would each compile a copy of medium-sized methods
+    // (journal/decisions/cpu-roofline.md).
     options.add("-XX:InlineSmallCode=1000");
     // A pause delays every request, so there are few, and they use more threads.
     options.add("-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
