@@ -133,7 +133,17 @@ The shorter delay of many consumers at those settings was not timed.
 | Now | 1,363 | 582 | 8.4 | 19.1 |
 
 In a profile on a busy host, the coordinator's steps and its markers had a quarter of the network thread: about 0.3 ms for each transaction, while still being compiled.
-That is 5% of each log thread at this rate, so the coordinator stays there. Loading a large shard and listing its ids were not timed.
+That is 5% of each log thread at this rate, so the coordinator stays there.
+
+Two of its steps do not yield, as in 0.3.0. A microbenchmark of their loops, on a busy host, took this much CPU time:
+
+| Transactional ids | Loading a shard that has moved, ms: first time; later | Listing them |
+|---|---|---|
+| 10,000 | 365; 46 | 3 to 7 |
+| 220,000, the default limit of one shard | 800; 220 | 13 to 22 |
+
+**A move of a large shard therefore stalls every append of its new owner for that long.** That was not changed. Decoding on a worker needs a loading state
+that requests, listings and the check for orphaned transactions all respect.
 
 ## What failed
 
