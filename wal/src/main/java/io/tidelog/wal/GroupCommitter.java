@@ -12,7 +12,8 @@ import io.tidelog.common.Step;
  * fence.
  *
  * <p>Commits are paced by a token bucket, so a light load waits for no timer and a heavy load costs
- * one write per interval. Confined to the scheduler.
+ * one write per interval. They are spaced further while several are unconfirmed, because a volume
+ * that cannot sustain that rate would only queue them. Confined to the scheduler.
  *
  * @param <T> what the listener attaches to each commit
  */
@@ -70,6 +71,7 @@ public final class GroupCommitter<T> {
 
   private boolean submitScheduled;
   private long nextTokenTimeNs;
+  private long submitTimeNs;
 
   public GroupCommitter(
       WalWriter writer,
@@ -219,11 +221,19 @@ public final class GroupCommitter<T> {
     }
     submitScheduled = true;
     // The step follows the appends of this round, whose entries join the commit.
-    if (nextTokenTimeNs - scheduler.getTimeNs() <= 0) {
+    long dueTimeNs = computeDueTimeNs();
+    if (dueTimeNs - scheduler.getTimeNs() <= 0) {
       submitStep.requestRun();
     } else {
-      submitStep.requestRunAt(nextTokenTimeNs);
+      submitStep.requestRunAt(dueTimeNs);
     }
+  }
+
+  /** Waits one interval after the last commit for each unconfirmed commit before that one. */
+  private long computeDueTimeNs() {
+    long queuedCount = openCommitSequence - confirmedCommitSequence - 2;
+    long spacedTimeNs = submitTimeNs + queuedCount * intervalNs;
+    return queuedCount > 0 && spacedTimeNs - nextTokenTimeNs > 0 ? spacedTimeNs : nextTokenTimeNs;
   }
 
   private void submitScheduledCommit() {
@@ -239,6 +249,7 @@ public final class GroupCommitter<T> {
 
   private void submitCommit(boolean endsSegment) {
     openCommitSequence++;
+    submitTimeNs = scheduler.getTimeNs();
     var commit = new Commit<>(listener.onCommitSubmitted());
     commitRequested = false;
     if (endsSegment || payloadSizeBytes > 0) {
@@ -264,6 +275,8 @@ public final class GroupCommitter<T> {
     confirmedCommitSequence++;
     confirmedPosition = commit.endPosition;
     confirmedSegmentNumber = ring.getSegmentNumber(confirmedPosition);
+    // The open commit may be due earlier now.
+    submitScheduled = false;
     scheduleCommit();
     listener.onCommitConfirmed(commit.attachment);
   }
