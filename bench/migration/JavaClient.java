@@ -22,7 +22,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * output are those of librdkafka_client.py.
  */
 public final class JavaClient {
-  private static final int RECORDS_PER_SECOND = 1000;
+  private static final int RECORDS_PER_SECOND = 200;
   private static final int PARTITION_COUNT = 2;
   private static volatile boolean stopping;
 

@@ -13,8 +13,7 @@ from pathlib import Path
 
 from confluent_kafka import Consumer, Producer
 
-# librdkafka sends one request for each partition, and Kafka answers those of a connection one at a time.
-RECORDS_PER_SECOND = 50
+RECORDS_PER_SECOND = 200
 PARTITION_COUNT = 2
 
 
@@ -24,7 +23,7 @@ def print_record(output, outcome, message):
 
 
 def produce_records(bootstrap, name, topics, output, is_running):
-    producer = Producer({"bootstrap.servers": bootstrap, "enable.idempotence": True, "log_level": 2})
+    producer = Producer({"bootstrap.servers": bootstrap, "enable.idempotence": True, "linger.ms": 200, "log_level": 2})
     start_time = time.monotonic()
     for sequence in itertools.takewhile(lambda _: is_running(), itertools.count()):
         producer.poll(max(0, start_time + sequence / RECORDS_PER_SECOND - time.monotonic()))

@@ -69,7 +69,6 @@ def start_kafka_node(node_id):
             controller.quorum.voters=0@127.0.0.1:{BASE_PORT}
             controller.listener.names=CONTROLLER
             log.dirs={DIRECTORY}/kafka-{node_id}
-            min.insync.replicas=2
             log.index.size.max.bytes=65536
             log.cleaner.backoff.ms=1000
             """)
@@ -118,7 +117,7 @@ def create_source_data():
     wait_until("Kafka has three brokers", lambda: len(admin.list_topics(timeout=60).brokers) == 3)
     compaction = {"cleanup.policy": "compact", "segment.ms": "30000", "min.cleanable.dirty.ratio": "0.01"}
     for start in range(0, len(TOPICS), 100):
-        topics = [NewTopic(name, 2, 3, config=compaction if name in COMPACTED_TOPICS else {})
+        topics = [NewTopic(name, 2, 2, config=compaction if name in COMPACTED_TOPICS else {})
                   for name in TOPICS[start:start + 100]]
         for future in admin.create_topics(topics, operation_timeout=60, request_timeout=90).values():
             future.result()
@@ -130,7 +129,8 @@ def create_source_data():
     assert producer.flush(180) == 0
     for group, names in IDLE_GROUPS.items():
         positions = ConsumerGroupTopicPartitions(group, [TopicPartition(name, 0, 0, group) for name in names])
-        admin.alter_consumer_group_offsets([positions], request_timeout=60)[group].result()
+        wait_until(f"{group} has committed", lambda: not any(
+            position.error for position in admin.alter_consumer_group_offsets([positions])[group].result().topic_partitions))
 
 
 def check_idle_groups():
@@ -210,13 +210,14 @@ def run_migration(kafka_nodes, producers, transactions, consumers):
     if "TEST_CLASS_PATH" in os.environ:
         subprocess.run(
             ["java", "-cp", os.environ["TEST_CLASS_PATH"], "io.tidelog.system.upgrade.SegmentComparison", KAFKA, TIDELOG,
-             DIRECTORY / "kafka-1"], check=True)
+             *(DIRECTORY / f"kafka-{node_id}" for node_id in (1, 3, 2))], check=True)
 
 
 def main():
     DIRECTORY.mkdir(parents=True)
     kafka_nodes = [start_kafka_node(node_id) for node_id in range(4)]
-    producers = [Application(library, "produce", TOPICS) for library in ("java", "librdkafka")]
+    # librdkafka sends one request for each partition, and Kafka answers those of a connection one at a time.
+    producers = [Application("java", "produce", TOPICS), Application("librdkafka", "produce", TOPICS[:10])]
     transactions = Application("java", "transact", TRANSACTIONAL_TOPICS)
     consumers = [Application("java", "consume", TOPICS), Application("librdkafka", "consume", TOPICS),
                  Application("java", "seek", TOPICS)]

@@ -252,12 +252,7 @@ public final class LinkedPositions {
                             .setCommittedMetadata(entry.getValue().metadata()));
               }
               data.topics().add(topic);
-              commit.addTopic(
-                  name,
-                  topic.topicId(),
-                  topic.partitions(),
-                  OffsetCommitRequestPartition::partitionIndex,
-                  OffsetCommitRequestPartition::committedMetadata);
+              commit.addTopic(topic);
             });
     var refusedCount = new AtomicInteger();
     return commit

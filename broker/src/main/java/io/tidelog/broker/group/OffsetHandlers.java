@@ -55,15 +55,7 @@ final class OffsetHandlers {
       return CompletableFuture.completedFuture(response.build().data());
     }
     var commit = new PendingCommit(request, data.groupId());
-    data.topics()
-        .forEach(
-            topic ->
-                commit.addTopic(
-                    topic.name(),
-                    topic.topicId(),
-                    topic.partitions(),
-                    OffsetCommitRequestPartition::partitionIndex,
-                    OffsetCommitRequestPartition::committedMetadata));
+    data.topics().forEach(commit::addTopic);
     return commit
         .commitWithinLimit(
             service,

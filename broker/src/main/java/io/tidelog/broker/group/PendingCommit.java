@@ -9,6 +9,8 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
@@ -88,6 +90,15 @@ final class PendingCommit {
     this.request = request;
     this.groupId = groupId;
     groupIdBytes = getLength(groupId);
+  }
+
+  void addTopic(OffsetCommitRequestTopic topic) {
+    addTopic(
+        topic.name(),
+        topic.topicId(),
+        topic.partitions(),
+        OffsetCommitRequestPartition::partitionIndex,
+        OffsetCommitRequestPartition::committedMetadata);
   }
 
   /** {@code partitions} is the request's list, from which refused offsets are removed. */

@@ -146,12 +146,7 @@ public final class StartOffsets {
                             .setCommittedOffset(requireNonNull(offsets.get(partitionId))));
               }
               data.topics().add(topic);
-              commit.addTopic(
-                  name,
-                  topic.topicId(),
-                  topic.partitions(),
-                  OffsetCommitRequestPartition::partitionIndex,
-                  _ -> "");
+              commit.addTopic(topic);
             });
     return commit.commitWithinLimit(
         service,
