@@ -40,6 +40,8 @@ In one run on three ext4 loop devices, another program filled all three under lo
 
 - The settings decide an address, or a cluster whose disks have moved could never start. An address that the state knows under another index is ignored: deleting a removed service from the
   settings is the obvious mistake, and would shift all later indexes.
+- A restore at another site would have waited for the former site's added services, or used them. It is refused if its settings share no address with the list and omit an index.
+  Discarding the list instead made a lossless restore differ from the state that it restores, which the simulation reported.
 - A removed service answers NOT_FOUND inside the client. The existing cleanup then forgets the volumes of one that never returns, and no forced removal exists.
 - `replace` adds and drains in one command. In two, a cluster of two services would switch to three replicas in between, and then refuse the drain.
 - A WAL lasts as long as its broker, so an added service stayed empty. One WAL at a time now moves to it. This runs only after an operator has changed the list, so that a failure alone moves nothing back.

@@ -60,7 +60,7 @@ public record VolumeServiceList(long changeCount, List<Member> members) {
     for (int index = 0; index < configured.members.size(); index++) {
       Member setting = configured.members.get(index);
       Member stored = index < members.size() ? members.get(index) : null;
-      boolean known = members.stream().anyMatch(other -> other.address.equals(setting.address));
+      boolean known = hasAddress(setting.address);
       if (stored == null) {
         result.add(known ? setting.withPhase(Phase.REMOVED) : setting);
       } else if (!known || stored.address.equals(setting.address)) {
@@ -69,6 +69,10 @@ public record VolumeServiceList(long changeCount, List<Member> members) {
       }
     }
     return new VolumeServiceList(changeCount, List.copyOf(result));
+  }
+
+  public boolean hasAddress(Address address) {
+    return members.stream().anyMatch(member -> member.address.equals(address));
   }
 
   /** Returns the next list, in which {@code members} replace the current ones. */

@@ -2,9 +2,11 @@ package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.common.Address;
 import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.VolumeServiceList.Member;
 import io.tidelog.common.VolumeServiceList.Phase;
@@ -13,11 +15,13 @@ import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,21 +49,31 @@ class VolumeServiceMembershipTest {
       assertEquals(List.of(), listVolumeIds(index));
       cluster.getVolumes().getNode(index).killProcess();
     }
-    cluster.getController().loseDisks(0);
-    // The restoring process knows only its settings.
-    cluster.getVolumes().updateServices(VolumeServiceList.EMPTY);
+    restoreControllers();
+
+    assertEquals(replicaCount, scenario.getOwningWal().getVolumeIds().size());
+    checkCluster();
+  }
+
+  @Test
+  void refusesARestoreAtAnotherSiteWhoseSettingsOmitAService() {
+    startLoad(3, "");
+    VolumeServiceList formerSite =
+        VolumeServiceList.EMPTY.withMembers(
+            IntStream.range(0, 4)
+                .mapToObj(port -> new Member(new Address("former-site", port), "", Phase.ACTIVE))
+                .toList());
     cluster
         .getScheduler()
         .awaitResult(
             cluster
-                .getController()
-                .restoreDisks(
-                    cluster.createProcess("restore"), cluster.getVolumes().createHost("restore")));
-    cluster.getController().electLeader();
-    cluster.runUntil("the controller serves", cluster.getController()::isServing);
+                .getOperator()
+                .submitCommand(
+                    new TopicCommand.UpdateEntries(formerSite.createEntry(), List.of())));
 
-    assertEquals(replicaCount, scenario.getOwningWal().getVolumeIds().size());
-    checkCluster();
+    Throwable error = assertThrows(RuntimeException.class, this::restoreControllers);
+
+    assertTrue(error.getMessage().contains("have the indexes [0, 1, 2, 3]"), error::toString);
   }
 
   @Test
@@ -182,6 +196,20 @@ class VolumeServiceMembershipTest {
     cluster = scenario.cluster;
     workload = new Workload(cluster, 200, 1_000);
     cluster.getScheduler().runFor(2_000);
+  }
+
+  private void restoreControllers() {
+    SimulatedController controller = cluster.getController();
+    controller.loseDisks(0);
+    // The restoring process knows only its settings.
+    cluster.getVolumes().updateServices(VolumeServiceList.EMPTY);
+    cluster
+        .getScheduler()
+        .awaitResult(
+            controller.restoreDisks(
+                cluster.createProcess("restore"), cluster.getVolumes().createHost("restore")));
+    controller.electLeader();
+    cluster.runUntil("the controller serves", controller::isServing);
   }
 
   private void removeService(int index) {

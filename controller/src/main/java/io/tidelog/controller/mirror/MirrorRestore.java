@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Completions;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.metadata.state.ClusterState;
 import java.io.UncheckedIOException;
@@ -219,6 +220,7 @@ public final class MirrorRestore {
           "The SCRAM credentials in %s are encrypted with another cluster.secret. Nothing was changed. Give the secret that the controllers last had as cluster.secret or cluster.previous.secret. If it is lost, add --discard-credentials, and create the users again."
               .formatted(source.key()));
     }
+    verifyServiceList(state);
     // The index is read first, since running controllers advance it.
     return scope
         .retryCall(
@@ -235,6 +237,7 @@ public final class MirrorRestore {
                                 : outcome))
         .thenCompose(
             outcome -> {
+              verifyServiceList(state);
               if (!outcome.isIncomplete()) {
                 return CompletableFuture.completedFuture(source.createAttempt(outcome));
               }
@@ -246,6 +249,24 @@ public final class MirrorRestore {
                               ? CompletableFuture.completedFuture(source.createAttempt(outcome))
                               : replaySnapshot(newest, mode));
             });
+  }
+
+  /**
+   * Settings that name none of the stored volume services describe another site. An index that they
+   * omit would make its cluster wait for the former site's service, or write to it.
+   */
+  private void verifyServiceList(MirroredState state) {
+    VolumeServiceList stored = state.getClusterState().getVolumeServices();
+    context.volumeManager().updateServices(VolumeServiceList.EMPTY);
+    List<VolumeServiceList.Member> configured = context.volumeManager().getServices().members();
+    context.updateServices(state);
+    Set<String> usedIds = stored.getZoneByServiceId().keySet();
+    if (usedIds.stream().anyMatch(id -> Integer.parseInt(id) >= configured.size())
+        && configured.stream().noneMatch(member -> stored.hasAddress(member.address()))) {
+      throw new MirrorConflictException(
+          "The cluster's volume services have the indexes %s, and volume.service.addresses names none of them. Give it an address at each of those indexes, and an unused address at each other index."
+              .formatted(usedIds));
+    }
   }
 
   /** Returns the last generation's newest backup, or else that generation's first snapshot. */
