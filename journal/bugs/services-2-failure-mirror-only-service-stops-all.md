@@ -32,3 +32,4 @@ to the old pair. The mirror exists so that decisions continue while the bucket i
 Without A, one outage and a routine restart of a single controller stop the cluster, and `open-gate` and `restore` wait too. If the service never
 returns, neither does the cluster. Without B, both services must fail in overlapping periods, or within seconds of each other, and the wait
 ends with the second outage. C8 also promises the replacement after 30 s. With three services, the new pair is on two of them, and both hold.
+`tidelog volumes add` adds the third without a restart.

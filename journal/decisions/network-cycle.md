@@ -76,4 +76,4 @@ With the cycle unchanged, *gateway* would reach 0.7 times 0.3.0 only if the thre
 The delay is the handoff to the successor WAL, which runs once and therefore in the interpreter. In one trace with two brokers and 666 partitions,
 the broker took 50 ms from the start of the handoff to its commit request, and the answer took 35 ms. Loading and linking classes took 66 ms of the network threads, but spread over
 four seconds, and the start-up cache already removes it. Only running handoffs in advance would help, as the [warm-up](broker-warm-up.md) does for a
-broker that joins a busy fleet. That was not built.
+broker that joins a busy fleet. That was not built. [A later trace](successor-handoff-latency.md) found further causes.
