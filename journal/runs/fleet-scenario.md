@@ -85,6 +85,24 @@ One run, of commit `9541743`. That commit lacks ZGC, several network loops, and 
   About a third of its bytes came from the brokers' hot caches.
 - The run is too short for the budgets of the index and of stored bytes. [History](../../docs/history.md) has them from a simulation.
 
+### Summary
+
+Three groups each read all 632 million records. Light producers lingered for 100 ms, and the retention was 200 s.
+
+![Throughput, acknowledgement p99 and broker count over the run of 0.1.0, with its faults](fleet-scenario-timeline.svg)
+
+| Measure | Release 0.1.0 |
+|---|---|
+| Records lost, moved, duplicated or reordered; failed sends; lost commits | 0 |
+| Peak traffic | 1.6 GB/s in, 4.8 GB/s out and 1.6 GB/s of replay |
+| Acknowledgement p99 of Java producers | 85 ms at the peak, and 0.8 to 1.0 s with about 30 brokers |
+| Broker CPU per GB | 30.2 s with 120 brokers, and 35.0 s with 12 |
+| Growth from 30 to 120 brokers | 26 s from starting the processes to the last move |
+| Shrinking from 99 to 30 brokers | 12 s for 67 brokers, and 77 s for two |
+| Longest write pause of Java producers while growing, and while shrinking | 1.8 s and 3.2 s |
+| Power loss of a broker with 501 partitions and a backlog of 2.2 GB, while 20 others drain | Writable 1.3 s after detection. Java producers paused for 2.9 s |
+| PUT requests per GB, and bytes written per byte | 13.0 and 1.06 |
+
 ### By phase
 
 | Phase | Brokers | In / out MB/s | Broker CPU s/GB | Round trip p50 / p99 ms | Java ack p50 / p99 ms | Java end-to-end p99 ms | librdkafka ack p50 / p99 ms |
