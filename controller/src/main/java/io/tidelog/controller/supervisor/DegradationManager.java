@@ -431,6 +431,10 @@ final class DegradationManager {
         _ -> {
           var timers = new Timers();
           timers.stepStartMs = context.getTimeMs();
+          // A new leader does not know the backoffs, and would refill all slow brokers at once.
+          if (broker.degradation() != null && broker.degradation().isForLatency()) {
+            timers.refillIntervalMs = MIN_UNHEALTHY_REFILL_INTERVAL_MS;
+          }
           return timers;
         });
   }

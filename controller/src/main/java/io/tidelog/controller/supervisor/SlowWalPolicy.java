@@ -162,7 +162,7 @@ final class SlowWalPolicy {
     Degradation degradation = context.getFleet().getHolder(wal).degradation();
     Replacement last = replacementsByBrokerId.get(wal.holderBrokerId());
     return degradation != null
-        && (degradation.cause() == Cause.SLOW_VOLUME || degradation.cause() == Cause.SLOW_REQUESTS)
+        && degradation.isForLatency()
         && (last == null || getAgeMs(last) >= SUCCESSOR_WAIT_MS);
   }
 

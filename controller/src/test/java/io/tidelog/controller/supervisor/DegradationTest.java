@@ -298,6 +298,18 @@ class DegradationTest {
   }
 
   @Test
+  void delaysTheRefillOfASlowBrokerAfterAnElection() {
+    SimulatedFleet fleet = createLoadedFleet(6);
+    fleet.getBroker(1).congestionMs = 1800;
+    fleet.runUntil(() -> fleet.getDegradation(1) != null);
+    fleet.getBroker(1).congestionMs = 0;
+
+    fleet.replaceLeader();
+
+    assertTrue(fleet.runUntil(() -> fleet.getDegradation(1) == null) >= 40_000);
+  }
+
+  @Test
   void rarelyEvacuatesABrokerWhoseLinkFailsUnderLoad() {
     SimulatedFleet fleet = createLoadedFleet(6);
     for (int second = 0; second < 900; second++) {

@@ -17,4 +17,8 @@ public record Degradation(Cause cause, int weightPercent) {
     /** Its mean Produce latency is high for its load. */
     SLOW_REQUESTS
   }
+
+  public boolean isForLatency() {
+    return cause == Cause.SLOW_VOLUME || cause == Cause.SLOW_REQUESTS;
+  }
 }
