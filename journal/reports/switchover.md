@@ -1,7 +1,7 @@
 # The migration guide after the fixes of handbook-1 to handbook-5
 
 Tested at `a99152f3`, with Kafka and MirrorMaker 4.4. "The fix" is `29f5a360` with `6ae3edad`.
-The scripts are in [switchover/](../../findings/switchover). No find needs a fault, and the suggested fixes are untested.
+The scripts are in switchover/. No find needs a fault, and the suggested fixes are untested.
 
 ## switchover-1: after `reset-copy`, a group skips new records in a partition that was empty at the switch
 
