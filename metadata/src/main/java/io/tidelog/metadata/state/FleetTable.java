@@ -290,7 +290,8 @@ public final class FleetTable {
   long enterOwnProducerIdRange() {
     if (ProducerIdRanges.isShared(nextProducerId)) {
       sharedProducerIdEnd = nextProducerId;
-      nextProducerId = ProducerIdRanges.computeFirstId(clusterId);
+      // The sum keeps what a restore has skipped, whose lost decisions may have used the range.
+      nextProducerId += ProducerIdRanges.computeFirstId(clusterId);
     }
     return sharedProducerIdEnd;
   }
