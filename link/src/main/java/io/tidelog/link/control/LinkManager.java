@@ -118,6 +118,7 @@ public final class LinkManager {
     try {
       return getWorker(request.linkId())
           .applyPattern(
+              /* previousPattern= */ _ -> false,
               () -> {
                 target.submitCommand(
                     new LinkCommand.CreateLink(
@@ -144,6 +145,7 @@ public final class LinkManager {
     report.addAll(
         getWorker(link.linkId())
             .applyPattern(
+                LinkNames.compilePattern(link.options().topicPattern()),
                 () -> {
                   target.submitCommand(
                       new LinkCommand.UpdateLink(

@@ -153,8 +153,11 @@ final class LinkWorker {
     stepError = error;
   }
 
-  /** Runs {@code changeLink} and the first pass for its pattern before any periodic pass. */
-  List<String> applyPattern(Supplier<LinkContext> changeLink) {
+  /**
+   * Runs {@code changeLink} and the first pass for its pattern before any periodic pass. {@link
+   * Link.Options#startsAtEnd} applies only to the names that {@code previousPattern} rejects.
+   */
+  List<String> applyPattern(Predicate<String> previousPattern, Supplier<LinkContext> changeLink) {
     LinkContext context;
     topicLock.lock();
     try {
@@ -162,7 +165,10 @@ final class LinkWorker {
       if (context.link().phase() != Link.Phase.RUNNING) {
         return List.of();
       }
-      topics.synchronizeTopics(context, Scope.NEW_PATTERN);
+      topics.synchronizeTopics(
+          context,
+          Scope.LAYOUTS_AND_CONFIGS,
+          context.link().options().startsAtEnd() ? previousPattern.negate() : _ -> false);
     } finally {
       topicLock.unlock();
     }

@@ -49,9 +49,7 @@ final class TopicSynchronizer {
   /** What a pass does besides creating topics and partitions. */
   enum Scope {
     LAYOUTS,
-    LAYOUTS_AND_CONFIGS,
-    /** Also applies {@link Link.Options#startsAtEnd}. Topics that appear later are copied whole. */
-    NEW_PATTERN
+    LAYOUTS_AND_CONFIGS
   }
 
   private volatile Map<String, String> unlinkedTopics = Map.of();
@@ -96,6 +94,11 @@ final class TopicSynchronizer {
   }
 
   void synchronizeTopics(LinkContext context, Scope scope) {
+    synchronizeTopics(context, scope, _ -> false);
+  }
+
+  /** The copy of a new topic whose name passes {@code startsAtEnd} skips its current records. */
+  void synchronizeTopics(LinkContext context, Scope scope, Predicate<String> startsAtEnd) {
     // Read before the source, which has then had each of these topics.
     ClusterView view = context.target().getView();
     Map<String, TopicLayout> layouts =
@@ -120,7 +123,6 @@ final class TopicSynchronizer {
                   && isCurrent(topic, entry.getValue())
                   && topic.configs().equals(configs.get(entry.getKey()));
             });
-    boolean startsAtEnd = scope == Scope.NEW_PATTERN && context.link().options().startsAtEnd();
     List<SourceTopic> changes =
         new ArrayList<>(describeChanges(context, view, layouts, configs, startsAtEnd, problems));
     if (!changes.isEmpty()) {
@@ -208,7 +210,7 @@ final class TopicSynchronizer {
       ClusterView view,
       Map<String, TopicLayout> layouts,
       Map<String, Map<String, String>> configs,
-      boolean startsAtEnd,
+      Predicate<String> startsAtEnd,
       Map<String, String> problems) {
     Map<String, List<TopicPartition>> newPartitions = new HashMap<>();
     layouts.forEach(
@@ -248,7 +250,7 @@ final class TopicSynchronizer {
                   layout.replicationFactor(),
                   offsets.stream().mapToInt(EpochOffset::leaderEpoch).max().orElse(0)
                       + LEADER_EPOCH_MARGIN,
-                  startsAtEnd && !isCompacted(context, overrides)
+                  startsAtEnd.test(name) && !isCompacted(context, overrides)
                       ? offsets.stream().map(EpochOffset::offset).toList()
                       : List.of()));
         });

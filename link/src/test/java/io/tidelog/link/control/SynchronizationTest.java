@@ -184,6 +184,19 @@ class SynchronizationTest extends LinkFixture {
   }
 
   @Test
+  void anUpdateStartsAtTheEndOnlyInTopicsThatItsPatternAdds() {
+    assertOutcome(DONE, "1 topic", createRequest(createOptions("orders|refunds", true)));
+    source.createTopic("refunds", 1);
+    List.of(PAYMENTS, new TopicPartition("refunds", 0))
+        .forEach(partition -> source.ends.put(partition, 100L));
+
+    assertOutcome(DONE, "3 topics", new LinkRequest.Update(NAME, createOptions(".*", true), null));
+
+    assertEquals(0, target.getTopic("refunds").link().getStartOffset(0));
+    assertEquals(100, target.getTopic("payments").link().getStartOffset(0));
+  }
+
+  @Test
   void theLagIncludesATopicFromJustNowAndOutlastsTheSource() {
     createLink();
     setEnds(ORDERS, 100, 60);
