@@ -11,13 +11,17 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
@@ -25,6 +29,7 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -132,7 +137,21 @@ final class ServerUnderTest implements AutoCloseable {
                                 .configs(Namespace.TOPIC_CONFIGS.get(index)))
                     .toList())
             .all());
+    disableAssignmentInterval();
     client = connectClient();
+  }
+
+  /** Two heartbeats could be within that interval on one server, and beyond it on the other. */
+  private void disableAssignmentInterval() {
+    var operation =
+        new AlterConfigOp(
+            new ConfigEntry("consumer.assignment.interval.ms", "0"), AlterConfigOp.OpType.SET);
+    Map<ConfigResource, Collection<AlterConfigOp>> operations = new HashMap<>();
+    for (int index = 0; index < Namespace.NAME_COUNT; index++) {
+      operations.put(
+          new ConfigResource(ConfigResource.Type.GROUP, names.getGroup(index)), List.of(operation));
+    }
+    getResult(admin.incrementalAlterConfigs(operations).all());
   }
 
   void endSequence() {
