@@ -9,6 +9,7 @@ import io.tidelog.metadata.model.LinkCredentials;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,9 +56,8 @@ final class SourceOptions {
       names = "--exclude",
       paramLabel = "SUBJECT",
       split = ",",
-      arity = "0..1",
-      description = "Does not copy these: positions, acls, quotas.")
-  private @Nullable List<Link.Subject> excludedSubjects;
+      description = "Does not copy these: positions, acls, quotas. Default: none")
+  private @Nullable List<String> excludedSubjects;
 
   Link.Options createOptions() {
     if (bootstrapServers == null) {
@@ -72,15 +72,15 @@ final class SourceOptions {
         Optional.ofNullable(bootstrapServers).map(SourceOptions::parseServers);
     Optional<String> pattern = Optional.ofNullable(topicPattern).map(SourceOptions::checkPattern);
     Optional<Long> rate = Optional.ofNullable(maxRate).map(SourceOptions::parseRate);
+    Optional<Set<Link.Subject>> subjects =
+        Optional.ofNullable(excludedSubjects).map(SourceOptions::parseSubjects);
     return current ->
         new Link.Options(
             servers.orElse(current.bootstrapServers()),
             pattern.orElse(current.topicPattern()),
             rate.orElse(current.maxBytesPerSecond()),
             startsAtEnd == null ? current.startsAtEnd() : startsAtEnd,
-            excludedSubjects == null
-                ? current.excludedSubjects()
-                : new TreeSet<>(excludedSubjects));
+            subjects.orElse(current.excludedSubjects()));
   }
 
   /** Returns null without {@code --source-config}. */
@@ -106,6 +106,20 @@ final class SourceOptions {
           .collect(Collectors.joining(","));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException("Invalid --source '" + text + "': " + e.getMessage() + ".");
+    }
+  }
+
+  private static Set<Link.Subject> parseSubjects(List<String> names) {
+    try {
+      return names.stream()
+          .filter(name -> !name.equals("none"))
+          .map(name -> Link.Subject.valueOf(name.toUpperCase(Locale.ROOT)))
+          .collect(Collectors.toCollection(TreeSet::new));
+    } catch (IllegalArgumentException _) {
+      throw new ConfigurationException(
+          "Invalid --exclude '"
+              + String.join(",", names)
+              + "': expected positions, acls, quotas or none.");
     }
   }
 

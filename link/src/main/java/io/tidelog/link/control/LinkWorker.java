@@ -277,7 +277,7 @@ final class LinkWorker {
             (name, problem) -> {
               if (isSelected.test(name)) {
                 throw LinkException.createRefusal(
-                    "Topic %s is not copied. %s Correct that, or leave it out with --topics."
+                    "Topic %s is not copied. %s Correct that, delete the topic here, or leave it out with --topics."
                         .formatted(name, problem));
               }
             });
