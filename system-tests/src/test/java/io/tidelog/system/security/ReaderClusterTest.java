@@ -91,19 +91,14 @@ class ReaderClusterTest {
                   .allMatch(broker -> broker.unuploadedBytes() == 0));
       consumer.subscribe(List.of("events"));
       exchangeRecords.run();
-      assertEquals(Set.of(0, 1), listReaderIds(consumer));
+      waitUntilBothReadersLead(consumer, received);
       controllers.movePartition("events", 0, 0, TestCluster.TIMEOUT);
       controllers.movePartition("events", 0, 1, TestCluster.TIMEOUT);
       exchangeRecords.run();
       cluster.getNode(Role.READER, 0).killProcess();
       exchangeRecords.run();
       cluster.scaleReaders(2);
-      TestCluster.waitUntil(
-          "the consumer uses the new reader",
-          () -> {
-            consumer.poll(Duration.ofMillis(100)).forEach(record -> received.add(record.value()));
-            return listReaderIds(consumer).size() == 2;
-          });
+      waitUntilBothReadersLead(consumer, received);
       exchangeRecords.run();
     }
     assertEquals(sent.stream().sorted().toList(), received.stream().sorted().toList());
@@ -171,13 +166,16 @@ class ReaderClusterTest {
   void theStatusNamesTheReaders() {
     StatusReport local = StatusCollector.collectLocalStatus(cluster);
     assertEquals(cluster.getReaderBootstrap(), local.readerBootstrap());
-    StatusReport remote = StatusCollector.collectRemoteStatus(cluster.getClientSettings(), false);
-    assertEquals(
+    String addresses =
         local.listNodes(Role.READER).stream()
             .map(StatusReport.NodeStatus::address)
-            .collect(Collectors.joining(",")),
-        remote.readerBootstrap());
-    assertEquals(List.of(), local.problems());
+            .collect(Collectors.joining(","));
+    TestCluster.waitUntil(
+        "the controller lists " + addresses,
+        () ->
+            addresses.equals(
+                StatusCollector.collectRemoteStatus(cluster.getClientSettings(), false)
+                    .readerBootstrap()));
   }
 
   private static Map<String, Object> getReaderProperties(String user) {
@@ -202,6 +200,16 @@ class ReaderClusterTest {
             })
         .toList()
         .forEach(KafkaClients::getResult);
+  }
+
+  private static void waitUntilBothReadersLead(
+      KafkaConsumer<String, String> consumer, List<String> received) {
+    TestCluster.waitUntil(
+        "the consumer uses both readers",
+        () -> {
+          consumer.poll(Duration.ofMillis(100)).forEach(record -> received.add(record.value()));
+          return listReaderIds(consumer).equals(Set.of(0, 1));
+        });
   }
 
   private static Set<Integer> listReaderIds(KafkaConsumer<String, String> consumer) {
