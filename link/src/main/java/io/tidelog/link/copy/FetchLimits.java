@@ -1,6 +1,7 @@
 package io.tidelog.link.copy;
 
 import io.tidelog.common.TokenBucket;
+import io.tidelog.link.source.ResponseMemory;
 import io.tidelog.link.source.SourceClient;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * the volatile field, which the log's thread sets.
  */
 final class FetchLimits {
-  private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MIN_RESPONSE_BYTES = 16 << 10;
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -51,7 +51,7 @@ final class FetchLimits {
     long rate = bytesPerSecond;
     long totalBytes = rate == 0 ? memoryBytes / 2 : Math.min(memoryBytes / 2, rate / 4);
     return Math.clamp(
-        totalBytes / Math.max(1, leaderCount), MIN_RESPONSE_BYTES, MAX_RESPONSE_BYTES);
+        totalBytes / Math.max(1, leaderCount), MIN_RESPONSE_BYTES, ResponseMemory.MAX_RECORD_BYTES);
   }
 
   long computeIntervalNs(int leaderCount) {

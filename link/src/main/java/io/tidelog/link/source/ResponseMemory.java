@@ -7,18 +7,31 @@ import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.ReferenceCounted;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The direct memory of the responses of all of a broker's links. At the limit, a connection with a
- * large response is not read, so the usage exceeds the limit by at most one of them. Thread-safe.
+ * large response is not read, so the usage exceeds the limit by at most one of them. Up to as much
+ * again is kept for reuse until a client ends. Thread-safe.
  */
 public final class ResponseMemory {
+  /** The most that a Fetch request should ask for. */
+  public static final int MAX_RECORD_BYTES = 4 << 20;
+
   /** Smaller responses never wait, so that records cannot block metadata and acknowledgements. */
   private static final int MIN_LARGE_BYTES = 64 << 10;
 
+  /** Netty maps and zeroes new memory for each larger buffer. */
+  private static final int MAX_POOLED_BYTES = 1 << 20;
+
+  /** Fits a backfill's usual response. */
+  private static final int REUSED_BUFFER_BYTES = MAX_RECORD_BYTES + (256 << 10);
+
+  private final Queue<ByteBuf> reusableBuffers = new ConcurrentLinkedQueue<>();
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -39,14 +52,21 @@ public final class ResponseMemory {
     final ByteBuf bytes;
 
     Allocation(int sizeBytes) {
-      bytes = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
-      usedBytes.addAndGet(sizeBytes);
+      boolean reusable = sizeBytes > MAX_POOLED_BYTES && sizeBytes <= REUSED_BUFFER_BYTES;
+      int capacity = reusable ? REUSED_BUFFER_BYTES : sizeBytes;
+      ByteBuf reused = reusable ? reusableBuffers.poll() : null;
+      bytes = reused == null ? ByteBufAllocator.DEFAULT.directBuffer(capacity, capacity) : reused;
+      usedBytes.addAndGet(capacity);
     }
 
     @Override
     protected void deallocate() {
       usedBytes.addAndGet(-bytes.capacity());
-      bytes.release();
+      if (bytes.capacity() == REUSED_BUFFER_BYTES) {
+        reusableBuffers.add(bytes);
+      } else {
+        bytes.release();
+      }
     }
 
     @Override
@@ -84,6 +104,9 @@ public final class ResponseMemory {
     void releaseAll() {
       allocations.values().forEach(Allocation::release);
       allocations.clear();
+      for (ByteBuf buffer; (buffer = reusableBuffers.poll()) != null; ) {
+        buffer.release();
+      }
     }
 
     @Override
