@@ -295,13 +295,10 @@ public final class BrokerLog implements Log {
     return appender != null && appender.hasCapacity(1, /* fromCoordinator= */ false);
   }
 
-  /** A flush takes up to a third of the ring. More than half stays free for producers. */
   @Override
   public boolean hasBackfillCapacity() {
     WalAppender appender = findAppender();
-    return appender != null
-        && appender.getUsedBytes()
-            < appender.getWriter().getLayout().dataRing().getSizeBytes() / 16 * 7;
+    return appender != null && MirrorAppender.hasBackfillCapacity(context, appender);
   }
 
   @Override

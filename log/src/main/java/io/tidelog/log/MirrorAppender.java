@@ -11,6 +11,7 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.MirroredPartition;
 import io.tidelog.log.state.PartitionState;
 import io.tidelog.metadata.model.OpenTransaction;
+import io.tidelog.wal.Ring;
 import java.util.List;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -31,6 +32,17 @@ final class MirrorAppender implements MirroredPartition {
     this.partition = partition;
     this.appender = appender;
     state = partition.getTail().state;
+  }
+
+  /**
+   * A flush takes up to a third of the ring, and more than half stays free for producers. A WAL
+   * that has grown for an outage of the object store gives a backfill no more than a few flushes.
+   */
+  static boolean hasBackfillCapacity(LogContext context, WalAppender appender) {
+    Ring ring = appender.getWriter().getLayout().dataRing();
+    long flushBytes =
+        Math.max(context.getSetting(LogSettings.FLUSH_BYTES), ring.segmentSizeBytes());
+    return appender.getUsedBytes() < Math.min(ring.getSizeBytes() / 16 * 7, 4 * flushBytes);
   }
 
   @Override

@@ -59,6 +59,8 @@ final class Cursor {
 
   /** Follows each successful Fetch, which a session answers only for the changed partitions. */
   void recordSuccess(long requestTimeNs) {
+    failureCount = 0;
+    task.error = "";
     if (task.sourceEndOffset < 0) {
       return;
     }
@@ -71,11 +73,5 @@ final class Cursor {
       task.checkpoint = nextCheckpoint;
       nextCheckpoint = null;
     }
-  }
-
-  void clearError() {
-    failureCount = 0;
-    uncopyableCount = 0;
-    task.error = "";
   }
 }

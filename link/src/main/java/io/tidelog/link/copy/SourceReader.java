@@ -141,7 +141,9 @@ final class SourceReader {
       handleUncopyable(cursor, requireNonNull(e.getMessage()));
       return;
     }
-    cursor.clearError();
+    if (batches.isReadable() || cursor.endOffset == data.highWatermark()) {
+      cursor.uncopyableCount = 0;
+    }
     cursor.task.sourceEndOffset = Math.max(cursor.task.sourceEndOffset, data.highWatermark());
     boolean backfills =
         cursor.endOffset < data.highWatermark()
