@@ -69,8 +69,7 @@ measure_link() {
   read -r -u 3
   elapsed_ms=$(($(date +%s%3N) - start_ms)) steal_ticks=$(($(get_steal_ticks) - steal_ticks))
   wait_for_upload
-  print_result link "$elapsed_ms" "$steal_ticks" broker $(($(get_cpu_ticks "$pid") - start_ticks)) \
-    "its-link-thread" "$(get_cpu_ticks "$pid/task/$(grep -lx link "/proc/$pid"/task/*/comm | cut -d/ -f5)")"
+  print_result link "$elapsed_ms" "$steal_ticks" broker $(($(get_cpu_ticks "$pid") - start_ticks))
   if ((round == 1)); then
     "$tidelog" bench "${cluster[@]}" --topic-prefix backfill --replay-from "$fill_time" --groups 1 \
       --client light --duration 600 >"$directory/replay.log" 2>&1

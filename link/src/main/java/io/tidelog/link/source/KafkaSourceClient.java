@@ -84,7 +84,7 @@ public final class KafkaSourceClient implements SourceClient {
   public static SourceClient.Factory createFactory(ResponseMemory memory) {
     return (linkName, credentials) -> {
       var client = new KafkaSourceClient("tidelog-link-" + linkName, memory);
-      Thread.ofPlatform().name("link").daemon().start(() -> client.runLoop(credentials));
+      Thread.ofPlatform().name("link-client").daemon().start(() -> client.runLoop(credentials));
       return client;
     };
   }
