@@ -35,6 +35,9 @@ No quiet measurement exists.
 rounds, as the log does, but then answered with a plain success, from which librdkafka infers that its earlier batch is stored. The relay now also reports
 whether the source has the producer's sequence 0.
 
+**Found by a later seed:** during a move, a producer had six batches acknowledged behind one whose response was lost. Kafka remembers five, and refused the retry as
+out of order, after which Java would send it again in a new epoch. The relay now looks such a batch up in the copy. While the copy lags, Kafka's error still applies.
+
 ## Producer ids
 
 The first design raised the counter by 2^40 at the link's creation, and refused lower ids on linked topics. It failed in three ways:

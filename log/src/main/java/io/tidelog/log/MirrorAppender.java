@@ -71,6 +71,12 @@ final class MirrorAppender implements MirroredPartition {
   }
 
   @Override
+  public boolean hasSequences(long producerId, short epoch, int baseSequence, int offsetCount) {
+    partition.getTail().markChanged();
+    return state.hasSequences(producerId, epoch, baseSequence, offsetCount);
+  }
+
+  @Override
   public boolean hasOpenTransaction(long producerId) {
     return state.hasOpenTransaction(producerId, state.getProducerEpoch(producerId));
   }

@@ -181,6 +181,19 @@ class LinkFailureTest {
   }
 
   @Test
+  void recognizesARetryThatTheSourceHasForgotten() {
+    startLink(Map.of(), Map.of(), 0);
+    for (int sequence = 0; sequence < 7; sequence++) {
+      assertEquals(
+          Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, sequence))));
+    }
+    assertEquals(
+        Errors.DUPLICATE_SEQUENCE_NUMBER,
+        getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
+    assertEquals(7, source.endOffset);
+  }
+
+  @Test
   void aBackfillOfOldProducersLeavesMemoryForNewOnes() {
     startLink(
         Map.of("producer.state.max.bytes", "16384", "producer.retry.window.ms", "600000"),

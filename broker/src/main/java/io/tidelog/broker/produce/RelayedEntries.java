@@ -3,6 +3,7 @@ package io.tidelog.broker.produce;
 import io.tidelog.link.relay.RelayRequest;
 import io.tidelog.link.relay.RelayResult;
 import io.tidelog.link.relay.WriteRelay;
+import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.AppendResult.Status;
 import io.tidelog.log.api.LeaderPartition;
 import java.util.function.Consumer;
@@ -48,10 +49,14 @@ final class RelayedEntries {
     entry.status =
         switch (result.error()) {
           case NONE -> Status.APPENDED;
+          case DUPLICATE_SEQUENCE_NUMBER -> result.baseOffset() < 0 ? Status.OLD_DUPLICATE : null;
           case OUT_OF_ORDER_SEQUENCE_NUMBER -> Status.OUT_OF_ORDER_SEQUENCE;
           case UNKNOWN_PRODUCER_ID -> entry.oldest ? null : Status.UNKNOWN_SEQUENCE;
           default -> null;
         };
+    if (entry.status == Status.OLD_DUPLICATE) {
+      entry.duplicateEvidence = AppendResult.DuplicateEvidence.OLD_SEQUENCE;
+    }
     entry.error = result.error();
     entry.atFirstLeader = false;
     entry.resumed = result.resumed();

@@ -8,6 +8,7 @@ import io.tidelog.link.relay.RelayResult;
 import io.tidelog.link.relay.RelayedBatch;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
+import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
@@ -44,12 +45,18 @@ final class RelayTracker {
       RelayResult.ofError(
           Errors.REQUEST_TIMED_OUT, "The link cannot confirm that its source has stored the batch");
 
+  private static final RelayResult OLD_DUPLICATE =
+      RelayResult.ofError(Errors.DUPLICATE_SEQUENCE_NUMBER, "The copy has the batch");
+
   /** A relayed batch until its result. */
   private final class PendingBatch {
     final LinkedPartition linked;
     final LinkSession session;
     final RelayedBatch batch;
     final int offsetCount;
+    final long producerId;
+    final short producerEpoch;
+    final int baseSequence;
     final Consumer<RelayResult> onResult;
 
     /** The source's acknowledgement, once there is one. */
@@ -65,7 +72,9 @@ final class RelayTracker {
       this.session = session;
       this.onResult = onResult;
       offsetCount = RecordBatches.getOffsetCount(request.buffer(), request.batchIndex());
-      long producerId = RecordBatches.getProducerId(request.buffer(), request.batchIndex());
+      producerEpoch = RecordBatches.getProducerEpoch(request.buffer(), request.batchIndex());
+      baseSequence = RecordBatches.getBaseSequence(request.buffer(), request.batchIndex());
+      producerId = RecordBatches.getProducerId(request.buffer(), request.batchIndex());
       batch =
           new RelayedBatch(
               topic,
@@ -74,6 +83,14 @@ final class RelayTracker {
               producerId >= 0 && linked.partition.getProducerEpoch(producerId) >= 0,
               producerId >= 0 && linked.mirror.hasFirstSequence(producerId),
               response -> scheduler.execute(() -> handleResponse(this, response)));
+    }
+
+    /** Kafka recognizes only a producer's last five batches. A move can put more behind a retry. */
+    boolean isOldDuplicate(RelayResult response) {
+      return response.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+          && producerId >= 0
+          && linked.partition.getStatus() == ReadablePartition.Status.ACTIVE
+          && linked.mirror.hasSequences(producerId, producerEpoch, baseSequence, offsetCount);
     }
 
     boolean isCopiedBelow(long offset) {
@@ -173,8 +190,8 @@ final class RelayTracker {
     if (!endRelay(pending)) {
       return;
     }
-    if (response.isStored()) {
-      pending.result = response;
+    if (response.isStored() || pending.isOldDuplicate(response)) {
+      pending.result = response.isStored() ? response : OLD_DUPLICATE;
       uncopiedBatches.add(pending);
       confirmBatch(pending);
     } else {

@@ -32,6 +32,9 @@ public interface MirroredPartition {
   /** Returns whether the copy has the producer's latest epoch from sequence 0 on. */
   boolean hasFirstSequence(long producerId);
 
+  /** Returns whether the copy has a batch with these sequences, confirmed or not. */
+  boolean hasSequences(long producerId, short epoch, int baseSequence, int offsetCount);
+
   /** Returns whether the producer has a transaction without a marker, in any epoch. */
   boolean hasOpenTransaction(long producerId);
 

@@ -358,6 +358,14 @@ public final class PartitionState {
     sourcePosition = getSourcePosition().withCompleteTime(timeSeconds);
   }
 
+  /** Returns whether the partition has a batch with these sequences, confirmed or not. */
+  public boolean hasSequences(long producerId, short epoch, int baseSequence, int offsetCount) {
+    var result = new AppendResult();
+    producers.checkSequence(
+        producers.findEntry(producerId), producerId, epoch, baseSequence, offsetCount, 0, result);
+    return result.getStatus() == Status.DUPLICATE || result.getStatus() == Status.OLD_DUPLICATE;
+  }
+
   public boolean hasFirstSequence(long producerId) {
     return producers.hasFirstSequence(producers.findEntry(producerId));
   }
