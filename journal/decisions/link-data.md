@@ -36,7 +36,7 @@ rounds, as the log does, but then answered with a plain success, from which libr
 whether the source has the producer's sequence 0.
 
 **Found by a later seed:** during a move, a producer had six batches acknowledged behind one whose response was lost. Kafka remembers five, and refused the retry as
-out of order, after which Java would send it again in a new epoch. The relay now looks such a batch up in the copy. While the copy lags, Kafka's error still applies.
+out of order, after which Java would send it again in a new epoch. The relay now looks such a batch up in the copy. While the copy lags, a sequence error is retriable, so a real gap lasts until the client's delivery timeout.
 
 ## Producer ids
 

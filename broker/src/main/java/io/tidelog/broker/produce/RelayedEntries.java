@@ -59,7 +59,9 @@ final class RelayedEntries {
     }
     entry.error = result.error();
     entry.atFirstLeader = false;
-    entry.resumed = result.resumed();
+    entry.resumed = result.lacksHistory();
+    // The policy makes a sequence error final only for the oldest batch.
+    entry.oldest &= !result.lacksHistory();
     entry.baseOffset = result.isStored() ? result.baseOffset() : -1;
     entry.logAppendTimeMs = result.logAppendTimeMs();
     entry.logStartOffset = result.logStartOffset();

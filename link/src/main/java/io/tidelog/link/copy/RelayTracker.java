@@ -194,6 +194,8 @@ final class RelayTracker {
       pending.result = response.isStored() ? response : OLD_DUPLICATE;
       uncopiedBatches.add(pending);
       confirmBatch(pending);
+    } else if (response.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
+      finishBatch(pending, RelayResult.ofSequenceError(!pending.linked.isCurrent()));
     } else {
       finishBatch(pending, response);
     }

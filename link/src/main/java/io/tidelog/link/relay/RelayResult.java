@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param error UNKNOWN_PRODUCER_ID means that the batch may have overtaken its producer's first
  * @param message for the client, or null
- * @param resumed whether a success implies nothing about the producer's earlier batches
+ * @param lacksHistory whether the producer's earlier batches are unknown. A success then implies
+ *     nothing about them, and a sequence error may be one of their retries
  */
 public record RelayResult(
     Errors error,
@@ -16,9 +17,13 @@ public record RelayResult(
     long baseOffset,
     long logAppendTimeMs,
     long logStartOffset,
-    boolean resumed) {
+    boolean lacksHistory) {
   public static RelayResult ofError(Errors error, String message) {
     return new RelayResult(error, message, -1, -1, -1, false);
+  }
+
+  public static RelayResult ofSequenceError(boolean lacksHistory) {
+    return new RelayResult(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null, -1, -1, -1, lacksHistory);
   }
 
   public boolean isStored() {
