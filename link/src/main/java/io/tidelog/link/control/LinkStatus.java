@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param lagRecords the offsets that remain to be copied, over all partitions, as far as known
  * @param unknownPartitionCount the partitions of which an owner or the source did not report the
- *     end this time, and for which {@code lagRecords} has an earlier value or none
+ *     end this time, and for which {@code lagRecords} or {@code strandedRecords} has an earlier
+ *     value or none
  * @param strandedRecords the offsets that the source has assigned since their topic's promotion
  * @param sourceError why the source could not be read, or empty
  * @param groupCount the source's groups

@@ -378,7 +378,9 @@ final class LinkWorker {
             .filter(topic -> topic.strandedRecords() > 0)
             .map(TopicStatus::name)
             .toList();
-    if (!grown.isEmpty() && link.phase() != Link.Phase.FAILED_OVER) {
+    // A forced promotion has reported what a lost source had. It matters again once that returns.
+    if (!grown.isEmpty()
+        && (link.phase() != Link.Phase.FAILED_OVER || sample.sourceError().isEmpty())) {
       alerts.add(
           "The source has grown beyond the promotion in %s. Those records are not in this cluster."
               .formatted(Phrases.abbreviateList(grown)));

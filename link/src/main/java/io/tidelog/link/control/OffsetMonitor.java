@@ -4,7 +4,6 @@ import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.control.LinkStatus.TopicStatus;
 import io.tidelog.link.control.SourceCluster.OffsetKind;
 import io.tidelog.metadata.model.ClusterView;
-import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -50,13 +49,11 @@ final class OffsetMonitor {
     List<Topic> topics = context.listTopics();
     Map<Long, Long> currentEnds = Map.of();
     String sourceError = "";
-    if (context.link().phase() != Link.Phase.FAILED_OVER) {
-      try {
-        context.verifySource(TIMEOUT);
-        currentEnds = readSourceOffsets(context, topics, OffsetKind.HIGH_WATERMARK, sourceEnds);
-      } catch (LinkException e) {
-        sourceError = e.getMessage();
-      }
+    try {
+      context.verifySource(TIMEOUT);
+      currentEnds = readSourceOffsets(context, topics, OffsetKind.HIGH_WATERMARK, sourceEnds);
+    } catch (LinkException e) {
+      sourceError = e.getMessage();
     }
     Map<Long, PartitionProgress> progress = readProgress(context, topics);
     Set<Long> partitionIds = LinkContext.listPartitions(topics).keySet();
@@ -65,6 +62,15 @@ final class OffsetMonitor {
     Set<Long> unknownIds = new HashSet<>(LinkContext.listPartitions(selectCopied(topics)).keySet());
     unknownIds.removeAll(
         currentEnds.keySet().stream().filter(progress::containsKey).collect(Collectors.toSet()));
+    for (Topic topic : topics) {
+      TopicLink.Promotion promotion = LinkContext.getTopicLink(topic).promotion();
+      for (int index = 0; promotion != null && index < promotion.endOffsets().size(); index++) {
+        long partitionId = PartitionIds.of(topic.topicNumber(), index);
+        if (!currentEnds.containsKey(partitionId)) {
+          unknownIds.add(partitionId);
+        }
+      }
+    }
     return new Sample(
         topics.stream()
             .sorted(Comparator.comparing(Topic::name))

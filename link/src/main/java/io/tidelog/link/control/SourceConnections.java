@@ -72,11 +72,7 @@ public final class SourceConnections implements AutoCloseable {
 
   /** Closes the connections that none of {@code links} uses with its current settings. */
   public void retainLinks(List<Link> links) {
-    Set<Key> keys =
-        links.stream()
-            .filter(link -> link.phase() != Link.Phase.FAILED_OVER)
-            .map(this::createKey)
-            .collect(Collectors.toSet());
+    Set<Key> keys = links.stream().map(this::createKey).collect(Collectors.toSet());
     removeOtherConnections(keys).forEach(connection -> connection.source().close());
   }
 

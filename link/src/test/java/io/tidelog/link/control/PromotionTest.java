@@ -186,6 +186,22 @@ class PromotionTest extends LinkFixture {
   }
 
   @Test
+  void afterAForcedPromotionTheStrandedRecordsAreUnknownUntilTheSourceReturns() {
+    source.reachable = false;
+    assertOutcome(DONE, "by force", FORCE);
+    manager = createManager();
+    assertEquals(3, getStatus().unknownPartitionCount());
+    assertEquals("The source does not answer.", getStatus().sourceError());
+
+    source.reachable = true;
+    source.ends.put(ORDERS, 200L);
+    LinkStatus status = getStatus();
+    assertEquals(100, status.strandedRecords());
+    assertEquals(0, status.unknownPartitionCount());
+    assertTrue(status.alerts().getFirst().contains("grown beyond the promotion in orders"));
+  }
+
+  @Test
   void theTopicsOfADeletedLinkCanBePromotedByForce() {
     target.submitCommand(new LinkCommand.DeleteLink(getLink().linkId()));
     assertOutcome(DONE, "The source's end is unknown for orders-0, orders-1, payments-0", FORCE);

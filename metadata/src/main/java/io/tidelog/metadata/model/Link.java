@@ -57,7 +57,7 @@ public record Link(
     PAUSED,
     /** All topics are promoted. The link only copies positions and monitors the source's ends. */
     PROMOTED,
-    /** All topics are promoted without the source, which the link no longer contacts. */
+    /** All topics are promoted without the source, whose ends the link still monitors. */
     FAILED_OVER
   }
 
