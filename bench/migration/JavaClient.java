@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -158,7 +159,13 @@ public final class JavaClient {
         }
         output.flush();
       }
-      if (checkpoint != null) {
+      if (checkpoint == null) {
+        // The commit of close() omits each partition whose leader has just changed.
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        positions.forEach(
+            (partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
+        consumer.commitSync(offsets);
+      } else {
         Files.write(
             checkpoint,
             positions.entrySet().stream()

@@ -50,6 +50,8 @@ A forced promotion skips 2^34 offsets, not 2^30, because the source's end may be
 | `Admin.create` | It has no limit on a response's size, and reads a TLS alert as 350 MB | `BoundedAdminFactory` |
 | Producer ids from 2^40 on every linked cluster | The way back between two Tidelogs gave one id to two producers, and an acknowledged record was dropped as a duplicate. `SecondSiteTest` found it | Each cluster has its own range |
 | Advice to turn off automatic topic creation | A Java consumer's first Metadata request would take the name of a topic that the link was about to create | The broker asks the source first |
+| No contact with the source after `--force` | `link status` reported no stranded records although the source had returned with 100 | The link keeps reading the ends, and counts the partitions that it cannot read as unknown |
+| Three replicas of 3,000 partitions and 2,000 records a second in the migration run | On the shared host, Kafka itself took 0.6 s for a median write, and librdkafka's queue overflowed before it used the link | Two replicas, and 400 records a second |
 | Expecting a group to cross the gap of a restored bucket | It gets `OFFSET_OUT_OF_RANGE` there, as after `abandon-wal`, and with `earliest` reread its partition | The procedure starts the consumers first, with `latest`. A command that acknowledges lost ranges would remove that step |
 
 ## Not propagated
