@@ -1,0 +1,32 @@
+# links-1: the copy of a compacted topic serves an aborted record, and keeps a deleted key
+
+**State:** open.
+**Expected-to-fail test:** None: the steps below use Apache Kafka's cleaner
+
+**Found by** [the independent test of links](../reports/links-readers-and-outages.md), at `dceff93d38`, with Apache Kafka 4.4 as the source. It showed in both of two runs.
+
+**Trigger.** A compacted topic has a `delete.retention.ms` below 10 minutes, and its copy lags by more than that, but by less than 10 minutes.
+
+1. Start Kafka with `log.cleaner.backoff.ms=1000`. Create two topics of one partition with `cleanup.policy=compact`, `delete.retention.ms=1000`, `segment.ms=1000`,
+   `max.compaction.lag.ms=2000` and `min.cleanable.dirty.ratio=0.001`.
+2. Write a key to the first topic. Write a record to the second in a transaction, and leave it open.
+3. Run `link create`, wait for the copy, and run `link pause`.
+4. Write the key's tombstone. Abort the transaction, and commit another with the same producer (librdkafka 2.14).
+5. Write another key to both topics every 1.2 s, 15 times, so that the cleaner removes the tombstone and the abort marker.
+6. Run `link resume` and `link promote`, and read both clusters with `read_committed`.
+
+| Offset 0 | Source | Copy |
+|---|---|---|
+| The aborted record | Absent | Delivered as committed |
+| The deleted key | Absent | Delivered with its old value, and no tombstone follows |
+
+Both topics are `MIRRORING` with a lag of 0 and no alert, and the promotion succeeds.
+
+**Controls.** Both copies are right with `delete.retention.ms=86400000`, and also without the pause.
+
+**Cause, by reading.** `ChunkAppender.checkTombstones` accepts every gap while the lag is at most `MIN_TOMBSTONE_RETENTION_MS` (10 minutes).
+A marker that the cleaner has emptied fails the topic, but one that it has removed is an ordinary gap. The producer's next commit marker then ends the transaction that is open in the copy.
+`docs/link-internals.md` states the 10 minutes for tombstones, but not that an aborted transaction can commit. It also says that only time with an owner counts as lag,
+so a stop of the whole cluster may have the same effect with a longer `delete.retention.ms`. That was not run.
+
+**To avoid it,** keep the source's `delete.retention.ms` above 10 minutes, and above any stop of the cluster.
