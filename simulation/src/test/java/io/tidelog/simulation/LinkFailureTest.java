@@ -24,6 +24,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The events of a link that {@link LinkWorkload} never or rarely has. */
@@ -88,22 +89,25 @@ class LinkFailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 12})
-  void aCompactedTopicStopsOnceItMayHaveMissedTombstones(int pauseMinutes) {
-    startLink(Map.of(), Map.of("cleanup.policy", "compact", "delete.retention.ms", "660000"), 0);
+  @CsvSource({"660000, 60", "660000, 720", "1000, 20"})
+  void aCompactedTopicStopsOnceItMayHaveMissedTombstones(int retentionMs, int pauseSeconds) {
+    startLink(
+        Map.of(),
+        Map.of("cleanup.policy", "compact", "delete.retention.ms", String.valueOf(retentionMs)),
+        0);
     appendRecords(1);
     waitUntilCopied();
     operator.setPaused(true);
-    cluster.getScheduler().runFor(TimeUnit.MINUTES.toMillis(pauseMinutes));
+    cluster.getScheduler().runFor(TimeUnit.SECONDS.toMillis(pauseSeconds));
     appendRecords(3);
     source.compactRecords();
     // The clock must not matter.
     cluster.findHolder(partitionId).getProcess().setWallTimeOffsetMs(TimeUnit.DAYS.toMillis(10));
     operator.setPaused(false);
-    if (pauseMinutes == 1) {
+    if (TimeUnit.SECONDS.toMillis(pauseSeconds) < retentionMs) {
       waitUntilCopied();
     } else {
-      assertFailure("more than delete.retention.ms=660000");
+      assertFailure("more than delete.retention.ms=" + retentionMs);
     }
   }
 

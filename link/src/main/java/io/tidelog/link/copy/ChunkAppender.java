@@ -28,12 +28,6 @@ final class ChunkAppender {
 
   private static final long CAPACITY_POLL_MS = 10;
 
-  /**
-   * Below this {@code delete.retention.ms}, every restart of a consumer can miss a tombstone too,
-   * so no user relies on it.
-   */
-  private static final long MIN_TOMBSTONE_RETENTION_MS = TimeUnit.MINUTES.toMillis(10);
-
   private record Commit(long sequence, int sizeBytes) {}
 
   private record QueuedChunk(LinkedPartition target, Chunk chunk) {}
@@ -241,17 +235,19 @@ final class ChunkAppender {
     return status;
   }
 
-  /** The source has removed records ahead of the copy. They may delete keys that the copy has. */
+  /**
+   * The source has removed records ahead of the copy. They may delete or abort records of the copy.
+   */
   private void checkTombstones(LinkedPartition target) throws UncopyableDataException {
     long lagMs = TimeUnit.SECONDS.toMillis(target.mirror.getLagSeconds());
-    if (lagMs <= MIN_TOMBSTONE_RETENTION_MS) {
+    if (lagMs == 0) {
       return;
     }
     RetentionPolicy policy =
         RetentionPolicy.of(log.getView().findTopic(target.partition.getPartitionId()));
     if (policy.compacted() && lagMs > policy.deleteRetentionMs()) {
       throw new UncopyableDataException(
-          "The copy is %d ms behind, more than delete.retention.ms=%d, so the source may have removed tombstones after offset %d"
+          "The copy is %d ms behind, more than delete.retention.ms=%d, so the source may have removed tombstones or abort markers after offset %d"
               .formatted(lagMs, policy.deleteRetentionMs(), target.mirror.getEndOffset()));
     }
   }

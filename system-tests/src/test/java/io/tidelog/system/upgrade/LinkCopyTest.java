@@ -144,6 +144,13 @@ class LinkCopyTest {
           return startsWithAnEmptyMarker();
         });
     setCleanerBackoff("3600000");
+    // With 0, a copy that takes a second could have missed a tombstone, and the link would stop.
+    KafkaClients.alterConfig(
+        kafkaAdmin,
+        new ConfigResource(ConfigResource.Type.TOPIC, COMPACTED),
+        AlterConfigOp.OpType.DELETE,
+        "delete.retention.ms",
+        "");
   }
 
   private boolean startsWithAnEmptyMarker() {
