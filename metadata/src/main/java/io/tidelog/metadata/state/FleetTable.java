@@ -174,14 +174,21 @@ public final class FleetTable {
     return targetWals;
   }
 
-  /** Returns whether the host has attached a majority of the WAL's volumes, or all that remain. */
+  /**
+   * Returns whether the host has attached a majority of the WAL's volumes, or all that remain. A
+   * revoked WAL of two needs only one, since the other cannot be attached once its disk is empty.
+   */
   public boolean isQuorumAttached(Wal wal, String hostId) {
     List<Volume> remaining =
         getWalVolumes(wal).stream()
             .filter(volume -> !wal.getLostVolumeIds().contains(volume.volumeId()))
             .toList();
+    int quorum =
+        wal.phase() == Wal.Phase.REVOKED
+            ? wal.getVolumeIds().size() - wal.getWriteQuorum() + 1
+            : wal.getWriteQuorum();
     return remaining.stream().filter(volume -> volume.isAttached(hostId)).count()
-        >= Math.clamp(remaining.size(), 1, wal.getWriteQuorum());
+        >= Math.clamp(remaining.size(), 1, quorum);
   }
 
   /** Returns the running brokers, other than the holder, with {@link #isQuorumAttached}. */
