@@ -1,7 +1,7 @@
 # links-1: the copy of a compacted topic serves an aborted record, and keeps a deleted key
 
-**State:** open.
-**Expected-to-fail test:** None: the steps below use Apache Kafka's cleaner
+**State:** fixed.
+**Test:** `LinkFailureTest.aCompactedTopicStopsOnceItMayHaveMissedTombstones`
 
 **Found by** [the independent test of links](../reports/links-readers-and-outages.md), at `dceff93d38`, with Apache Kafka 4.4 as the source. It showed in both of two runs.
 
@@ -24,9 +24,10 @@ Both topics are `MIRRORING` with a lag of 0 and no alert, and the promotion succ
 
 **Controls.** Both copies are right with `delete.retention.ms=86400000`, and also without the pause.
 
-**Cause, by reading.** `ChunkAppender.checkTombstones` accepts every gap while the lag is at most `MIN_TOMBSTONE_RETENTION_MS` (10 minutes).
-A marker that the cleaner has emptied fails the topic, but one that it has removed is an ordinary gap. The producer's next commit marker then ends the transaction that is open in the copy.
-`docs/link-internals.md` states the 10 minutes for tombstones, but not that an aborted transaction can commit. It also says that only time with an owner counts as lag,
-so a stop of the whole cluster may have the same effect with a longer `delete.retention.ms`. That was not run.
+**Cause.** `ChunkAppender.checkTombstones` accepted every gap while the lag was at most 10 minutes. A marker that the cleaner has removed is an ordinary gap,
+so the producer's next commit marker ended the transaction that was open in the copy.
 
-**To avoid it,** keep the source's `delete.retention.ms` above 10 minutes, and above any stop of the cluster.
+**Fix.** `864150898e` removes that minimum. With the same steps, both topics become `FAILED`, the aborted record stays hidden, and the promotion is refused. Both controls still pass.
+
+**Not run.** `docs/link-internals.md` says that the lag is accurate to about a minute, and that only time with an owner counts.
+A stop of the whole cluster for longer than `delete.retention.ms` may therefore still have this effect.

@@ -5,7 +5,7 @@ No acknowledged record was lost, repeated or moved. There are two finds, both in
 
 | Find | Effect | State |
 |---|---|---|
-| [links-1](../bugs/links-1-copy-commits-aborted-transaction.md) | The copy of a compacted topic with a short `delete.retention.ms` silently serves an aborted record, and keeps a deleted key | Open |
+| [links-1](../bugs/links-1-copy-commits-aborted-transaction.md) | The copy of a compacted topic with a short `delete.retention.ms` silently serves an aborted record, and keeps a deleted key | Fixed in `864150898e`, and retested |
 | [links-2](../bugs/links-2-failed-over-link-reports-no-stranded-records.md) | After `promote --force`, the status reports 0 stranded records without asking the source | Fixed in `c3c458abd0`, and retested |
 
 ## Promises
@@ -58,6 +58,7 @@ The review covers the modified and deleted tests from `658ecfdf` to `6e9157640c`
 | `FieldValues`, `ServerState`, `ServerUnderTest` | Unknown producer ids lie above the new range. Both servers get `consumer.assignment.interval.ms=0` | Yes, except that the default interval is no longer compared |
 | `NodeConfiguratorTest`, `RollingRestartTest` | Exclude the readers' shared port, and the readers | Yes for the former roles. A collision on port 9093 would pass |
 | `ModuleDependenciesTest` | Allows the new modules, Kafka's security internals in `link.source`, and `SharedBuffers` in the rule for buffers | Wider by these named exceptions |
+| `LinkCopyTest` and `LinkFailureTest`, which are new, in `864150898e` | The first resets `delete.retention.ms` after the source's compaction. The second gains a case | Yes. The first no longer copies a topic whose retention is 0, which can now fail |
 | `FetchingConsumer` | Also checks for deleted records | Stricter |
 
 ## Not run
@@ -65,4 +66,6 @@ The review covers the modified and deleted tests from `658ecfdf` to `6e9157640c`
 - Slow volumes and their successor WALs, other than by a pause or the short fault test, and the changed balancing, other than as it acted in these runs.
 - A full overflow WAL, a full disk, a real power loss, two faulty replicas and `declare-lost`.
 - A Kafka source with several brokers or a truncation; a link with TLS, SASL, ACLs, `--start-at-end` or a lag of over 10 minutes; the way back; a restore from a copy of the bucket.
+- A stop of the whole cluster for longer than a linked topic's `delete.retention.ms`, which may still cause links-1.
+- The load tests on the commits after `6e9157640c`.
 - Java clients through links and readers, other client libraries, `tidelog bench`, and upgrades from 0.3.0.
