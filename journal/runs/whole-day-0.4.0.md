@@ -63,6 +63,8 @@ Commit `70730228`, 256 machines with 1,132 cores, 410 core-hours. The manual has
 The replay started from a timestamp 100 s earlier (`--replay-from`). At the peak, 24 brokers, 9 volume services, 17 generators and both stock clients' machines had over 0.25 cores of
 steal time, and three brokers over one. The leader's CPU includes about 45 scrapes a second by the provisioner's loops. The index's size is the sum of the objects of kinds 2 to 4 at second 615.
 
+The slower rise made the load easier, so the scenario has its 140 s again. The next run must pass with that.
+
 Still open: [stock clients paused for over 5 s](../bugs/machines-4-slow-machines-pause-writes.md), and [some consumers fell minutes behind](../bugs/machines-5-lagging-consumers-catch-up-slowly.md).
 
 | Phase | Brokers at its end: running / desired | In MB/s | Out MB/s | Replay MB/s | Produce/s | Fetch/s | Mean Produce time in a broker ms | Broker cores | Broker CPU s/GB | Leader cores | Largest broker RSS MB |

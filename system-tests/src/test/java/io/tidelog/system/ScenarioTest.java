@@ -31,7 +31,7 @@ final class ScenarioTest {
                   "--partitions=90",
                   "--rate=0.3",
                   "--stock-rate=0.05",
-                  "--time-scale=0.045",
+                  "--time-scale=0.06",
                   "--",
                   "--producers=2",
                   "--light-threads=1")

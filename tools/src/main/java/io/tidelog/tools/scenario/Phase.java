@@ -7,15 +7,15 @@ enum Phase {
   WARMUP(0, "Warm-up"),
   TROUGH(30, "Trough"),
   GROWTH(60, "Growth"),
-  PEAK(340, "Peak"),
-  REPLAY(380, "Replay"),
-  BACKLOG(435, "Backlog"),
-  POWER_LOSS(520, "Drain, power loss"),
-  FREEZE(560, "Freeze"),
-  CONTROLLER_LOSS(600, "Controller loss"),
-  SHRINKING(620, "Shrinking"),
-  FINAL_TROUGH(760, "Trough again"),
-  END(780, "End");
+  PEAK(220, "Peak"),
+  REPLAY(260, "Replay"),
+  BACKLOG(315, "Backlog"),
+  POWER_LOSS(400, "Drain, power loss"),
+  FREEZE(440, "Freeze"),
+  CONTROLLER_LOSS(480, "Controller loss"),
+  SHRINKING(500, "Shrinking"),
+  FINAL_TROUGH(640, "Trough again"),
+  END(660, "End");
 
   private final int startSecond;
   private final String title;

@@ -75,7 +75,7 @@ record Plan(
    */
   double getLoadShare(int second) {
     double warmup = Math.clamp((second + 5) / 25.0, 0, 1);
-    double rise = Math.clamp((second - Phase.GROWTH.getStartSecond() - 10) / 250.0, 0, 1);
+    double rise = Math.clamp((second - Phase.GROWTH.getStartSecond() - 10) / 140.0, 0, 1);
     double fall = Math.clamp((second - Phase.SHRINKING.getStartSecond() + 5) / 15.0, 0, 1);
     // At a third of the peak, the autoscaler would keep more than a quarter of the brokers.
     double troughShare = usesAutoscaler ? 0.2 : 1 / 3.0;

@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "scenario",
     description =
-        "Runs a fleet's day in 780 s under verified load: growth, a replay, failures and shrinking.",
+        "Runs a fleet's day in 660 s under verified load: growth, a replay, failures and shrinking.",
     subcommands = ReportCommand.class,
     footer =
         "%nStart with the brokers that --timetable names, and three controllers. On a local cluster, the scenario starts, freezes and kills nodes itself. On a remote one, perform the external steps of --timetable.")
