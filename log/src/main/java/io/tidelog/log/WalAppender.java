@@ -411,7 +411,8 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
         Math.min(
             firstNeededSegmentNumber,
             ring.getSegmentNumber(checkpointer.getConfirmedScanPosition())));
-    if ((producerRefused && hasCapacity(1, false)) || (coordinatorRefused && hasCapacity(1, true))) {
+    if ((producerRefused && hasCapacity(1, false))
+        || (coordinatorRefused && hasCapacity(1, true))) {
       producerRefused = producerRefused && !hasCapacity(1, false);
       coordinatorRefused = false;
       context.effects.addEffect(LogEffects.Kind.CAPACITY_AVAILABLE);

@@ -125,7 +125,8 @@ public final class GroupCommitter<T> {
   /**
    * Returns whether {@link #allocateEntry} would succeed and leave {@code reservedSegmentCount}
    * segments free. If that is positive, it must also leave one of the segments that may be
-   * unconfirmed, which a slow volume would otherwise keep full. {@code sizeBytes} is at most {@link #getMaxEntrySizeBytes}.
+   * unconfirmed, which a slow volume would otherwise keep full. {@code sizeBytes} is at most {@link
+   * #getMaxEntrySizeBytes}.
    */
   public boolean canAllocate(int sizeBytes, int reservedSegmentCount) {
     long limitPosition =
@@ -133,7 +134,9 @@ public final class GroupCommitter<T> {
             firstRetainedSegmentNumber + ring.segmentCount() - reservedSegmentCount);
     long windowEndPosition =
         ring.getSegmentPosition(
-            confirmedSegmentNumber + MAX_UNCONFIRMED_SEGMENT_COUNT + (reservedSegmentCount > 0 ? 0 : 1));
+            confirmedSegmentNumber
+                + MAX_UNCONFIRMED_SEGMENT_COUNT
+                + (reservedSegmentCount > 0 ? 0 : 1));
     if (fitsInOpenSegment(sizeBytes)) {
       return segmentEndPosition <= limitPosition && framePosition < windowEndPosition;
     }
