@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tidelog</groupId>
   <artifactId>tidelog</artifactId>
-  <version>0.1.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A Kafka-protocol log whose brokers have no disks</description>
 
@@ -24,6 +24,7 @@
     <module>history</module>
     <module>log</module>
     <module>link</module>
+    <module>group</module>
     <module>controller</module>
     <module>simulation</module>
     <module>broker</module>
@@ -176,6 +177,20 @@
   </build>
 
   <profiles>
+    <!-- Omits the system tests, the tests that take over 10 s, and all but about 75 seeds of the simulation. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <test>
+          *Test, !io/tidelog/system/**/*, !SimulationTest#fixedSeeds*, !*FuzzTest,
+          !HandoffFailureTest, !LongOutageTest, !OverflowWalTest, !StateCapacityTest, !WalContainmentTest, !WriterRejectionTest,
+          !io/tidelog/simulation/TakeoverTest, !ReplicaRecoveryTest, !BackupTest,
+          !AttachmentLimitTest, !BalancerTest, !ControllerNodeTest, !PartialNetworkFaultTest, !SupervisorChaosTest, !io/tidelog/controller/raft/*,
+          !CompactedIndexRepairTest, !HistorySimulationTest, !HistorySizingTest, !KeyCompactionTest,
+          !BenchmarkTest, !RequestShapeTest, !S3ObjectStoreTest, !S3ErrorCodeTest, !VolumeServiceNodeTest, !Ec2BackendTest
+        </test>
+      </properties>
+    </profile>
     <!-- The formatter check and Error Prone on all code, and NullAway on the source. -->
     <profile>
       <id>lint</id>

@@ -8,7 +8,7 @@ import org.apache.kafka.common.serialization.IntegerDeserializer;
 import org.apache.kafka.common.serialization.IntegerSerializer;
 
 /// Writes the keys in rotation to one compacted partition of any Kafka cluster, and reports what
-/// remains. See docs/history-figures.md.
+/// remains. See docs/reference/history-figures.md.
 ///
 /// Arguments: BOOTSTRAP KEY_COUNT RECORD_COUNT RECORDS_PER_SECOND TIMESTAMP_SHIFT_MS
 /// SCAN_INTERVAL_SECONDS SCAN_COUNT [TOPIC_SETTING=VALUE...]

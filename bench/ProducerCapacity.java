@@ -23,7 +23,7 @@ long[] producerIds;
 long[][] offsets;
 
 /// Gives broker 0 of a local cluster an entry for each producer and partition, and runs COMMAND, which
-/// may kill that broker. Then repeats every batch, and expects its first offset. See docs/producers.md.
+/// may kill that broker. Then repeats every batch, and expects its first offset. See docs/reference/producers.md.
 ///
 /// Arguments: BOOTSTRAP_PORT PARTITION_COUNT PRODUCER_COUNT COMMAND...
 void main(String[] arguments) throws Exception {

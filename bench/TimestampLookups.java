@@ -2,7 +2,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/// Times the lookup of a timestamp in every partition of some topics. See docs/history-figures.md.
+/// Times the lookup of a timestamp in every partition of some topics. See docs/reference/history-figures.md.
 ///
 /// Arguments: BOOTSTRAP TOPIC_PREFIX START_TIME PARTITIONS_PER_REQUEST TIMESTAMP_MS...
 void main(String[] arguments) throws InterruptedException {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the brokers of each consumer, the Fetch requests and the CPU with stock Java groups, for
-# each assignor, on a new local cluster. See docs/scaling.md.
+# each assignor, on a new local cluster. See docs/guides/scaling.md.
 #
 #   bench/consumer-locality.sh DIRECTORY [TIDELOG_BENCH_OPTION...]
 #

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures each step of a controller leader on a simulated clock. See docs/controllers.md.
+# Measures each step of a controller leader on a simulated clock. See docs/guides/controllers.md.
 #
 # Usage: bench/controller-scale.sh [PARTITIONS BROKERS JOINING_BROKERS]
 set -euo pipefail

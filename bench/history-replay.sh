@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures replays on a running local cluster with one broker. See docs/history-figures.md.
+# Measures replays on a running local cluster with one broker. See docs/reference/history-figures.md.
 #
 # Usage: bench/history-replay.sh DIRECTORY PORT TOPIC_PREFIX STEP[,STEP...] [OPTION OF `tidelog bench`...]
 #   index     writes 645,000 extents of one record, as many as a broker uploads in six hours at 25 MB/s

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Copies the same topics of Apache Kafka alternately with a link to one Tidelog broker, and with
-# MirrorMaker 2 to one Kafka broker. See docs/link-internals.md.
+# MirrorMaker 2 to one Kafka broker. See docs/internals/link-internals.md.
 #
 # Usage: bench/link-backfill.sh NEW_DIRECTORY PORT ROUND_COUNT [OPTION OF `tidelog bench`...]
 # The options fill the source. The clusters use the ports PORT to PORT+999. The link's broker, and
@@ -10,7 +10,7 @@ set -euo pipefail
 (($# >= 3)) || { sed -n '5,7s/^# //p' "$0" >&2; exit 2; }
 readonly directory=$1 port=$2 round_count=$3 options=("${@:4}")
 root_directory=$(realpath "$(dirname "$0")/..")
-readonly tidelog=$root_directory/tidelog peer=$root_directory/findings/kafka-peer/kafka-peer
+readonly tidelog=$root_directory/tidelog peer=$root_directory/bench/kafka-peer/kafka-peer
 readonly source_port=$((port + 900)) target_port=$((port + 950))
 readonly source=127.0.0.1:$((source_port + 1)) target=127.0.0.1:$((target_port + 1))
 readonly java=("${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp "$("$peer" classpath)")

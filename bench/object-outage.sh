@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Stops the object service of a running local cluster under verified load. See docs/object-outages.md.
+# Stops the object service of a running local cluster under verified load. See docs/guides/object-outages.md.
 #
 # Usage: bench/object-outage.sh DIRECTORY PORT OUTAGE_SECONDS DRAIN_SECONDS [OPTION OF `tidelog bench`...]
 # The outage starts after LEAD_SECONDS (30) of load. The load's report covers the DRAIN_SECONDS after it.

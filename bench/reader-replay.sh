@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures replays through readers beside a live load, on a new local cluster. See docs/readers.md.
+# Measures replays through readers beside a live load, on a new local cluster. See docs/guides/readers.md.
 #
 # Usage: bench/reader-replay.sh DIRECTORY PORT FILL_SECONDS STEP[,STEP...] [OPTION OF THE REPLAY...]
 #   0       runs only the live load: the fleet shape at 25 MB/s on each of two brokers
@@ -11,7 +11,8 @@ set -euo pipefail
 (($# >= 4)) || { sed -n '4,8s/^# //p' "$0" >&2; exit 2; }
 readonly directory=$1 port=$2 fill_seconds=$3 steps=$4 options=("${@:5}")
 readonly tidelog=$(dirname "$0")/../tidelog
-readonly WARMUP_SECONDS=3 MEASURED_SECONDS=10 START_DELAY_SECONDS=8
+# The replay starts 2 s before the measured time of the live load. Four readers end after 10 s.
+readonly START_DELAY_SECONDS=7 LIVE_WARMUP_SECONDS=14 REPLAY_WARMUP_SECONDS=2 MEASURED_SECONDS=7
 
 start_cluster() {
   local settings=(wal.capacity.bytes=4294967296 balancer.enabled=false) scope
@@ -30,7 +31,7 @@ fill_topics() {
 
 run_live_load() {
   taskset -c 6-7 "$tidelog" bench --dir "$directory" --topic-prefix live --client light --payload random --rate 50 \
-    --warmup $WARMUP_SECONDS --duration $MEASURED_SECONDS "$@" 2>"$directory/live.log" |
+    --warmup $LIVE_WARMUP_SECONDS --duration $MEASURED_SECONDS "$@" 2>"$directory/live.log" |
     grep -E '^(Acknowledgement|Steal|Verification)'
 }
 
@@ -40,17 +41,17 @@ run_replay() {
   pids=$(for ((id = 0; id < $2; id++)); do head -1 "$directory/nodes/reader-$id/pid"; done | paste -sd,)
   taskset -c 26-31 "$tidelog" bench --bootstrap "127.0.0.1:$((port + 1))" --server-pids "$pids" --topic-prefix old --partitions 666 \
     --client light --light-threads 6 --groups 1 --consumers $((6 * $2)) --replay-from "$fill_time" --start-time "$1" \
-    --warmup $WARMUP_SECONDS --duration "$3" "${options[@]}" 2>"$directory/replay.log" |
+    --warmup $REPLAY_WARMUP_SECONDS --duration "$3" "${options[@]}" 2>"$directory/replay.log" |
     grep -E '^(Throughput|CPU server|Records|Verification)' | sed 's/^/Replay /'
 }
 
 run_step() {
-  local reader_count=${1%:kill} start_time
+  local reader_count=${1%:kill} delay_seconds=$((START_DELAY_SECONDS + LIVE_WARMUP_SECONDS - REPLAY_WARMUP_SECONDS)) start_time
   ((reader_count == 0)) || "$tidelog" up --dir "$directory" --detach --readers "$reader_count" >/dev/null 2>&1
-  start_time=$(date -u -d "+$START_DELAY_SECONDS seconds" +%FT%T.%3NZ)
-  run_live_load --start-time "$start_time" &
+  run_live_load --start-time "$(date -u -d "+$START_DELAY_SECONDS seconds" +%FT%T.%3NZ)" &
+  start_time=$(date -u -d "+$delay_seconds seconds" +%FT%T.%3NZ)
   if [[ $1 == *:kill ]]; then
-    (sleep $((START_DELAY_SECONDS + 4)) && kill -KILL "$(head -1 "$directory/nodes/reader-$((reader_count - 1))/pid")") &
+    (sleep $((delay_seconds + 4)) && kill -KILL "$(head -1 "$directory/nodes/reader-$((reader_count - 1))/pid")") &
     run_replay "$start_time" "$reader_count" 3600
   elif ((reader_count > 0)); then
     run_replay "$start_time" "$reader_count" $MEASURED_SECONDS

@@ -246,15 +246,17 @@ end:
          && (SOURCE.stopped || SOURCE.confirmed_position == SOURCE.next_position)
 #endif
        -> find_end_offset(E.source_epoch, SOURCE.confirmed_position); E.sent_offset = result }
-  :: d_step { /* A recoverer sends the state at the committed end. */
+  :: d_step { /* A recoverer sends the state at the end that it has found, or at the committed one. */
        E.status != UNUSED && E.source_holder > 0 && E.sent_offset == NONE
-         && SOURCE.end_position != NONE ->
+         && (SOURCE.end_position != NONE || SOURCE.scanned_end != NONE) ->
        assert(epochs[E.source_epoch].state_durable);
-       find_end_offset(E.source_epoch, SOURCE.end_position); E.sent_offset = result }
+       found = (SOURCE.end_position != NONE -> SOURCE.end_position : SOURCE.scanned_end);
+       find_end_offset(E.source_epoch, found); E.sent_offset = result }
   :: d_step { E.sent_offset != NONE && !E.state_durable && !TARGET.stopped && !TARGET.fenced ->
        E.state_durable = 1 }
-  :: d_step { /* The source submits the commit. */
-       E.sent_offset != NONE && !E.submitted && (E.source_holder > 0 || SOURCE.frozen_for == e)
+  :: d_step { /* The source submits the commit, and a recoverer only after that of the end. */
+       E.sent_offset != NONE && !E.submitted
+         && (E.source_holder > 0 -> SOURCE.end_position != NONE : SOURCE.frozen_for == e)
 #ifndef WITHOUT_DURABLE_STATE
          && E.state_durable
 #endif

@@ -1,4 +1,4 @@
-/* One WAL on REPLICA_COUNT volumes, confirmed by a majority. See docs/formats.md#replicas.
+/* One WAL on REPLICA_COUNT volumes, confirmed by a majority. See docs/internals/formats.md#replicas.
 
    The writer never stops, and each of its writes lands at any later time or never, which includes
    dropping a replica. A recoverer reads one block per step, ignores any replicas, and may be

@@ -1,5 +1,5 @@
 /* Any number of a WAL's three replicas return with an older or an empty disk. See
-   docs/formats.md#replicas. replicated-wal.pml has the fence, the rings and damaged frames.
+   docs/internals/formats.md#replicas. replicated-wal.pml has the fence, the rings and damaged frames.
 
    A replica stores frames in order, each with a marker that has the positions which the replicas had
    confirmed when the writer sent that frame. The writer then fails, any replicas restart, and a

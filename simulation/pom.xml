@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidelog</groupId>
     <artifactId>tidelog</artifactId>
-    <version>0.1.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tidelog-simulation</artifactId>
   <description>The deterministic simulation of the controller and the brokers</description>
@@ -56,7 +56,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>1</forkCount>
+          <forkCount>2</forkCount>
           <argLine>@${project.basedir}/jvm.options -Djava.util.concurrent.ForkJoinPool.common.parallelism=3</argLine>
         </configuration>
       </plugin>

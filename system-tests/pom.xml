@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidelog</groupId>
     <artifactId>tidelog</artifactId>
-    <version>0.1.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tidelog-system-tests</artifactId>
   <description>Tests with real processes and clients</description>
@@ -90,7 +90,7 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>
-          <!-- The old Java client runs in a process with its own class path. -->
+          <!-- Each old Java client runs in a process with its own class path. -->
           <execution>
             <phase>generate-test-resources</phase>
             <goals>
@@ -102,6 +102,11 @@
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-clients</artifactId>
                   <version>2.8.2</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>4.3.0</version>
                 </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/old-client</outputDirectory>

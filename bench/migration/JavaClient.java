@@ -11,7 +11,6 @@ import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -23,7 +22,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * output are those of librdkafka_client.py.
  */
 public final class JavaClient {
-  private static final int RECORDS_PER_SECOND = 200;
+  private static final int RECORDS_PER_SECOND = 1000;
   private static final int PARTITION_COUNT = 2;
   private static volatile boolean stopping;
 
@@ -159,13 +158,7 @@ public final class JavaClient {
         }
         output.flush();
       }
-      if (checkpoint == null) {
-        // The commit of close() omits each partition whose leader has just changed.
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-        positions.forEach(
-            (partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
-        consumer.commitSync(offsets);
-      } else {
+      if (checkpoint != null) {
         Files.write(
             checkpoint,
             positions.entrySet().stream()

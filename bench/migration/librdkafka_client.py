@@ -13,8 +13,10 @@ from pathlib import Path
 
 from confluent_kafka import Consumer, Producer
 
-RECORDS_PER_SECOND = 200
+RECORDS_PER_SECOND = 1000
 PARTITION_COUNT = 2
+# librdkafka sends one request for each partition, and Kafka answers those of a connection one at a time.
+PRODUCER_COUNT = 10
 
 
 def print_record(output, outcome, message):
@@ -23,16 +25,20 @@ def print_record(output, outcome, message):
 
 
 def produce_records(bootstrap, name, topics, output, is_running):
-    producer = Producer({"bootstrap.servers": bootstrap, "enable.idempotence": True, "linger.ms": 200, "log_level": 2})
+    producers = [Producer({"bootstrap.servers": bootstrap, "enable.idempotence": True, "log_level": 2})
+                 for _ in range(PRODUCER_COUNT)]
     start_time = time.monotonic()
     for sequence in itertools.takewhile(lambda _: is_running(), itertools.count()):
-        producer.poll(max(0, start_time + sequence / RECORDS_PER_SECOND - time.monotonic()))
+        for producer in producers:
+            producer.poll(0)
         time.sleep(max(0, start_time + sequence / RECORDS_PER_SECOND - time.monotonic()))
         value = f"{name}-{sequence}"
-        producer.produce(
-            topics[int(len(topics) * random.random() ** 5)], value, value, random.randrange(PARTITION_COUNT),
+        topic_index = int(len(topics) * random.random() ** 5)
+        producers[topic_index % PRODUCER_COUNT].produce(
+            topics[topic_index], value, value, random.randrange(PARTITION_COUNT),
             on_delivery=lambda error, message: print_record(output, "failed" if error else "acknowledged", message))
-    if producer.flush(120):
+    deadline = time.monotonic() + 120
+    if any(producer.flush(max(0, deadline - time.monotonic())) for producer in producers):
         sys.exit("Records remain unacknowledged after 120 s")
 
 

@@ -4,7 +4,10 @@ Usage, with a Python that has confluent-kafka: run.py KAFKA_LIB_DIRECTORY WORK_D
 
 It starts three Kafka brokers and three Tidelog brokers. Java and librdkafka applications move to Tidelog, roll
 back, and move again before the promotion. Each consumer must get every acknowledged record once, at its offset.
-With the class path of the system tests in TEST_CLASS_PATH, it also compares Tidelog with Kafka's segment files.
+With TEST_CLASS_PATH, it also compares Tidelog with Kafka's segment files:
+
+    mvn -pl system-tests -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath.txt
+    export TEST_CLASS_PATH=system-tests/target/test-classes:$(<system-tests/target/classpath.txt)
 """
 
 import json
@@ -69,6 +72,7 @@ def start_kafka_node(node_id):
             controller.quorum.voters=0@127.0.0.1:{BASE_PORT}
             controller.listener.names=CONTROLLER
             log.dirs={DIRECTORY}/kafka-{node_id}
+            min.insync.replicas=2
             log.index.size.max.bytes=65536
             log.cleaner.backoff.ms=1000
             """)
@@ -117,7 +121,7 @@ def create_source_data():
     wait_until("Kafka has three brokers", lambda: len(admin.list_topics(timeout=60).brokers) == 3)
     compaction = {"cleanup.policy": "compact", "segment.ms": "30000", "min.cleanable.dirty.ratio": "0.01"}
     for start in range(0, len(TOPICS), 100):
-        topics = [NewTopic(name, 2, 2, config=compaction if name in COMPACTED_TOPICS else {})
+        topics = [NewTopic(name, 2, 3, config=compaction if name in COMPACTED_TOPICS else {})
                   for name in TOPICS[start:start + 100]]
         for future in admin.create_topics(topics, operation_timeout=60, request_timeout=90).values():
             future.result()
@@ -210,14 +214,13 @@ def run_migration(kafka_nodes, producers, transactions, consumers):
     if "TEST_CLASS_PATH" in os.environ:
         subprocess.run(
             ["java", "-cp", os.environ["TEST_CLASS_PATH"], "io.tidelog.system.upgrade.SegmentComparison", KAFKA, TIDELOG,
-             *(DIRECTORY / f"kafka-{node_id}" for node_id in (1, 3, 2))], check=True)
+             DIRECTORY / "kafka-1"], check=True)
 
 
 def main():
     DIRECTORY.mkdir(parents=True)
     kafka_nodes = [start_kafka_node(node_id) for node_id in range(4)]
-    # librdkafka sends one request for each partition, and Kafka answers those of a connection one at a time.
-    producers = [Application("java", "produce", TOPICS), Application("librdkafka", "produce", TOPICS[:10])]
+    producers = [Application(library, "produce", TOPICS) for library in ("java", "librdkafka")]
     transactions = Application("java", "transact", TRANSACTIONAL_TOPICS)
     consumers = [Application("java", "consume", TOPICS), Application("librdkafka", "consume", TOPICS),
                  Application("java", "seek", TOPICS)]

@@ -1,7 +1,9 @@
-# See docs/kubernetes.md. Install one release per namespace.
-image: tidelog:0.1.0
+# See docs/guides/kubernetes.md. Install one release per namespace.
+image: tidelog:0.4.0
+# The names of existing Secrets for the image's registry.
+imagePullSecrets: []
 
-# The settings of all nodes; docs/configuration.md lists them. object.endpoints and object.bucket are required.
+# The settings of all nodes; docs/reference/configuration.md lists them. object.endpoints and object.bucket are required.
 # Kafka clients use TLS and SASL, unless you set kafka.sasl.mechanisms, kafka.tls.client.trust.file or kafka.allow.unauthenticated.
 settings:
   volume.backend: rbd
@@ -14,6 +16,38 @@ secrets:
 
 # Keeps the pods of each role on different nodes, so that a writer never shares one with its standbys.
 separateNodes: true
+
+# The defaults of all pods. Each role below, and the autoscaler, may have its own value of each of these keys.
+nodeSelector: {}
+tolerations: []
+priorityClassName: ""
+podAnnotations: {}
+# Empty selects the cluster's default class.
+storageClass: ""
+
+# A second listener of the brokers, for clients outside Kubernetes. The certificate must have its host names.
+external:
+  enabled: false
+  # LoadBalancer: one for each broker, at broker-N.HOST:9095, and one at bootstrap.HOST:9095.
+  # NodePort: clients bootstrap from HOST:nodePort, and broker N has nodePort + 1 + N. HOST names any nodes.
+  type: LoadBalancer
+  host: ""
+  nodePort: 31000
+  # The networks that the load balancers admit. Empty admits all.
+  sourceRanges: []
+  annotations: {}
+
+monitoring:
+  # Creates PodMonitors, which need the Prometheus Operator.
+  podMonitors: false
+  # --set-file monitoring.rules=deploy/monitoring/alerts.yaml creates a PrometheusRule.
+  rules: ""
+  # The labels by which Prometheus selects those resources.
+  labels: {}
+  # The network policy admits this namespace to the HTTP port.
+  namespace: ""
+  # A name in the nodes' certificate, because Prometheus connects to IP addresses.
+  serverName: localhost
 
 broker:
   replicas: 3
@@ -30,7 +64,7 @@ reader:
   resources:
     requests: {cpu: "3", memory: 6Gi}
     limits: {memory: 6Gi}
-  # Needs replicas above 0, and a metrics adapter that exposes max(tidelog_reader_desired_count) as an external metric.
+  # Scales between replicas, which must be above 0, and maxReplicas.
   autoscaler:
     enabled: false
     maxReplicas: 40
@@ -49,16 +83,19 @@ volumeService:
   # The pods that the settings list. Never change it: raise `replicas`, and run `tidelog volumes add` instead.
   initialReplicas: 3
   storage: 100Gi
-  # Empty selects the default class. Local NVMe is best, since the replicas provide the redundancy.
+  # Local NVMe is best, since the replicas provide the redundancy.
   storageClass: ""
   resources:
     requests: {cpu: "2", memory: 6Gi}
     limits: {memory: 6Gi}
 
-# Needs a metrics adapter that exposes max(tidelog_controller_desired_brokers) as an external metric.
+# A pod that sets the broker count that the controller leader asks for, between broker.replicas and maxReplicas.
 autoscaler:
   enabled: false
   maxReplicas: 120
+  resources:
+    requests: {cpu: 50m, memory: 384Mi}
+    limits: {memory: 384Mi}
 
 # Replaces both the volumes and the object store by single-copy stand-ins, for evaluation only.
 standIns:

@@ -32,3 +32,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelogProblemsUnknown"}', value: 1}
           - {labels: '{alertname="TidelogNodeDown"}', value: 1}
+
+  - name: a volume that pauses 300 ms of each second is named, and a group that starts is not
+    interval: 1m
+    input_series:
+      - {series: 'tidelog_cluster_problems{kind="NO_BROKER", severity="critical"}', values: 0x30}
+      - {series: 'tidelog_volume_stall_seconds_total{instance="b0", storage="service-0"}', values: 0x30}
+      - {series: 'tidelog_volume_stall_seconds_total{instance="b0", storage="service-1"}', values: 0+18x30}
+      - {series: 'tidelog_group_recent_rebalances{group="starting"}', values: 50x10 stale}
+      - {series: 'tidelog_group_recent_rebalances{group="flapping"}', values: 20x30}
+    promql_expr_test:
+      - expr: group by (alertname, storage, group) (count_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TidelogVolumeStalls", storage="service-1"}', value: 1}
+          - {labels: '{alertname="TidelogGroupRebalancing", group="flapping"}', value: 1}

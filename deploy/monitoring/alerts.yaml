@@ -22,7 +22,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found a corrupt WAL."
-          description: Its partitions stay unavailable. The broker's log names the WAL; see docs/failover.md.
+          description: Its partitions stay unavailable. The broker's log names the WAL; see docs/internals/failover.md.
       - alert: TidelogObjectCorrupt
         expr: increase(tidelog_history_corrupt_blocks_total[15m]) > 0
         labels: {severity: critical}
@@ -68,7 +68,36 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Produce p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
-          description: Check the broker's CPU and the volume's latency.
+          description: "`tidelog top latency` names the slow stage or volume; see docs/guides/troubleshooting.md."
+      - alert: TidelogVolumeStalls
+        expr: max by (storage) (rate(tidelog_volume_stall_seconds_total[2m])) > 0.05
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes to {{ $labels.storage }} stall {{ $value | humanizePercentage }} of the time."
+          description: Check that storage's disk, host and network. A quorum may still hide it from producers.
+      - alert: TidelogObjectStoreSlow
+        expr: histogram_quantile(0.8, sum by (le) (rate(tidelog_history_object_request_seconds_bucket[5m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A fifth of the object requests take over {{ $value | humanizeDuration }}."
+          description: Replays are slow, and the WALs may fill. Check the store and the network to it.
+      # Members that start together leave the metric's 10 minutes before this fires.
+      - alert: TidelogGroupRebalancing
+        expr: sum by (group) (tidelog_group_recent_rebalances) >= 4
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has rebalanced {{ $value }} times in 10 minutes."
+          description: "`tidelog top groups GROUP` lists the reasons."
+      - alert: TidelogLoginsRefused
+        expr: sum(rate(tidelog_kafka_authentications_total{result="failure"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} logins a second are refused."
+          description: "`tidelog audit --category refused_login` names the users and addresses."
       - alert: TidelogFleetTooSmall
         expr: max(tidelog_controller_desired_brokers) > max(tidelog_controller_active_brokers)
         for: 15m

@@ -13,7 +13,7 @@ With a [home](../decisions/home-brokers.md), all partitions have one leader. The
 `#updatePreferredReadReplicas` then clears the metadata, and the stream groups its partitions again. The client is recognized by Fetch 16 or later
 on a connection without ApiVersions, whose last fetched epoch equals the leader epoch, and which sets that epoch or repeats a topic.
 
-**What remains in 2.12.1.** Version 2.20.0 regroups its retries, and passed [the matrix](../../findings/matrix) with idempotence. Without it, one of 4,400 calls failed, which was not examined.
+**What remains in 2.12.1.** Version 2.20.0 regroups its retries, and passed the matrix (`findings/matrix`) with idempotence. Without it, one of 4,400 calls failed, which was not examined.
 
 - `#performSingleDestinationSend` sends the same messages to the leader of the first one in every attempt, and succeeds only if one response acknowledges all.
   Only forwarding between brokers could do that. Without idempotence, each attempt stores the other partitions' records again.

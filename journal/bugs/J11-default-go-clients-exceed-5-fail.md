@@ -10,7 +10,7 @@ kafka-go and Sarama have a [home](../decisions/home-brokers.md), and see no move
 ## franz-go
 
 **Cause.** It refreshes its metadata as soon as a kill resets its connection. That precedes the fence, so the response named the dead broker, and
-`MetadataMinAge` then forbids another refresh for 5 s. Both kills of [the matrix](../../findings/matrix) stalled it for over 5 s.
+`MetadataMinAge` then forbids another refresh for 5 s. Both kills of the matrix (`findings/matrix`) stalled it for over 5 s.
 
 **Fix** (`LeaderProbes`). Before it answers franz-go, a broker connects to the RPC port of each leader of the named topics. If one refuses, the response
 waits up to 2 s for the fence, and then for the takeover. The slowest call of four default producers then took 0.7 s. In a second run, with a rolling restart too, one of four took 6.8 s.

@@ -1,7 +1,7 @@
 # J20: the checker excused any sequence error after a purge
 
 **State:** open. Tried without success.
-**Expected-to-fail test:** `findings/limits/timeout_after_purge_is_fatal.py`
+**Expected-to-fail test:** `system-tests/scripts/reproductions/timeout_after_purge_is_fatal.py`
 
 **Found by** the independent review of the tests. librdkafka before 2.3 ends if its first send after `purge()` times out and
 the retry gets a sequence error. The checker excused that during any fault, without checking that the error was right.
@@ -12,7 +12,7 @@ with 152 faults met the client's defect twice, both times with a real gap.
 
 ## The client's error
 
-It stays open: `findings/limits/timeout_after_purge_is_fatal.py` is expected to fail.
+It stays open: `system-tests/scripts/reproductions/timeout_after_purge_is_fatal.py` is expected to fail.
 
 **Cause,** from `rd_kafka_handle_Produce_error` of 2.0.2. A timeout or a lost connection advances `next_ack_seq` past the batch. The retry is then below it,
 and `OUT_OF_ORDER_SEQUENCE_NUMBER` starts a new epoch only for a batch above it. A response can set it only to the end of the answered batch,

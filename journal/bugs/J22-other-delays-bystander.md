@@ -3,7 +3,7 @@
 **State:** open. Tried; each has a file in this directory.
 **Expected-to-fail test:** None: speed figures, or not reproduced. The README names their commands
 
-**Found by** the measurements of [request-limits.md](../../docs/request-limits.md#measured-behavior). **Open.**
+**Found by** the measurements of [request-limits.md](../../docs/reference/request-limits.md#measured-behavior). **Open.**
 
 | Case | Delay | What is known |
 |---|---|---|

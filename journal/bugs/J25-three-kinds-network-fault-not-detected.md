@@ -22,4 +22,7 @@ which takes 3 s for 30 brokers and 12 s for 120. One faulty client host can keep
 forever would keep a healed broker empty forever, so the wait ends after 15 minutes, and a longer cut strands that host again. A cut between the
 brokers of a fleet of two is a fault of all paths, for which nothing moves.
 
+**An idea that was not built.** The wait could last while the host uses most other brokers, if each trial got other partitions, so that a healed broker would soon have one of the host's.
+But the balancer never gives a hot or reassigned partition to a broker at 13% of its share. A host that uses only such partitions would keep a healed broker in trials for ever, with a takeover every 90 s.
+
 **Tests.** `PartialNetworkFaultTest`, in which `keepsABrokerEmptyThroughALongCutOfAMinority` is expected to fail.

@@ -19,7 +19,7 @@ watchdog were frozen for 35 to 40 s under `tidelog bench` at 1 or 2 MB/s. I did 
 
 In the first run, Ceph marked the OSD down after 6.2 s. A controller led 0.3 s later, and the takeover ended after a further 1.0 s. No acknowledgement is possible
 before Ceph completes writes, so only shorter timeouts in Ceph would help. The commits wait for the Java client's `request.timeout.ms` at the frozen coordinator, which only
-[a proxy](../../docs/failover.md#a-proxy-that-resets-connections) can end. A zonal volume cannot be read while its zone is down, so serving its partitions would lose records.
+[a proxy](../../docs/internals/failover.md#a-proxy-that-resets-connections) can end. A zonal volume cannot be read while its zone is down, so serving its partitions would lose records.
 
 ## Consumers waited for 30 s
 

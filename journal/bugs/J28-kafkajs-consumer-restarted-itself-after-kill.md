@@ -3,7 +3,7 @@
 **State:** fixed.
 **Test:** `StaleMetadataTest.kafkaJsConsumerFindsItsNewCoordinatorWithoutARestart`
 
-**Found by** the runs of other clients. Records were delayed by up to 77 s. In [the matrix](../../findings/matrix), three of four consumers restarted.
+**Found by** the runs of other clients. Records were delayed by up to 77 s. In the matrix (`findings/matrix`), three of four consumers restarted.
 
 **Cause.** The killed broker was the group's coordinator. KafkaJS looks one up only when it joins, so it retries its heartbeats and commits at the dead one
 until it crashes. Its new member then waits for the old one's session timeout.

@@ -1,7 +1,7 @@
 # J36: no leader after one of three controllers restarts beside a dead one
 
 **State:** open. See the proof below.
-**Expected-to-fail test:** `findings/limits/restart_beside_dead_controller.py`
+**Expected-to-fail test:** `system-tests/scripts/reproductions/restart_beside_dead_controller.py`
 
 **Found** in the documents of `8f42828f`, which state it as a limit. It stays open, because after a crash no rule can remove it and keep the promise that one disk may be old or empty.
 
@@ -17,4 +17,4 @@ they do not close it. Opening the gate after a timeout would thus make J13 reach
 
 A witness that records votes would help, and so would a handover of the last term and entry at a clean stop. Both are new features. Five controllers already survive this sequence.
 
-**Expected failure.** `findings/limits/restart_beside_dead_controller.py`.
+**Expected failure.** `system-tests/scripts/reproductions/restart_beside_dead_controller.py`.

@@ -15,7 +15,7 @@ or guards an operation that could throw.
 | `OpenTransaction.committedIfLost` | False in that release's entries, and only copied |
 
 So the upgrade needs no further step. A clean stop would not have sufficed either: in a rolling upgrade, both releases apply the same new entries,
-and a restore replays the mirror. [formats.md](../../docs/formats.md#feature-levels) now requires a feature level for such a repair.
+and a restore replays the mirror. [formats.md](../../docs/internals/formats.md#feature-levels) now requires a feature level for such a repair.
 
 **Test.** `ReleaseReplayTest` loads the previous release's classes, and applies the same valid, mutated and random commands to both. It compares
 each result or exception, and each snapshot. In 200,000 commands, none threw in either release, and nothing differed.

@@ -19,12 +19,12 @@ cache's index; it was not measured. An invalid batch in the scanned frames now k
 **Cause.** Recovery took two invalid markers for a WAL that had not written one, so a damaged last frame looked like a torn write.
 
 **Fix.** One marker write is in flight at a time, so once the first is complete, a crash leaves a valid block. If two reads find none,
-`MarkerLossCheck` looks for proof of that first marker: a confirmed data frame, described data, or a wrapped state ring. With one, the WAL is corrupt.
+`WalMarkerLossCheck` looks for proof of that first marker: a confirmed data frame, described data, or a wrapped state ring. With one, the WAL is corrupt.
 The format and the writer are unchanged. The takeover of a WAL without a marker reads 8 KiB and one state segment (4 MiB) more.
 A WAL with two damaged markers now stays offline even if its frames are intact.
 
 **Tests.** `WalRecoveryFuzzTest.losesNoWriteWhenTheMarkersAndTheLastFrameAreDamaged` failed at seed 2 without the fix.
-`MarkerLossCheckTest` also covers a torn first marker, a reused volume and format version 1.
+`WalMarkerLossCheckTest` also covers a torn first marker, a reused volume and format version 1.
 
 ## Three replicas
 

@@ -3,7 +3,7 @@
 **State:** open. Not reproduced: see [J39](J39-scan-compacted-topic-lacked-key.md) and [J50](J50-librdkafka-sends-outstanding-40-after-run.md).
 **Expected-to-fail test:** None: a speed figure, or not reproduced
 
-**Found by** the aged fault test, [once](../runs/open-findings.md). A likely cause was fixed by reading, and remains unconfirmed.
+**Found by** the aged fault test, [once](../runs/long-fault-test-and-simulation-runs.md). A likely cause was fixed by reading, and remains unconfirmed.
 
 **Not reproduced** in 7 runs of `--profile aged` with librdkafka 2.14, which had 6,167 faults and no `WRONG_COMPACTION`.
 

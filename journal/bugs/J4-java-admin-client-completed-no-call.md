@@ -14,6 +14,6 @@ one that is in its handshake to any new one. Every metadata update and coordinat
 
 **No broker can fix it.** The client has no other connection in that state and opens none, so only a packet on this one releases it. A frozen or powerless host
 sends none, and after packet loss the kernel's retransmission timer decides when one is sent. Neither `request.timeout.ms` nor
-`socket.connection.setup.timeout.ms` applies. Only [a proxy that resets connections](../../docs/failover.md#a-proxy-that-resets-connections) can end the wait.
+`socket.connection.setup.timeout.ms` applies. Only [a proxy that resets connections](../../docs/internals/failover.md#a-proxy-that-resets-connections) can end the wait.
 
 **Test,** expected to fail: `BrokerDepartureTest.releasesJavaAdminClientFromAnUnansweredHandshake`, in which a frozen broker has accepted the connection.

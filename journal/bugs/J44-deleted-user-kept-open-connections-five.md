@@ -13,4 +13,4 @@ Only an authentication read the credentials. A connection now checks its own bef
 | The console's operator token | The broker authorizes each read as `Console:operator` | `User:console`, which a token or certificate could claim; a Kafka login in the browser, which would need SASL on the controllers |
 
 A broker that is cut off enforces old ACLs until its WAL is fenced, which needs another broker.
-The credentials in backups are described in [controllers.md](../../docs/controllers.md).
+The credentials in backups are described in [controllers.md](../../docs/guides/controllers.md).

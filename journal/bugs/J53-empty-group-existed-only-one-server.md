@@ -20,5 +20,5 @@ had the groups of earlier runs. The names contain the time, so the same seed sel
 | Produce, as with seed 34 | `NOT_ENOUGH_REPLICAS` | `OUT_OF_ORDER_SEQUENCE_NUMBER` | 6 |
 | WriteTxnMarkers, as with seed 58 | `TRANSACTION_COORDINATOR_FENCED` | `NONE` | 2 |
 
-The first matches the documented answer to a sequence gap. The second is `MarkerWriter.abortHangingTransaction`, which compares the
+The first matches the documented answer to a sequence gap. The second is `TransactionMarkerWriter.abortHangingTransaction`, which compares the
 coordinator epoch with the producer's count of transactions. `KnownDifferences` lists neither in this form.

@@ -3,7 +3,7 @@
 **State:** open. Partly fixed.
 **Expected-to-fail test:** `ErasureTest.meetsTheDeadlineWithABacklogBeyondTheRateOfTheStore`, `KeyCompactionTest.removesASupersededRecordWithinALagOfOneFlushInterval`
 
-**Found by** the measurements in `docs/history-figures.md`.
+**Found by** the measurements in `docs/reference/history-figures.md`.
 
 ## Key compaction
 

@@ -25,5 +25,5 @@ All runs met 20 ms, those of the release too, so no gain is shown. After the att
 **Undone,** because it limited a broker that has producers to 192 MiB/s, and the documents promise 1 GiB/s.
 
 **Since then.** G1 pauses of 23 to 77 ms explained the worst seconds, and [now take 3 to 16 ms](../decisions/slowest-requests.md#collector-pauses). The p99 beside a replay is
-[13 to 15 ms](../../docs/history-figures.md#producers-beside-a-replay) with 32 vCPUs. The bug stays open because the start of a process's first replay adds 2.3 to 2.9 ms,
+[13 to 15 ms](../../docs/reference/history-figures.md#producers-beside-a-replay) with 32 vCPUs. The bug stays open because the start of a process's first replay adds 2.3 to 2.9 ms,
 probably while its code is compiled, and the guest with 8 vCPUs was not used again. Five lookups in all partitions had raised its p99 from 13.8 and 14.7 ms to 17.5 and 16.4.

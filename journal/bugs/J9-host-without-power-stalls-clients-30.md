@@ -1,7 +1,7 @@
 # J9: a host without power stalls clients for 30 to 60 s
 
 **State:** open. Partly fixed.
-**Expected-to-fail test:** `findings/limits/power_loss_stalls_producer.py`, for librdkafka only
+**Expected-to-fail test:** `system-tests/scripts/reproductions/power_loss_stalls_producer.py`, for librdkafka only
 
 **Found by** the failover benchmark. [frozen-broker-clients.md](../decisions/frozen-broker-clients.md) has the earlier attempts.
 
@@ -28,4 +28,4 @@ In `findings/limits/power_loss_with_requests_in_flight.py`, eight producers of 2
 Sarama and kafka-python were not examined.
 
 **Tests.** `MetadataProtocolTest.renamesAFrozenBrokerForLibrdkafkaBeforeMetadata13` fails without the listing. Only the script covers the refused batch.
-`findings/limits/power_loss_stalls_producer.py` has a producer with one partition, and is expected to fail.
+`system-tests/scripts/reproductions/power_loss_stalls_producer.py` has a producer with one partition, and is expected to fail.

@@ -1,7 +1,7 @@
 # acceptance-3: librdkafka's `close()` never returns after an outage
 
 **State:** open. See the proof below.
-**Expected-to-fail test:** `findings/acceptance/close_hangs_after_outage.py`
+**Expected-to-fail test:** `system-tests/scripts/reproductions/close_hangs_after_outage.py`
 
 **Open, with a proof.**
 
@@ -25,4 +25,4 @@ consumer, or refuse every new member.
 
 **To avoid it,** call `poll()` just before `close()`, which serves the queued callbacks.
 
-**Expected failure.** `findings/acceptance/close_hangs_after_outage.py`.
+**Expected failure.** `system-tests/scripts/reproductions/close_hangs_after_outage.py`.

@@ -4,7 +4,7 @@
 **Test:** `SequenceRestartTest.refusesReusedSequenceAfterTheStoredBatchIsDeleted`
 
 The comparison now uses [the partition's own record of its batches](../decisions/sequence-policy.md), so a deletion or compaction does not affect it.
-A reused sequence with equal keys, values and headers equals a retry. That is the client's defect, which [the compatibility page](../../docs/compatibility.md#defects-of-clients) lists.
+A reused sequence with equal keys, values and headers equals a retry. That is the client's defect, which [the compatibility page](../../docs/reference/compatibility.md#defects-of-clients) lists.
 
 ## Up to 0.3.0
 
@@ -13,7 +13,7 @@ A reused sequence with equal keys, values and headers equals a retry. That is th
 **Cause.** franz-go restarts at sequence 0 in the same epoch, and the partition took every lower sequence for a retry.
 
 **Fix.** The partition reports its evidence for a duplicate, and the connection's `SequenceRestartDetector` refuses sequence 0
-unless that suffices for its client. [Idempotent producers](../../docs/producers.md#a-batch-with-an-earlier-sequence) has the rule, and
+unless that suffices for its client. [Idempotent producers](../../docs/reference/producers.md#a-batch-with-an-earlier-sequence) has the rule, and
 `model/restarts.pml` checks it.
 
 The evidence includes 26 bits of the first batch's checksum and [a tag of its epoch](owners-3-during-upgrade-identical-retry-taken-restart.md). A producer's entry is one full cache line, so they are stored as a

@@ -7,4 +7,4 @@
 
 **Cause.** Not established, because the run has no stack. The last broker had both coordinators, which matches the open part of [J5](J5-librdkafka-hung-send-offsets-transaction-after.md).
 
-**Not fixed,** and no change was tried. [The report](../reports/closing.md) has the command.
+**Not fixed,** and no change was tried. [The report](../reports/closing-fetch-without-min-bytes.md) has the command.

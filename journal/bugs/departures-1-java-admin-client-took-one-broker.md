@@ -5,3 +5,5 @@
 **Cause,** by reading. That fix listed a departed broker under a live one's address, and refused broker-specific requests for only 10 s. The client connected later.
 
 **Fix.** That change is undone, since the old bug only fails one call. `findings/departures/listing-during-pause` showed the bug, and has passed since with three brokers.
+
+**Test.** `MetadataProtocolTest.listsNoDepartedBroker`.

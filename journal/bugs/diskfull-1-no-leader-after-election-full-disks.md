@@ -19,7 +19,7 @@ next election. A restart of the node was rejected: it closes the recovery gate, 
 | Leader's event processor | Writes only the term, after it has become a follower |
 | Log worker | Reports a failed append or roll. After a failed creation, truncation or purge of a segment, it continues, or fails the next append or closes the server. The node restarts in both cases |
 | State machine updater | Repeats a failed snapshot. Any other error closes the server, and the node restarts |
-| Log appender | `FollowerAppender` retries, and Ratis replaces it after an unchecked exception |
+| Log appender | `RaftFollowerAppender` retries, and Ratis replaces it after an unchecked exception |
 
 **Test.** `FailedElectionTest`.
 

@@ -7,4 +7,4 @@ Two clients with a name and a version of 32,000 characters left another tenant's
 
 **Fix.** `ClientState` keeps the first 256 characters of each text, which also bounds every other check of a client's library. The pattern runs once for each request.
 
-**Tests.** `ClientStateTest` and `findings/followup/long_software_version.py`.
+**Tests.** `ClientProfileTest.truncatesALongSoftwareNameAndVersion` and `findings/followup/long_software_version.py`.

@@ -1,7 +1,7 @@
 # followup-7: the refused commit after `abandon-wal` is fatal for Java 2.1.1 and 2.4.1
 
 **State:** open. Fixed for later Java clients; see the proofs in [outages-4](outages-4-commit-refused-after-abandon-wal-fatal.md) and [followup-7](followup-7-refused-commit-after-abandon-wal-fatal.md).
-**Expected-to-fail test:** `findings/outages/clients_repeat_transaction.py`
+**Expected-to-fail test:** `system-tests/scripts/reproductions/clients_repeat_transaction.py`
 
 **Found by** the independent check of the fix of [outages-4](outages-4-commit-refused-after-abandon-wal-fatal.md). The transaction stays atomic, and a new instance aborts it.
 

@@ -10,7 +10,7 @@
 Retention runs in fixed intervals, so that the shards release together.
 
 **Cost.** More index updates and deletions: in the two runs of `HistorySizingTest`, 858 instead of 658 and 1,972 instead of 928 requests an hour.
-At 1 GB/s, the larger difference is 0.3 requests per GB. The runs of a whole fleet in `docs/history-figures.md` were not repeated.
+At 1 GB/s, the larger difference is 0.3 requests per GB. The runs of a whole fleet in `docs/reference/history-figures.md` were not repeated.
 
 **Tests.** `MaintenanceTest.deletesAnObjectOneToTwoMinutesAfterItsLastReference` measured 75 to 436 s for 1,000 objects before the fix, and
 63 to 117 s after it. `KeyCompactionTest.keepsTheCleanerStateThroughUpdatesThatOnlyMergeReleases` covers compacted partitions.

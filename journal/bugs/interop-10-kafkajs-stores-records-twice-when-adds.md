@@ -1,7 +1,7 @@
 # interop-10: KafkaJS stores records twice when it adds topics during overlapping calls
 
 **State:** fixed.
-**Test:** `findings/interop/kafkajs-duplicates-at-new-topics.py`
+**Test:** `MetadataProtocolTest.listsTheSameRealBrokersAtEachRefreshOfKafkaJs`
 
 A client with a [home](../decisions/home-brokers.md) gets the real racks, so a refresh replaces no connection. The rest of this page describes 0.3.0.
 

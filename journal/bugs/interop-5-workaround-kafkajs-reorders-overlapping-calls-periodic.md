@@ -1,7 +1,7 @@
 # interop-5: the workaround for KafkaJS reorders overlapping calls at a periodic refresh
 
 **State:** fixed.
-**Test:** `findings/interop/kafkajs-reorders-at-refresh.py`
+**Test:** `MetadataProtocolTest.listsTheSameRealBrokersAtEachRefreshOfKafkaJs`
 
 A client with a [home](../decisions/home-brokers.md) gets the real racks, so a refresh replaces no connection. The rest of this page describes 0.3.0.
 

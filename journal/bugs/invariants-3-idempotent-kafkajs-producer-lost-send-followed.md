@@ -4,17 +4,17 @@
 **Test:** `SequenceRestartTest.refusesReusedSequenceAfterTheStoredBatchIsDeleted`
 
 The comparison now uses [the partition's own record of its batches](../decisions/sequence-policy.md), so a deletion or compaction does not affect it.
-A reused sequence with equal keys, values and headers equals a retry. That is the client's defect, which [the compatibility page](../../docs/compatibility.md#defects-of-clients) lists.
+A reused sequence with equal keys, values and headers equals a retry. That is the client's defect, which [the compatibility page](../../docs/reference/compatibility.md#defects-of-clients) lists.
 
 ## Up to 0.3.0
 
-**Found by** the [independent check of clients' records](../reports/invariants.md). After a call had failed although its batch was stored, the next call
+**Found by** the [independent check of clients' records](../reports/invariants-reused-sequences-and-classic-groups.md). After a call had failed although its batch was stored, the next call
 with the same record count resolved with that batch's offset, and was not stored. Kafka 4.4 does the same.
 
 **Cause.** After a failed request, KafkaJS 2.2.4 reuses the sequences of all its partitions. The partition took equal sequences for proof of a retry.
 
 **Fix.** The comparison with the stored batch that [pipelines-1](pipelines-1-sarama-before-1-48-lost-acknowledged.md) added for Sarama applies to every client that may reuse a sequence.
-Other records get a sequence error, and an unreadable batch gets `REQUEST_TIMED_OUT`. [Idempotent producers](../../docs/producers.md#reused-sequences)
+Other records get a sequence error, and an unreadable batch gets `REQUEST_TIMED_OUT`. [Idempotent producers](../../docs/reference/producers.md#reused-sequences)
 has the rule. It also covers the unknown clients of [clients-1](clients-1-new-records-acknowledged-old-duplicates.md), and Sarama without a name. No format changes.
 
 | Rejected option | Reason |

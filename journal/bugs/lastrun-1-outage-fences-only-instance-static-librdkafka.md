@@ -1,7 +1,7 @@
 # lastrun-1: an outage fences the only instance of a static librdkafka member
 
 **State:** open. Not tried.
-**Expected-to-fail test:** `findings/lastrun/outage_fences_static_member.py`
+**Expected-to-fail test:** `system-tests/scripts/reproductions/outage_fences_static_member.py`
 
 **Found by** the final independent record of the core, with librdkafka 2.0.2 and 2.14.1. Neither Kafka nor the previous release was run.
 
@@ -10,4 +10,4 @@ Kafka's coordinator answers an instance id with an empty member id with the fata
 
 **Not fixed,** and no change was tried. `CorrectedShard` could answer such a Heartbeat or OffsetCommit with `UNKNOWN_MEMBER_ID`.
 
-**Test.** `findings/lastrun/outage_fences_static_member.py` is expected to fail.
+**Test.** `system-tests/scripts/reproductions/outage_fences_static_member.py` is expected to fail.

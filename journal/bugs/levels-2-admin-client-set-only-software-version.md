@@ -6,4 +6,4 @@
 
 **Fix.** A plain version counts only from 2.17 to 2.99. An application's own version in that range is still misread, which is a case of [acceptance-5](acceptance-5-librdkafka-admin-client-crashes-when-lists.md).
 
-**Tests.** `ConsumerGroupTest.sendsLibrdkafkaNoErrorThatCrashesItsListingOfAllOffsets` and `findings/levels/admin_crashes_with_default_name.py`.
+**Tests.** `OffsetFetchErrorTest` and `findings/levels/admin_crashes_with_default_name.py`.

@@ -1,7 +1,7 @@
 # links-1: the copy of a compacted topic serves an aborted record, and keeps a deleted key
 
 **State:** fixed.
-**Test:** `LinkFailureTest.aCompactedTopicStopsOnceItMayHaveMissedTombstones`
+**Test:** `LinkFailureTest.aCompactedTopicStopsOnceItMayHaveMissedTombstones`, `LinkFailureTest.theTimeWithoutBrokersCountsTowardsTheRetentionOfTombstones`
 
 **Found by** [the independent test of links](../reports/links-readers-and-outages.md), at `dceff93d38`, with Apache Kafka 4.4 as the source. It showed in both of two runs.
 
@@ -29,5 +29,11 @@ so the producer's next commit marker ended the transaction that was open in the 
 
 **Fix.** `864150898e` removes that minimum. With the same steps, both topics become `FAILED`, the aborted record stays hidden, and the promotion is refused. Both controls still pass.
 
-**Not run.** `docs/link-internals.md` says that the lag is accurate to about a minute, and that only time with an owner counts.
-A stop of the whole cluster for longer than `delete.retention.ms` may therefore still have this effect.
+**A second trigger.** The lag counted only time with an owner, to within a minute, so a stop of all brokers for longer than `delete.retention.ms` had the same effect.
+The partition's state now also stores the wall time at which the copy was complete, and the topic that of its creation. A new owner starts from the larger of the two lags,
+and continues on its monotonic clock, in milliseconds.
+
+**Why a clock.** Kafka removes tombstones by time, a removed one leaves an ordinary gap, and a stopped cluster can only tell its downtime from a clock. Failing at every gap
+after a restart would fail each backfill that a broker's exit interrupts. A new owner whose clock is ahead can fail a topic too early, with a clear error.
+Only a clock that is behind by about the outage's length can still hide it.
+The check also uses the topic's settings as last copied, so it misses a `delete.retention.ms` that was lowered on the source during the outage.

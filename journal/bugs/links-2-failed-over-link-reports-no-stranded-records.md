@@ -10,8 +10,8 @@
 3. Run `link status NAME --json`.
 
 It has `strandedRecords` 0, `unknownPartitionCount` 0, an empty `sourceError` and no alert, and the table has `STRANDED 0`. `promotionOffsets` is right.
-`docs/migration.md` says that this command measures both clusters' ends, and that `strandedRecords` are the offsets that the source has assigned since the promotion.
-An operator who trusts the 0 skips step 1 of the way back in `docs/second-site.md`, and step 2 deletes the only copy of those records.
+`docs/guides/migration.md` says that this command measures both clusters' ends, and that `strandedRecords` are the offsets that the source has assigned since the promotion.
+An operator who trusts the 0 skips step 1 of the way back in `docs/guides/second-site.md`, and step 2 deletes the only copy of those records.
 
 **Control.** Without `--force`, the same steps give 100 and an alert.
 

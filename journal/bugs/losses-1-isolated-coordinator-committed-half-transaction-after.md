@@ -19,7 +19,7 @@ No stored command or message changed.
 With several corrupt or unreachable ones, it waits until a command for each of the others has started.
 
 **Limits,** by reading. A leader of the previous release does not wait. While the command waits, the isolated coordinator can commit as it could before the command, which is the case of [J34](J34-lost-volume-loses-records-not-uploaded.md).
-It also can if the operator passes `--force` for its WAL without stopping it, against docs/failover.md.
+It also can if the operator passes `--force` for its WAL without stopping it, against docs/internals/failover.md.
 
 **Tests.** In `TakeoverTest`, `refusesToAbandonAWalUntilTheWalOfAnIsolatedCoordinatorIsFenced`, `abandonsAWalOnceTheVolumeOfAnIsolatedCoordinatorIsMissingToo` and
 `abandonsUnreachableWalsOfCoordinatorsOnceEachWasRequested` failed before the fix. `abandonsAWalWhileAnotherWithoutCoordinatorsIsNotFenced` limits the wait.

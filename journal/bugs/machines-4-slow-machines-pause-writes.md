@@ -5,7 +5,7 @@
 
 **Found by** the second full run on separate machines, at `707302286`. Every record was verified. Java's longest write pause was 6.7 s, and librdkafka's 18.5 s.
 
-## Episodes
+## The second run
 
 These are all periods with an acknowledgement slower than 5 s. The clients do not record the broker of a slow request, so **each attribution is a coincidence in time**
 of the leader's log, the brokers' stall reports and each machine's steal time. Times are seconds of the run, and steal time is in cores.
@@ -22,16 +22,51 @@ of the leader's log, the brokers' stall reports and each machine's steal time. T
 | 701-721 | 8.5; 6.3 | 25 (2.1), and perhaps 31 (2.4) | Stalled and retired at 715 |
 | 759-767 | 7.1; under 5 | 25 (1.9) again | Refilled at 751, halved at 761, stalled and retired at 764 |
 
-## Causes
+### Causes
 
 1. **Relief is too slow for a machine that loses about two of its five cores.** All four of Java's episodes have one. [Bounded shedding](../decisions/bounded-shedding.md) halves a share every 10 to 30 s,
    and retires a stalled WAL among slow brokers only after 2 s without a request. Such a machine fails even at a quarter of its share. This is the cost of ending the cascade.
 2. **A successor that cannot help delays the first halving.** That happened on brokers 1, 2 and 31.
 3. **A new leader lost the refill backoffs.** Fixed: it waits 40 s (`DegradationTest.delaysTheRefillOfASlowBrokerAfterAnElection`). The period began before those refills, so they can only have prolonged it.
-4. **librdkafka waited longer than Java in every episode.** Its machine had 0.9 cores of steal time. It also sends one partition in each request, so a queue may build up
-   at a slow broker. I tested neither explanation.
+4. **librdkafka waited longer than Java in every episode.** It queues partitions in the client once the latency exceeds five times the interval between its batches. A steady latency of 257 ms
+   [reproduces this](../decisions/steal-time.md#why-librdkafka-waits-so-much-longer) without any queue in the broker.
 
-## Proposed changes, not tried
+## The third run
 
-Lower a degraded broker to 13% at its next stall report, within the fleet's limit. Report steal time in the heartbeat, so that such a broker loses load before its latency rises,
-gets no successor, and is not refilled while that lasts. Record the broker of each slow acknowledgement in the generator.
+This run had [weights that follow steal time, and a forecast](../decisions/steal-time.md), and the rise of 140 s. At the peak, 14 to 20 busy brokers had over half a core of steal time, against 10 to 14 before.
+The generator now prints the leader of each paused partition, and the brokers' stages and sockets were sampled every 3 s. The leader's log is lost until second 480.
+
+Apart from [the power loss](machines-6-refusing-host-left-clients-waiting.md), Java's longest pause was 3.3 s. These are librdkafka's episodes with a pause over 5 s in the generator's reports.
+
+| Period | Broker | Pause, s | Mean time in `log_wait` and `volume`, ms | Steal time in cores: broker; its volume service |
+|---|---|---|---|---|
+| 35-40 | 26 | 5.1 | 70 and 340 | 2.2; 0.3 |
+| 92-101 | 28 | 7.0 | 14 and 410 | 0.8; 0 |
+| 101-108 | 23 | 5.9 | 210 and 370 | 0.2; 0 |
+| 138-145 | 0 | 7.5 | 180 and 790 | 0.5; 2.1 |
+| 259-268 | 6, during the replay | 7.2 | 1,070 and 420 | 0.2; 1.8 |
+| 398-404 | 30, the power loss | 6.4 | | It stopped answering 4 s before it was killed |
+| 410-420 | 38 | 7.2 | 160 and 420 | 0.1; 0 |
+| 447-454 | 99 | 5.1 | 210 and 360 | 0.1; 0 |
+
+In each of the seven slow periods, 1 to 3 MB waited in the socket of the WAL's connection, whose round trips rose to between 30 and 150 ms. Steal time explains four: two on the broker, and two on
+its volume service, which reports none. The other three had none on either machine, so the path between them was congested. Each period ended within 10 to 15 s.
+
+## The fourth run
+
+The response to slow machines was the same, and every record verified. Java's longest write pause was 3.3 s, and librdkafka's 6.9 s. The generator reported three episodes over 5 s, all of librdkafka.
+Its reports are 1 s apart and merge both producers, so they are lower bounds.
+
+| Period | Broker | Pause, s | Mean time in `log_wait` and `volume`, ms | Cause | Response |
+|---|---|---|---|---|---|
+| 116-123 | 1 | 6.5 | 160 and 480 | It sent 200 MB/s during the growth, and its volume service had 0.8 cores of steal time | Halved at 118.5, planned at 118.8, fast at 127 |
+| 235-243 | 65 | 6.5 | 620 and 520 | Its steal time rose from 0.4 to 1.6 cores within a second | Halved at 235.2, planned at 237.4. Its traffic had fallen by 245 |
+| 656-661 | 15 | 5.1 | 30 and 420 | Its steal time rose to 2.3 cores, 8 s after a refill | Halved at 655.5. The load ended at 660 |
+
+In the last two, steal time lowered the weight within about a second, but gave no advance notice. The remaining delay is in the plan and in the moves off a broker that is already slow.
+
+## What remains
+
+A WAL's connection that loses bandwidth gives every client about 0.5 s of latency until its broker has shed load, and librdkafka turns 10 s of that into pauses of 5 to 8 s.
+Without steal time, a weight changes after at least 2 s of symptoms. The next plan followed up to 4.5 s later, and its moves took several seconds more. The untried steps are steal time in the volume services' reports, moves from a slow broker
+that wait for no fleet-wide plan, and a WAL window that is bounded by delay.

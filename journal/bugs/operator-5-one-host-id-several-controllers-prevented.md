@@ -8,6 +8,6 @@
 A leader whose log is not verified yet also steps down for any peer that reaches the mirror.
 
 The step-down alone would not do: two controllers can each lock one volume of the pair, and the first leader needs both. The back ends `device` and `ec2`
-still allow one controller per machine, as [Volumes](../../docs/volumes.md) requires.
+still allow one controller per machine, as [Volumes](../../docs/guides/volumes.md) requires.
 
 **Test.** `VolumeServiceNodeTest.opensAVolumeOnceForEachControllerOfAHost`. The changed step-down has no test of its own.

@@ -31,7 +31,7 @@ and would store it twice. The four duplicates were not traced; these versions fo
 
 ## A reused sequence above 0
 
-With Sarama 1.45.2 and the default `ClientID`, one of six runs of `sarama-moves.py` lost 1 of 38,478 acknowledged records ([report](../reports/retries.md)).
+With Sarama 1.45.2 and the default `ClientID`, one of six runs of `sarama-moves.py` lost 1 of 38,478 acknowledged records ([report](../reports/retries-resent-batches.md)).
 
 **Cause, by reading.** That run has no trace. Each failed send raises the epoch and resets the sequences of all partitions. A queued record keeps its sequence,
 and `produceSet.add` gives it the new epoch. It is retried as a gap until new records have used that sequence, and then passes for a retry.

@@ -6,4 +6,4 @@
 
 **Fix.** A plain version counts only with the name of librdkafka or of one of Confluent's wrappers.
 
-**Tests.** `ConsumerGroupTest.sendsLibrdkafkaNoErrorThatCrashesItsListingOfAllOffsets` and `findings/positions/admin_crashes_with_own_version.py`.
+**Tests.** `OffsetFetchErrorTest` and `findings/positions/admin_crashes_with_own_version.py`.

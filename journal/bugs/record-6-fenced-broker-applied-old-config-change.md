@@ -9,7 +9,7 @@ controller applied it unconditionally, also a second time.
 
 Fix: `ChangeSubmitter` reads the leader's state, checks the connection and the epoch at the request's arrival, and submits
 with a `Precondition`. `CommandAdmission` checks it before the append, after the unapplied commands for the same resources.
-[Administrative changes](../../docs/administrative-changes.md) has the protocol.
+[Administrative changes](../../docs/reference/administrative-changes.md) has the protocol.
 
 Refusing every version of an earlier term was considered and rejected: a repetition of an applied command would conflict with
 itself, and a recomputed DeleteTopics could delete a re-created topic. So every controller tracks changed resources and

@@ -6,7 +6,7 @@ read deleted records from it and reported the end at offset 100 instead of 200.
 **Cause.** Fetch needed no evidence of ownership, and a broker that cannot read its volume never finds the fence.
 
 **Fix.** `FenceCheck` requires contact with the controller or a recent read of the fence block;
-[Architecture](../../docs/architecture.md#a-fetch-request) has the bounds. The controller also answers a fenced broker's heartbeats,
+[Architecture](../../docs/internals/architecture.md#a-fetch-request) has the bounds. The controller also answers a fenced broker's heartbeats,
 so after any gap they count only with a view that was requested later.
 
 | Rejected option | Reason |

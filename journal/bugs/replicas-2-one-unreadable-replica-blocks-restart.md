@@ -9,7 +9,7 @@
 
 **Effect.** No controller serves, although two mirror volumes are intact. Each leader retries the failing read, and `quorum status` names no action.
 After `quorum open-gate --confirm`, the recoverers find each ring's end and then fail on the same replica, so all partitions stay offline.
-`docs/volumes.md` promises that a damaged disk needs no operator.
+`docs/guides/volumes.md` promises that a damaged disk needs no operator.
 
 **Script.** `findings/replicas/run LAUNCHER PORT DIRECTORY crash:truncated:1`. The controls are `crash:destroyed:2`, which changes a byte
 in every written block, and `kill:truncated:volume-service-0,broker-2`, in which the other nodes keep running.

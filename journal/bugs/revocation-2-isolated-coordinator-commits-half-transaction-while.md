@@ -1,7 +1,7 @@
 # revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits
 
 **State:** open. Only after the loss of a whole WAL, which is outside the failure model; see the proof below.
-**Expected-to-fail test:** `findings/revocation/commit_while_command_waits.py`
+**Expected-to-fail test:** `system-tests/scripts/reproductions/commit_while_command_waits.py`
 
 **Found by** the independent check of the fix of [losses-1](losses-1-isolated-coordinator-committed-half-transaction-after.md), which did not cause it.
 
@@ -14,7 +14,7 @@ The command cannot list such transactions either, because their records and mark
 **With three replicas,** the loss of one volume loses no record and needs no `abandon-wal` (`ReplicaRecoveryTest`), and an isolated broker with one replica
 can confirm nothing. The trigger then takes two lost replicas of one WAL, and two isolated ones of another.
 
-**Test.** `findings/revocation/commit_while_command_waits.py` sets `wal.replicas=1`, and is expected to fail.
+**Test.** `system-tests/scripts/reproductions/commit_while_command_waits.py` sets `wal.replicas=1`, and is expected to fail.
 
 **Designs that would close it.** Each was rejected by reasoning, and none was built.
 

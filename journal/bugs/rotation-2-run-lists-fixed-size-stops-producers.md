@@ -1,7 +1,7 @@
 # rotation-2: the run lists' fixed size stops producers long before the WAL is full
 
 **State:** open. Partly fixed.
-**Expected-to-fail test:** `findings/rotation/run-lists-stop-sole-survivor`
+**Expected-to-fail test:** None: what remains is a pause, which `findings/rotation/run-lists-stop-sole-survivor` measured
 
 **Found by** the independent check of the fix of [survivors-1](survivors-1-survivor-backlog-blocks-takeover.md), which caused it. In an object store outage, small batches on 30,000 partitions
 were refused at 60% of a WAL of 64 MiB.

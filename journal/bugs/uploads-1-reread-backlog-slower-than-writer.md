@@ -36,4 +36,28 @@ After the outage, the consumers were up to 43 s behind. The likely cause, which 
 Their reads then take every second turn on the volume, and their scans queue before the flush's checksums on the two workers.
 
 The consumers therefore now keep half of the cache, a segment is indexed once for its readers, a fast writer has eight reads in flight instead of three, and a stall that has just
-ended also gets an overflow WAL. **That version has not been timed on an idle machine.** If it is not enough, overlap several smaller flushes, which frees the WAL evenly and needs less memory.
+ended also gets an overflow WAL. 
+
+## Timed: it remains
+
+Each row is one run of 40 s with that version, the default memory and the settings above. The cluster had 7 cores and the clients 3 or 4, and two such clusters ran beside it.
+The outage began 10 s after the rise from 100 MB/s. A run that did not verify had consumers 33 to 50 s behind, and allowed them 8 s to catch up; its error text was not kept.
+
+| MB/s | Outage, s | Groups | Accepted, MB/s | Acknowledgement p99 | Backlog at the end, GB | Volume reads, MB/s | Steal, cores | Verified |
+|---|---|---|---|---|---|---|---|---|
+| 300 | None | 3 | 300 | 33 ms | 1.0, from 2.1 | 206 | 0.03 | Yes |
+| 300 | 2 | 1 | 300 | 2.5 s | 1.4, from 3.1 | 175 | 0.03 | Yes |
+| 300 | 2 | 3 | 183, 184, 261 | 22.8, 22.4, 7.4 s | 2.7, 3.3, 4.1 | 305, 265, 443 | 0.36, 0.36, 0.09 | No |
+| 300 | 10 | 1 | 243 | 11.2 s | 7.5 | 504 | 0.09 | No |
+| 400 | 2 | 3 | 243 | 19.9 s | 5.9 | 496 | 0.05 | No |
+| 200 | 2 | 3 | 215 | 6.2 s | 2.0 | 285 | 0.36 | No |
+| 200 | 10 | 3 | 200 | 1.1 s | 1.7, from 3.1 | 177 | 0.03 | Yes |
+
+While consumers stay in the hot cache, the backlog is uploaded at about 370 MB/s. Once they have left it, one load at a time reads about 500 MB/s,
+and they took every second turn, which left 250 MB/s. The loads of a writer's backlog now run beside those of consumers. `BacklogUploadTest` shows that
+in the simulation. **It has not been timed.**
+
+The limit of 370 MB/s remains, since each flush of 512 MiB is planned, written and committed before the next starts. Overlapping smaller flushes would raise it.
+
+A copy at an eighth of every rate and size caught up at both 37.5 and 50 MB/s, so it does not show the bug. With the connections' rate also at an eighth, it never did,
+because the planner assumes 55 MiB/s for each connection. A store with much slower connections would behave like that.

@@ -40,7 +40,7 @@ G1 starts one only when the heap is nearly exhausted, where ZGC would stall allo
 ## Decision
 
 G1 with huge pages. It saves 9% of the network threads, and all roles now share one start-up cache. Serial is no faster, and collects old objects only in full pauses.
-The cost is pauses on brokers with tens of thousands of partitions, for which [Operations](../../docs/operations.md#a-brokers-garbage-collector) shows how to select ZGC.
+The cost is pauses on brokers with tens of thousands of partitions, for which [Operations](../../docs/guides/operations.md#a-brokers-garbage-collector) shows how to select ZGC.
 
 The compiler kept its defaults. Less inlining saves 7 s once, and then costs 7% of the network threads for ever. [Its options were later tried one by one](cpu-roofline.md#the-compiler).
 

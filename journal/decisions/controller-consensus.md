@@ -23,7 +23,7 @@ an empty or an older disk. A takeover needs four commits in sequence, so commit 
 | Behavior | Remedy |
 |---|---|
 | A voter with an older disk helps elect a leader that lacks a committed entry (reproduced) | `RecoveryGate` |
-| The leader never lowers a match index, so an emptied follower does not catch up (7 of 7 trials) | `FollowerAppender`, one request at a time |
+| The leader never lowers a match index, so an emptied follower does not catch up (7 of 7 trials) | `RaftFollowerAppender`, one request at a time |
 | The read index asks followers once per commit index, so an idle deposed leader passes it | `confirmLeadership` asks a peer for each query |
 | No fsync of directories, received snapshots, or entries that an earlier process wrote | `StorageSync` |
 | A long pause closes the server | The pause monitor's thread is stopped, which also saves 3 wake-ups a second |

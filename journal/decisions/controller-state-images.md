@@ -44,7 +44,7 @@ place, it showed costs that no profile of 12 brokers had:
 | A new leader's probes | 93 ms, because each of 600 probes listed all brokers | The first 32 candidates |
 | Applying confirmed entries | All that the mirror confirmed together | 32 KiB a step |
 
-[Controllers](../../docs/controllers.md#threads-and-scale) has the resulting figures.
+[Controllers](../../docs/guides/controllers.md#threads-and-scale) has the resulting figures.
 
 ## What is left
 

@@ -52,7 +52,7 @@ What the floor omits is 4.2 s/GB of compilers, controllers, followers and coordi
 ## The other shapes
 
 Side by side with 0.3.0, with files in memory, seconds 30 to 50. One run each. The first three had the options of the third row of [the second table below](#the-compiler),
-of which only one was kept, so the release may need 1 to 2% more. [The benchmarks page](../../docs/benchmarks.md) has the release's own runs.
+of which only one was kept, so the release may need 1 to 2% more. [The benchmarks page](../../docs/reference/benchmarks.md) has the release's own runs.
 
 | Load | 0.3.0 | Now | Ratio | Network threads; their share in the kernel | Compiler; controllers | p99; end to end, ms: 0.3.0 | Now |
 |---|---|---|---|---|---|---|---|
@@ -106,7 +106,7 @@ Lower thresholds thus move the cost out of the measured period and into each sta
 
 **Only `InlineSmallCode=1000` was chosen.** It saves a fifth of the optimizing compiler's work: 3 s in a broker's first minute, and 0.3 s/GB or 2% in the benchmark's window.
 
-A start-up cache with recorded profiles was not built. It would compile more methods sooner on the one compiler thread, also in brokers that stay idle.
+A start-up cache with [recorded profiles](recorded-profiles.md) made brokers more expensive.
 
 ## Longer cycles, and affinity
 
@@ -142,8 +142,34 @@ Two of its steps do not yield, as in 0.3.0. A microbenchmark of their loops, on 
 | 10,000 | 365; 46 | 3 to 7 |
 | 220,000, the default limit of one shard | 800; 220 | 13 to 22 |
 
-**A move of a large shard therefore stalls every append of its new owner for that long.** That was not changed. Decoding on a worker needs a loading state
-that requests, listings and the check for orphaned transactions all respect.
+A move of a large shard stalled every append of its new owner for that long. [A loader thread](slowest-requests.md#a-moved-shard-of-transactions) now decodes it.
+
+## The controllers
+
+A profile of three controllers beside one busy broker, in percent of their samples:
+
+| Work | Share |
+|---|---|
+| Raft heartbeats, clock exchanges, brokers' heartbeats and their RPC | 35 |
+| The mirror's heartbeats and checks, and the supervisor's ticks | 34 |
+| Compilers | 16 |
+| Ratis's own threads | 9 |
+| Backups and the collector | 6 |
+
+No removable step has more than 2%, which is 0.1% of *fleet*. Halving the heartbeats would save at most 2% of it, and slow elections and the detection of a live cluster. Nothing was changed.
+
+The audit log first raised the controllers from 2.3 to 6.4 s/GB on *trough*. The light consumers' positions are committed by an admin client, so each commit was recorded as an operator's change.
+[The audit log](audit-log.md) no longer records repeated commits.
+
+## Why the targets are out of reach
+
+| Load | Target, s/GB | Network threads' kernel time | Their user time; uploads | Left for compilers, controllers, followers and groups | Those take |
+|---|---|---|---|---|---|
+| *fleet*, three brokers | 13.3 | 6.9 | 4.0; 0.9 | 1.5 | 3.9 |
+| *fleet*, one broker | 6.1 | 2.9 | 2.4; 0.8 | 0.0 | 2.2 |
+
+Cycles that lengthen while the latency leaves room were not built. A fixed cycle of 7 ms, the most that they could choose, saved 7% of the network threads in one pair of runs,
+and took the p99 from 17.8 to 19.5 ms and the end-to-end p99 from 38.9 to 40.2 (both runs with recorded profiles).
 
 ## What failed
 

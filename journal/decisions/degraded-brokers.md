@@ -81,7 +81,7 @@ out the partition counts that its predecessor had made uneven on purpose. It now
 
 `failover-bench` now injects each fault on one node or on all. A TUN device in the test's own process supplies loss and delay, so it needs
 neither `netem` nor a package. The simulated fleet had passed all its tests, and these runs still found the following faults.
-docs/degraded-brokers.md has the figures. Its series on one node predate the last four rows.
+docs/internals/degraded-brokers.md has the figures. Its series on one node predate the last four rows.
 
 | Finding | Change | Result |
 |---|---|---|

@@ -18,7 +18,7 @@ the cluster's first takeover. Temporary log statements gave the times of the ste
 | The benchmark stops polling the controller, and a target writes 8 frames at once instead of 2 | Shared | 459, 301, 308 before; 445, 243, 200 after | A correction of the method as much as a gain: the polls took a large part of the leader's CPU time |
 | The fence promotes the follower, commits are merged, and `optimize` trains on a takeover | Isolated | 721, 285, 281 | The assignment had taken 12 to 48 ms. The last commit followed the last transfer by 140 to 230 ms under load before, and 20 to 45 after. The training was not measured alone |
 | A child process holds the address space | Shared | 255, 199, 160 | The controller's connection closes after 10 to 21 ms instead of 60 to 130 |
-| Short scans of both rings' ends | Separate machines | See [Failover](../../docs/failover.md#measurements) | 2 to 5 MB read instead of 18 to 25. Recovery took 72 to 179 ms instead of 183 to 501, on different sets of machines. One of nine found a header beyond the end, read 17 MB and took 316 ms |
+| Short scans of both rings' ends | Separate machines | See [Failover](../../docs/internals/failover.md#measurements) | 2 to 5 MB read instead of 18 to 25. Recovery took 72 to 179 ms instead of 183 to 501, on different sets of machines. One of nine found a header beyond the end, read 17 MB and took 316 ms |
 
 With all steps and `wal.follower.memory.bytes=0`, four isolated kills took 1,101, 305, 468 and 473 ms and read 26 to 29 MB of state. With the
 follower, the first four took 657, 325, 272 and 273 ms. So the follower alone gains about 150 ms, and packing alone removes two thirds of the reads.

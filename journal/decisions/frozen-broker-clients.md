@@ -90,4 +90,4 @@ If the whole host is frozen or without power, the three cases above need a compo
 | A firewall rule that answers with a reset | Not built. A client whose request the host has acknowledged sends no further packet |
 | HAProxy with `on-marked-down shutdown-sessions` and a check every 300 ms | Measured with `failover-bench cut-off --haproxy`. In ten runs, commits paused for 1.3 to 2.3 s, against the whole rest of the run without it. The median slowest acknowledgement rose from 1.8 to 1.9 s |
 
-The proxy is not a default, because all traffic would pass through it. [Failover](../../docs/failover.md#measurements) has the current figures.
+The proxy is not a default, because all traffic would pass through it. [Failover](../../docs/internals/failover.md#measurements) has the current figures.

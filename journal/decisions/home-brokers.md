@@ -53,7 +53,7 @@ The first version answered with the first owner's results even for `min.bytes=0`
 
 ## Cost
 
-In three [measured runs](../../docs/homes.md#costs), the hop added 3.4 to 3.6 ms to the acknowledgement's p99, and 4.0 to 4.4 ms end to end.
+In three [measured runs](../../docs/reference/homes.md#costs), the hop added 3.4 to 3.6 ms to the acknowledgement's p99, and 4.0 to 4.4 ms end to end.
 The brokers took 3.2 to 3.5 times the CPU. That was not profiled. The likely causes are that forwarding threads are not paced, which saves up to 5 ms,
 and that each Fetch lists all its partitions on both hops. Incremental sessions to the owners are the first thing to try.
 

@@ -58,3 +58,17 @@ A forced promotion skips 2^34 offsets, not 2^30, because the source's end may be
 
 Deletions of topics, positions, ACLs and quotas stay on the source. For ACLs, that lets an operator revoke Write there as a fence. The price is that
 a revocation of access must be repeated here.
+
+## Migration runs
+
+`bench/migration/run.py` with 1,500 topics. The first three had two replicas, 400 records a second and librdkafka on ten topics, because Kafka could not keep up on a shared machine.
+
+| Run | Load average | Pause | Longest write, Java | librdkafka | Acknowledged | Lost | Repeated |
+|---|---|---|---|---|---|---|---|
+| 1 | About 130 | 3.0 s | 4.4 s | 5.3 s | 195,205 | 0 | 0 |
+| 2 | Up to 75 | 1.6 s | 1.4 s | 1.6 s | 192,727 | 0 | 389 (link-1) |
+| 3, with explicit commits | About 20 | 1.5 s | 1.4 s | 1.6 s | 70,996 | 0 | 0 |
+| 4, full load, automatic commits | An idle machine | 1.6 s | 1.4 s | 1.4 s | 344,357 | 0 | 0 |
+
+One librdkafka producer at 1,000 records a second waited 52 s for Kafka on the shared machine, so run 4 spreads that load over ten. The segment comparison passed in run 1.
+In run 4 it was stopped after 148 s, without a result. It read one partition at a time, each with the object store's latency, and now reads 64.

@@ -67,7 +67,7 @@ rebootstrap and kept as node 1. That was not confirmed against Kafka, and no wor
 
 ## Backfill
 
-The target was 200 MB/s for each broker, at half of MirrorMaker 2's CPU. [The figures](../../docs/link-internals.md#backfill-speed) meet the rate everywhere. They meet the CPU
+The target was 200 MB/s for each broker, at half of MirrorMaker 2's CPU. [The figures](../../docs/internals/link-internals.md#backfill-speed) meet the rate everywhere. They meet the CPU
 with large or compressed batches, and **miss it for the fleet shape** (0.58 and 0.63 of MirrorMaker's process), although the broker also does the work of MirrorMaker's target.
 Three rounds ran, and the first one's output was cut off. Its copies passed a replay that verifies every record.
 

@@ -4,7 +4,7 @@
 1.1 bytes stored per live byte, a 32 MiB controller snapshot and two index reads per seek. Larger flushes, more
 compaction and a deeper index each help one budget and cost another.
 
-**Method.** `HistorySizing` runs the real classes on a simulated clock (docs/history.md). Each alternative is a setting
+**Method.** `HistorySizing` runs the real classes on a simulated clock (docs/internals/history.md). Each alternative is a setting
 of the shipped code, so every row can be repeated. The rows simulate one broker; sizes marked *fleet* are multiplied by
 the broker count. "Data PUTs" leave out the index's requests, which belong to the cluster.
 

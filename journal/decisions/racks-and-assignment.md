@@ -16,7 +16,8 @@ committed offset then starts at `latest` again (drivers-1). With a replication f
 The choice must be the same on all connections of a client from its first request, so it uses only the library and the client id.
 librdkafka's `describe_topics()` sends the same bytes as its consumer, and loses the racks too. `describe_cluster()` names no topic, and keeps them.
 Java's producers use racks for partitioning, and keep them if their id shows that they are producers. An unknown id counts as a consumer, because that error
-costs traffic and the other can cost records. Java also merges the nodes of a Fetch response's leader hints into its metadata, so those have no racks either.
+costs traffic and the other can cost records. Java also merges the nodes of a Fetch response's leader hints into its metadata, so those had no racks either.
+That [stalled consumers during an upgrade](../bugs/upgrade-1-racks-stall-java-consumers.md). Racks are now omitted only from feature level 2, and Java consumers get no hints.
 
 **Cost.** The classic assignors of these clients prefer no zone any more. They did so in 0.3.0, at the price of a rebalance after each move between zones.
 
@@ -51,5 +52,5 @@ Strict stickiness cannot be local: a joiner takes a few partitions from every me
 
 It is the default because a group that must opt in gains nothing, and it equals `uniform` unless the gain is clear. An assignment is not recomputed after a move.
 
-On 12 real brokers, range and KIP-848 consumers went from 12 brokers to 1.4, but [Fetch requests fell by only a third](../../docs/scaling.md#consumers-and-brokers).
+On 12 real brokers, range and KIP-848 consumers went from 12 brokers to 1.4, but [Fetch requests fell by only a third](../../docs/guides/scaling.md#consumers-and-brokers).
 The likely reason is that each consumer's one broker has new records in nearly every cycle, so the record rate bounds the requests. One run cannot resolve the change in CPU.

@@ -2,7 +2,7 @@
 
 **Problem.** A replay or a large fan-out shares its broker's cores with the producers. Any process can read objects, but a broker that does not own a partition
 has a stale log start, no lost ranges, no aborts whose markers are still in a WAL, and an index from before the last key compaction.
-[docs/readers.md](../../docs/readers.md) describes the result.
+[docs/guides/readers.md](../../docs/guides/readers.md) describes the result.
 
 ## What confirms a response
 
@@ -46,7 +46,7 @@ With three groups, the readers received 48,245,691 bytes of one broker's tails, 
 
 ## Measurements
 
-The table in the docs is one run of `bench/reader-replay.sh`. Throughput meets its goal: 635 MB/s on one reader, and about 700 on each of four. The first replay of new readers
+The first run of `bench/reader-replay.sh` had 3 s of warm-up, and a producers' p99 of 19 to 65 ms with a replay against 12 to 18 ms without. Throughput meets its goal: 635 MB/s on one reader, and about 700 on each of four. The first replay of new readers
 reached only 350 MB/s in all, at up to 3.2 cores of steal time, so it does not separate the host from the compiler's warm-up.
 
 The producers' p99 does not meet its goal. For each second of the live load, in ms, of which the first three are warm-up:
@@ -62,6 +62,9 @@ The producers' p99 does not meet its goal. For each second of the live load, in 
 or from 3 GB/s through the same kernel and memory. The next run should warm up for 14 s, and put the readers on other machines. If the lookups remain, a reader can search objects
 itself: `RemotePartition.findOffset` exists, and only ListOffsets would change.
 
+With 14 s of warm-up, the p99 was 14.8, 15.0 and 15.2 ms beside four readers, and 12.7 and 13.1 ms without, so the warm-up was most of the excess. The remaining 2 ms are spread over
+the whole replay, which speaks against the lookups. The replays also brought 0.12 to 0.56 cores of steal time. The live load printed no result in the first two steps, and its log was not kept.
+
 On a busy host, three replays of 3.9 GB through a reader cost the broker 0.5 to 0.7 s on its `rpc` thread, 0.1 to 0.3 s on its network threads, and about 0.6 s for 333 lookups.
 Two direct replays cost its network threads 3.6 and 4.2 s. One of about six local replays nearly stopped for 4 s, at a load average of 58; none did on the idle machine.
 
@@ -71,4 +74,4 @@ Each of these changes made `ReaderTest` fail, in two runs with several of them a
 ranges, using the cached index of a compacted topic, omitting the aborts, and answering without evidence of ownership.
 
 `ClientMatrixTest`, `KafkaStreamsTest`, `CompactedEndTest` and three cases of `AbandonWalTest` passed once with their clients pointed at readers. In one of two runs of `HomeBrokerTest`
-with killed readers, an idempotent KafkaJS *producer* stopped for good, as after its [reuse of sequences](../../docs/compatibility.md#defects-of-clients); its errors were not kept.
+with killed readers, an idempotent KafkaJS *producer* stopped for good, as after its [reuse of sequences](../../docs/reference/compatibility.md#defects-of-clients); its errors were not kept.

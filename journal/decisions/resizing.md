@@ -90,7 +90,7 @@ Ten cycles at 0db5db4 were worse than the three diagnostic ones: five paused for
 | In a drain of 90 brokers, paused partitions waited in the leader's queue | No source begins a round while 1,024 planned moves are in progress (`MoveQueue`) |
 | A stall of most volumes has a common cause, and replacing every WAL outlasts it | At most 3 slow WALs, or a tenth of the fleet if that is more, are replaced at a time. A failed WAL does not wait (`WalTransitions`) |
 
-The two were measured only together, in one series of ten cycles with the command in docs/scaling.md. Each cell has the
+The two were measured only together, in one series of ten cycles with the command in docs/guides/scaling.md. Each cell has the
 best, the fifth best and the worst cycle.
 
 | Figure | Before (0db5db4) | After (32b087d) |
@@ -123,7 +123,7 @@ best, the fifth best and the worst cycle.
 
 Every process ran on one virtual machine with 32 AMD EPYC cores, 125 GiB and one disk, at commit 32b087d. The services had
 their default delays and limits. The ten cycles used three clusters (`--runs` 4, 3 and 3). Every record was verified, and
-no send failed. [At scale](../../docs/scale.md) has a growth on separate machines.
+no send failed. [At scale](../../docs/reference/scale.md) has a growth on separate machines.
 
 ```sh
 tidelog optimize
@@ -176,7 +176,7 @@ in the middle of it. The planner works in steps of 2,000 partitions, so a plan d
 ## Moving while brokers join
 
 The 180 attachments take until second 35, and 30,000 moves after them took 12 s more. The balancer now plans with a placeholder for
-each broker that has no WAL, and carries out only the moves to WALs that are still empty. docs/scaling.md describes the machines.
+each broker that has no WAL, and carries out only the moves to WALs that are still empty. docs/guides/scaling.md describes the machines.
 
 | Step | Balanced at 120 |
 |---|---|
@@ -190,3 +190,21 @@ limit in the controller was not ruled out. Consumers pause for over 1 s at eithe
 Two side findings. Commits of all positions every 100 ms were 2 MB/s on one partition, four times a broker's share of this small load,
 so the scenario no longer commits. And the fleet's total counted a moved partition twice until its source reported, which made the
 autoscaler ask for seven brokers instead of six.
+
+## On one machine at 24 MB/s
+
+These cycles from 30 to 120 brokers and back had 32 AMD EPYC cores and disks in memory. No change aimed at the resize. An earlier cycle, at 6 MB/s, had paused writes for 1.09 s and consumers for 1.54 s.
+
+```sh
+tidelog failover-bench resize --dir /dev/shm/DIR --runs 1 --brokers 30 --peak-brokers 120 --set memory.bytes=4GiB --set cache.cold.bytes=32MiB \
+  --set watchdog.enabled=false --set broker.warmup.max.ms=0 --set broker/jvm.options=-XX:TieredStopAtLevel=1 -- --partitions 40000 --rate 24 --duration 90
+```
+
+| Cluster, cycle | Balanced at 120; at 30 | Longest write pause | Longest consume pause | Steal time, cores |
+|---|---|---|---|---|
+| 1, 1 | 40; 14 s | 0.71 s | 0.95 s | 0.03 |
+| 1, 2 | 47; 12 s | Not reported | Not reported | 0.03 |
+| 2, 1 | 40; 16 s | 0.70 s | 0.995 s | 0.40 |
+
+The second cycle failed its verification, because the brokers refused its group's commit of offsets. Only the start of the error was kept. The probable cause is the limit on stored offsets, since
+each cycle adds a group with 40,000 of them, and the WALs have 256 MiB. That was not confirmed.

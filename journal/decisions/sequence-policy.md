@@ -48,3 +48,18 @@ Beyond that, new producers wait until others expire. A shorter `producer.id.expi
 without the digest and without the evicted sequence. Writing the eviction showed that an entry without batches would have acknowledged a
 sequence of an ended transaction; `ProducerBudgetTest` covers that. The first version stored each eviction as its own chunk.
 Their overhead filled the budget of `ExpiredProducerTest` for good, so small chunks are merged.
+
+## The answers to a reused sequence
+
+| The batch | Answer |
+|---|---|
+| Has the stored records | Success, with its offset and append time |
+| Has other records | `OUT_OF_ORDER_SEQUENCE_NUMBER` |
+| Has sequence 0, the stored records and another base timestamp | That error for franz-go and Sarama. For others, only if it is not among the last five batches |
+| Has no known offset, and is not the original batch at sequence 0 | That error at sequence 0 and for Sarama. Otherwise `DUPLICATE_SEQUENCE_NUMBER` |
+
+Apparent duplicates that are pipelined behind a refused sequence 0 get `NOT_ENOUGH_REPLICAS`. Once a producer has reused a sequence, its
+apparent duplicates on that connection get the sequence error unless their hashes match. Sarama then gets it for matching ones above
+sequence 0 and for gaps too.
+
+A partition knows the checksum of sequence 0, which covers the base timestamp, until the producer's first transaction marker or the wrap of its sequences.

@@ -84,7 +84,7 @@ After a kill among 12 simulated brokers, a consumer with the range assignor read
 
 ## Results, and where the time goes
 
-[Failover](../../docs/failover.md#storms-and-large-clusters) has the runs and their commands. Temporary log statements gave these steps, in milliseconds after the kill.
+[Failover](../../docs/internals/failover.md#storms-and-large-clusters) has the runs and their commands. Temporary log statements gave these steps, in milliseconds after the kill.
 The changes were not measured one by one, nor alternately with 0.3.0.
 
 | Run | Decision | Recoverer opens | End committed | Last transfer stored | Writable |
@@ -116,3 +116,38 @@ Three storms at `3a0dbdf41`, with the same log statements and 0.15 cores of stea
 
 The recoverer now read under 7 MB. The fence's single commit took 97 to 263 ms. The probable cause is the one disk, to which all brokers begin to upload at that moment; a run
 in memory would tell. I meant to pipeline the fence and the choice of the recoverer, but the fence already promotes the follower. The 3.26 s came after a fast takeover, and are not traced.
+
+## A third series
+
+| Change | Reason | Gain by itself, from the traces below |
+|---|---|---|
+| The recoverer sends the states while its end is being committed | The transfers waited for that commit and then for a view with its version. The writer acts only on views before the revocation, so the recoverer's own view suffices. `ownership.pml` passes with the new order | The commit took 38, 124 and 64 ms, which the transfers now overlap. The wait for the view is gone too |
+| A target unpacks the tables that have deferred batches as soon as it has stored them | Its log thread is idle until the view arrives, and took 140 ms for the first batches | Not measured |
+| Planned moves wait 750 ms after a takeover's last commit | The 20 drains resumed just when the clients sent their backlog to the same three brokers | Not measured. It delays the drains by that time |
+
+Three storms with all three changes, temporary log statements and 0.03 cores of steal time **met the required 1 s.** They also had all disks in memory, unlike the earlier series, so the difference
+is not the changes' alone, and the old code was not run beside them. Times are in milliseconds after the kill.
+
+| Run | Decision | Recoverer opens | WAL read | End committed | Last transfer stored | Writable | Slowest acknowledgement |
+|---|---|---|---|---|---|---|---|
+| 1 | 20 | 75 | 145 | 183 | 252 | 295 | 569 |
+| 2 | 15 | 334 | 537 | 661 | 649 | 735 | 950 |
+| 3 | 9 | 82 | 223 | 287 | 343 | 415 | 582 |
+
+The fence's commit still took over 250 ms in run 2, without a disk, so the guess that the disk caused it was wrong or incomplete. It competes with the drains' first commits. The clients need 170 to 270 ms after
+the last commit, of which up to 100 ms are their refresh interval. The 3.26 s of the second series did not recur, and its cause is unknown.
+
+## On separate machines
+
+In these kills the broker had 2.1 to 2.3 GB that was not uploaded, and the object store was down in every second run. They used the steps of
+`kill --backlog-mb 2000` in a build that was modified to start the nodes on several machines, with a round trip of 2 ms. The clients and the
+object service ran beside the failing broker.
+
+| Event | Runs | Writable | Producer | Consumer | Commits |
+|---|---|---|---|---|---|
+| The load of the lone kill, on three machines with 8 cores | 10 | 0.30, 0.59 | 0.58, 1.36 | 0.73, 2.04 | 0.29, 0.65 |
+| `--draining 20` at 40 MB/s, where two brokers with 4 cores receive all 1,500 partitions | 6 | 0.78, 3.01 | 1.68, 4.62 | 2.64, 5.57 | 0.93, 3.33 |
+
+The second series ran on a build whose followers read about 17 MB more after the fence, and it was stopped before its last backlog had been read back.
+Figures for librdkafka, a stalled volume and a failed
+controller exist only [for release 0.1.0](takeover-time.md#runs-for-release-010).

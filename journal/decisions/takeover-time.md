@@ -100,7 +100,7 @@ None of these was measured alone.
 ## Runs for release 0.1.0
 
 `tidelog failover-bench EVENT --dir DIR` repeats an event ten times on a new local cluster, with three controllers and the
-services' default delays. The load is the [generator's](../../docs/load-generator.md) fleet shape with default client timeouts and
+services' default delays. The load is the [generator's](../../docs/guides/load-generator.md) fleet shape with default client timeouts and
 three consumer groups that commit every 100 ms. Each partition has 1,000 further producer ids with one batch each. The
 failing broker owns 500 partitions and coordinates every group. Each acknowledged record was verified, and no send failed.
 
@@ -139,7 +139,7 @@ tidelog failover-bench kill --dir DIR --draining 20 --backlog-mb 2000 --set cach
   kill, for an unknown reason; the next worst are 4.00 and 4.70 s. Most of a takeover is the recoverer reading and decoding
   35 to 50 MB of state while it receives the drains' partitions. The whole backlog was read back in 11 to 30 s.
 - **Java clients** met the 3 s after a freeze or cut-off in nine of ten runs. Their commits wait for a frozen coordinator,
-  as [described above](../../docs/failover.md#clients-of-a-frozen-broker).
+  as [described above](../../docs/internals/failover.md#clients-of-a-frozen-broker).
 - **librdkafka** sends one request per partition, so its rate gives the failing broker 25 MB/s. Its consumers were up to 2 s
   behind before the event. At `--rate 100` with 32 producers it is overloaded without any event, and the slowest
   acknowledgement in a run with a freeze was 8 to 10 s.

@@ -14,7 +14,7 @@ A WAL was one volume. On plain machines, the loss of a zone lost 1,038 acknowled
 | Both of two replicas | Only the fallback with two services: either one stalls writes |
 | Repair of a failed replica | Not built: a successor WAL and the existing handoff and upload do the same |
 
-[Formats](../../docs/formats.md#replicas) has the rules.
+[Formats](../../docs/internals/formats.md#replicas) has the rules.
 
 ## What changed from the first design
 

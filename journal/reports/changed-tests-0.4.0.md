@@ -18,7 +18,7 @@ four directed tests, 13 of the class's 257 cases fail on `9d1059ba`, each with o
 | `ignoresOneWrongClockAmongThreeOrMore`, `countsTheClocksOfFollowersAndEachHostOnce` | 3 | Expiry is 8 days late |
 | `recoversOnceOneOfTwoClocksIsCorrectedWithDefaultHostIds` | 1 | Expiry stays 8 days late after the clock is corrected |
 
-The first row contradicts `docs/guarantees.md` of that commit: "While one host's clock is right, no record or position can expire early."
+The first row contradicts `docs/reference/guarantees.md` of that commit: "While one host's clock is right, no record or position can expire early."
 The former order was not restored, because it fails. The cause was not investigated, and no real cluster was run.
 
 ## Restored

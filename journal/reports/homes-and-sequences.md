@@ -51,7 +51,7 @@ No record that a broker had acknowledged was missing or had a wrong offset, and 
 | Scenario | Result |
 |---|---|
 | 11 variants of Java, librdkafka, KafkaJS, kafka-python, @platformatic/kafka, Sarama and kafka-go, three of them with `acks=0`; gzip, Snappy, LZ4 and Zstandard. Two kills, two pauses, six reassignments and a scale-in | 213,263 records stored once, in order, and read. The slowest send took 1.5 s |
-| [assigned_sequences.py](../../findings/homes/assigned_sequences.py): librdkafka and kafka-python with only a Write ACL, TLS, SCRAM and `producer.id.expiration.ms=3000`. No fault, two pauses and a kill | Held |
+| `findings/homes/assigned_sequences.py`: librdkafka and kafka-python with only a Write ACL, TLS, SCRAM and `producer.id.expiration.ms=3000`. No fault, two pauses and a kill | Held |
 | The same with recompression and `LogAppendTime`, or after 7 or 50 s without a batch | Held. The producers' expiry itself was not observed |
 | The same after the topic's re-creation | Held. Records sent around the deletion are not checked: in a first run, kafka-python's retries reordered two of them (X9) |
 | The same with an oversized or keyless batch | Held without a fault. With one, [homes-4](../bugs/homes-4-refused-batch-disables-assigned-sequences.md) |

@@ -8,8 +8,8 @@ One crash was found and is fixed: [datapath-1](../bugs/datapath-1-drained-broker
 
 ## Promises and checks
 
-[`run_faults.py`](../../findings/datapath/run_faults.py) starts a local cluster, stock clients and `tidelog bench`, and executes its steps.
-[`check_traces.py`](../../findings/datapath/check_traces.py) compares the clients' traces with two final scans of the log. Four edits of a passing trace
+`findings/datapath/run_faults.py` starts a local cluster, stock clients and `tidelog bench`, and executes its steps.
+`findings/datapath/check_traces.py` compares the clients' traces with two final scans of the log. Four edits of a passing trace
 (a record removed from the log, one from a consumer, an abort changed to a commit, a lowered end offset) were each reported.
 
 | Promise | Check |

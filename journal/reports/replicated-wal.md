@@ -5,9 +5,9 @@ Two finds kept a cluster offline after damage to one disk. The tester, a model, 
 
 ## Method
 
-The scripts are in [findings/replicas](../../findings/replicas). `run LAUNCHER PORT DIRECTORY FAULT...` starts three zones, each with a broker,
+The scripts are in `findings/replicas`. `run LAUNCHER PORT DIRECTORY FAULT...` starts three zones, each with a broker,
 a controller and a volume service, as separate processes with their own network namespaces. WALs have 256 MiB, and disks are on tmpfs.
-The clients and the checker are those of [findings/record](../../findings/record): Java and librdkafka producers with idempotence and transactions,
+The clients and the checker are those of `findings/record`: Java and librdkafka producers with idempotence and transactions,
 four groups with commits, and single requests to former owners, at about 400 records a second and with a move every 3 s.
 After each fault, every client must resume within 90 s, and `status --check --wait 60` must pass. A scan of all partitions and `history verify` end each run.
 

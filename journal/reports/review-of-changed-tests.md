@@ -65,7 +65,7 @@ The only raised limit is the transaction timeout of `LibrdkafkaTimeoutTest`.
 | `9c211cf9` | A request timeout excuses failed calls for 15 s | New limit | Stricter, but 15 s exceed the period of 12 s, so a timeout within the period still excuses the rest of it. No test covers the limit |
 | `9c211cf9` | `LibrdkafkaTimeoutTest` | `transaction.timeout.ms` is 20 s instead of 5 s | As strict: it waits for the abort's state, still for 90 s. `fencesALateCommit` adds a check |
 | `aea0e00f` | `QuantitiesTest` refuses `M` instead of `m` for two settings | Inputs | Accepted. The former cases required the refusal that broke upgrades (diskfull-2). Topic defaults must still refuse `m` |
-| `5204eb03` | `recreated_topic_offsets.py` reads `PREVIOUS_LAUNCHER` instead of `OLD_LAUNCHER` | Workload of `findings/run`, which sets only the latter | Accepted: it now runs the case that showed monitoring-1. **No row of the index runs the variant with an upgrade,** and `journal/reports/monitoring.md` has the former name |
+| `5204eb03` | `recreated_topic_offsets.py` reads `PREVIOUS_LAUNCHER` instead of `OLD_LAUNCHER` | Workload of `findings/run`, which sets only the latter | Accepted: it now runs the case that showed monitoring-1. **No row of the index runs the variant with an upgrade,** and `journal/reports/monitoring-console-users-and-migration.md` has the former name |
 | `5204eb03` | `findings/index.tsv` marks isolation-1, procedures-1 and monitoring-1 as fixed | None | Accepted. Their scripts must now pass, but leave CI. Each bug has a test in CI |
 
 The other changes add cases, rename variables or adapt signatures.
@@ -93,11 +93,11 @@ An independent check read the change of `c340347d` to `findings/losses/commit_at
 |---|---|
 | Was the old script wrong? | Yes. It required `abandon-wal` to succeed during the cut, which nothing promises, so it reported a safe refusal as inconclusive |
 | Is the new one as strict? | Yes, for a commit after the command's success. The faults, the delay of 5 s and the comparison are the same. It accepts only a refusal that names the isolated WAL, none with `--control`, and then requires success. In one run each, it showed the bug on the commit's parent and passed on `a720792c` |
-| What changed in its timing? | The first command has 30 s instead of 600 s. **With the fix, the cut ends before the commit,** so no commit reaches an isolated coordinator. One that does still stores half a transaction: [revocation-2](revocation.md) |
+| What changed in its timing? | The first command has 30 s instead of 600 s. **With the fix, the cut ends before the commit,** so no commit reaches an isolated coordinator. One that does still stores half a transaction: [revocation-2](revocation-abandon-wal-and-revoked-wals.md) |
 
 ## `59fbc6d2`: topic ids for stored offsets
 
-An [independent check](assignors.md) read these changes.
+An [independent check](assignors-static-members-and-stored-offsets.md) read these changes.
 
 | Change | Verdict |
 |---|---|

@@ -2,8 +2,8 @@
 
 Tidelog and Apache Kafka 4.4.0 ran alternately on an otherwise idle KVM guest with 32 AMD EPYC vCPUs, one disk and
 loopback TCP with BBR. The fleet table is from commit `ecbc56a`, and everything else from `5ee6142` unless noted.
-[Failover](../../docs/failover.md), [History](../../docs/history.md), [Security](../../docs/security.md),
-[Compatibility](../../docs/compatibility.md) and [Scale](../../docs/scale.md) have the other measurements.
+[Failover](../../docs/internals/failover.md), [History](../../docs/internals/history.md), [Security](../../docs/guides/security.md),
+[Compatibility](../../docs/reference/compatibility.md) and [Scale](../../docs/reference/scale.md) have the other measurements.
 
 ## Method
 
@@ -16,7 +16,7 @@ taskset -c 8-31 ./tidelog bench --rate 75 --warmup 25 --duration 20 --bootstrap 
 - Tidelog has its default settings, and its two services their default delays. The services share its 8 cores and the disk.
 - Kafka has three brokers and a controller on the same 8 cores, three replicas, `min.insync.replicas=2` and no fsync. It
   is tuned with autotuned socket buffers, four replica fetchers and pre-touched 4 GiB heaps on huge pages.
-- The [load](../../docs/load-generator.md) is open-loop, and latency includes the producer's linger. Three groups read every record,
+- The [load](../../docs/guides/load-generator.md) is open-loop, and latency includes the producer's linger. Three groups read every record,
   and every run below passed verification.
 - CPU is that of brokers and controllers, per GB of record values ingested. Kafka saturates its cores, so its cost per GB
   falls as the rate rises: compare only at equal rates.

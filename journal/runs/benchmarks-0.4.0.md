@@ -1,6 +1,6 @@
 # Benchmarks of release 0.4.0
 
-Commit `8bc73934` against release 0.3.0 (`3b8ad6b3`). [Benchmarks](../../docs/benchmarks.md) has the machine and the commands, and
+Commit `8bc73934` against release 0.3.0 (`3b8ad6b3`). [Benchmarks](../../docs/reference/benchmarks.md) has the machine and the commands, and
 [the earlier page](benchmarks-before-0.4.0.md) the figures that these replace. Every run is listed, and passed verification unless it says otherwise.
 CPU is in s/GB, latency in ms and steal time in cores. `Server` is brokers and controllers. Where no null server is listed, the command was ended before that run.
 

@@ -1,9 +1,9 @@
 # Benchmarks of commit 8bc73934
 
-[Benchmarks](../../docs/benchmarks.md) has the current figures.
+[Benchmarks](../../docs/reference/benchmarks.md) has the current figures.
 
 The figures are from commit `8bc73934`, called 0.4.0 here. A cell lists the runs in order, and none is excluded. Every run passed
-[verification](../../docs/load-generator.md#verification). [The journal](benchmarks-0.4.0.md) has further figures of each run.
+[verification](../../docs/guides/load-generator.md#verification). [The journal](benchmarks-0.4.0.md) has further figures of each run.
 
 ## Method
 
@@ -11,12 +11,12 @@ The figures are from commit `8bc73934`, called 0.4.0 here. A cell lists the runs
   96 GiB of its memory were written once before the runs, so that the host had backed them.
 - Each run has a new cluster with default settings and three controllers. It shares 8 cores with its volume and object services,
   which have their modeled delays and keep their files on the disk. A section names any difference.
-- The [load](../../docs/load-generator.md) is open-loop, with random values of 1 KiB that three groups read. Latency includes the producer's linger.
+- The [load](../../docs/guides/load-generator.md) is open-loop, with random values of 1 KiB that three groups read. Latency includes the producer's linger.
 - CPU is that of brokers and controllers, in seconds per GB of values ingested. The services are listed beside it.
 - Latencies are in ms, and percentiles are of acknowledgements unless they say otherwise. Steal time is in cores; a run with over 0.25 shows nothing about latency.
 - A ratio is the geometric mean of three rounds, with its 95% interval.
 
-[`compare`](../../docs/load-generator.md#comparisons) below stands for this command:
+[`compare`](../../docs/guides/load-generator.md#comparisons) below stands for this command:
 
 ```sh
 ./tidelog bench compare --a-launcher ../0.3.0/tidelog --b-launcher ./tidelog --rounds 3 --server-cores 8
@@ -39,7 +39,7 @@ compare --schedule alternate --brokers 1 -- --payload random --rate 75 --produce
 | | 0.4.0 | 9.3, 8.3, 9.6 | 0.74 (0.66 to 0.83) | 4.4, 4.4, 4.6 | 26.0, 27.9, 32.4 | 33.3, 40.7, 37.6 | 48.9, 43.0, 52.5 | 0.35, 0.02, 0.39 |
 
 Steal time raised the CPU of the first run of 0.3.0 on three brokers. The other two rounds give a ratio of 0.70.
-Against the [null server](../../docs/load-generator.md#the-clients-own-floor), the clients of three brokers have a p99 of 11.3 ms, and 13.2 ms end to end
+Against the [null server](../../docs/guides/load-generator.md#comparisons), the clients of three brokers have a p99 of 11.3 ms, and 13.2 ms end to end
 (one run, with 1.0 cores of steal time).
 
 ## Many connections
@@ -54,7 +54,7 @@ compare --brokers 1 -- --shape trough --record-rate 32000 $LOAD
 
 `$LOAD` is `--payload random --record-size 1024 --light-threads 6 --warmup 30 --duration 20`.
 
-| [Shape](../../docs/load-generator.md#shapes) | Release | CPU | Ratio | Services | p99 | p99.9 | End-to-end p99 | Steal |
+| [Shape](../../docs/guides/load-generator.md#shapes) | Release | CPU | Ratio | Services | p99 | p99.9 | End-to-end p99 | Steal |
 |---|---|---|---|---|---|---|---|---|
 | Gateway | 0.3.0 | 57.3, 53.6, 52.6 | | 19.2, 17.5, 17.4 | 35.8, 38.1, 32.5 | 52.2, 61.7, 55.8 | 49.4, 52.0, 44.3 | 0.03, 0.01, 0.02 |
 | | 0.4.0 | 43.5, 44.4, 40.7 | 0.79 (0.70 to 0.88) | 12.9, 13.4, 13.0 | 25.5, 22.1, 20.2 | 56.1, 31.0, 30.5 | 49.2, 39.7, 38.7 | 0.03, 0.01, 0.02 |
@@ -90,7 +90,7 @@ with the usual delays. Volumes and hosts allow 1,000 MB/s, and volumes 16,000 IO
 
 ## Where the time goes
 
-A Produce request's mean [stages](../../docs/load-generator.md#stages-of-a-produce-request) in the runs of 0.4.0 above, in ms:
+A Produce request's mean [stages](../../docs/guides/load-generator.md#stages-of-a-produce-request) in the runs of 0.4.0 above, in ms:
 
 | Load | `read` | `validate` | `log_wait` | `append` | `commit_wait` | `volume` | `respond` |
 |---|---|---|---|---|---|---|---|

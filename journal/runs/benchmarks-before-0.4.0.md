@@ -1,7 +1,7 @@
 # Benchmarks between releases 0.1.0 and 0.4.0
 
 Each cell lists the runs of one system in order. The systems of a table ran alternately. Unless a section says otherwise, the figures are from commit
-`8ff5927`, or from its recent ancestors with the same Produce and Fetch path. [Benchmarks](../../docs/benchmarks.md) has the current figures.
+`8ff5927`, or from its recent ancestors with the same Produce and Fetch path. [Benchmarks](../../docs/reference/benchmarks.md) has the current figures.
 
 ## Method
 
@@ -15,7 +15,7 @@ taskset -c 8-31 ./tidelog bench --payload random --rate 75 --warmup 25 --duratio
 - Tidelog has its default settings, and its two services their default delays. The services share its 8 cores and the disk.
 - Apache Kafka 4.4.0 has three brokers and a controller on the same 8 cores, three replicas, `min.insync.replicas=2` and no
   fsync. It is tuned with autotuned socket buffers, four replica fetchers and pre-touched 4 GiB heaps on huge pages.
-- The [load](../../docs/load-generator.md) is open-loop, and latency includes the producer's linger. Three groups read every record,
+- The [load](../../docs/guides/load-generator.md) is open-loop, and latency includes the producer's linger. Three groups read every record,
   and every run below passed verification.
 - CPU is that of brokers and controllers, per GB of record values ingested. Kafka saturates its cores, so its cost per GB
   falls as the rate rises: compare only at equal offered rates.
@@ -51,7 +51,7 @@ The fleet load on 0.3.0 with one volume service, and on commit `f332fc11` with t
 | Volume services, CPU s/GB | 9.3, 4.6, 4.9 | 23.7, 9.6, 10.2 | 2.2 (1.7 to 3.0) |
 | Volume writes, MB/s | 92, 92, 92 | 276, 275, 276 | 3.0 |
 
-With three replicas, a request's mean [stages](../../docs/load-generator.md#stages-of-a-produce-request) are, in ms:
+With three replicas, a request's mean [stages](../../docs/guides/load-generator.md#stages-of-a-produce-request) are, in ms:
 
 | `read` | `validate` | `log_wait` | `append` | `commit_wait` | `volume` | `respond` |
 |---|---|---|---|---|---|---|

@@ -79,11 +79,11 @@ One run, of commit `9541743`. That commit lacks ZGC, several network loops, and 
 
 - The two slow drains kept choosing one target whose volume link was saturated. Avoiding such a target
   is tested in simulation, and was not run on these machines.
-- librdkafka was version 2.0.2, which [waits for an unresponsive broker](../../docs/failover.md). It paused for the 20 s of the
+- librdkafka was version 2.0.2, which [waits for an unresponsive broker](../../docs/internals/failover.md). It paused for the 20 s of the
   freeze, and one of its records waited 61 s.
 - The replay's lookups by timestamp, in 37,334 partitions at once, took 8 to 12 s. It then held its rate for 40 s.
   About a third of its bytes came from the brokers' hot caches.
-- The run is too short for the budgets of the index and of stored bytes. [History](../../docs/history.md) has them from a simulation.
+- The run is too short for the budgets of the index and of stored bytes. [History](../../docs/internals/history.md) has them from a simulation.
 
 ### Summary
 

@@ -1,7 +1,7 @@
 # Losing a zone on Ceph
 
 The target is that writes resume within 15 s after one of three zones is destroyed. Each zone has a monitor, OSDs, an RGW, a
-controller and brokers. `docs/ceph.md` has the load and the final figures.
+controller and brokers. `docs/guides/ceph.md` has the load and the final figures.
 
 ## What the time consists of
 

@@ -22,6 +22,27 @@
 {{- end }}
 {{- end }}
 
+{{/* Takes the root context and a role's values, which override the defaults. */}}
+{{- define "tidelog.scheduling" -}}
+{{- $defaults := (first .).Values }}
+{{- range $key := list "nodeSelector" "tolerations" "priorityClassName" }}
+{{- with get (last $) $key | default (get $defaults $key) }}
+{{ $key }}: {{ toJson . }}
+{{- end }}
+{{- end }}
+{{- with $defaults.imagePullSecrets }}
+imagePullSecrets:
+  {{- range . }}
+  - name: {{ quote . }}
+  {{- end }}
+{{- end }}
+{{- end }}
+
+{{/* Takes the same arguments. */}}
+{{- define "tidelog.annotations" -}}
+{{ merge (dict "checksum/settings" (include "tidelog.properties" (first .) | sha256sum)) ((last .).podAnnotations | default (first .).Values.podAnnotations) | toJson }}
+{{- end }}
+
 {{/* Takes a format with the pod index, and the number of pods. */}}
 {{- define "tidelog.addresses" -}}
 {{ range $index := until (int (last .)) }}{{ if $index }},{{ end }}{{ printf (first $) $index }}{{ end }}

@@ -18,3 +18,14 @@ spec:
       ports:
         - {port: kafka}
         - {port: http}
+    {{- if .Values.external.enabled }}
+    - ports:
+        - {port: external}
+    {{- end }}
+    {{- with .Values.monitoring.namespace }}
+    - from:
+        - namespaceSelector:
+            matchLabels: {kubernetes.io/metadata.name: {{ quote . }}}
+      ports:
+        - {port: http}
+    {{- end }}

@@ -11,6 +11,7 @@
 {{- range $role, $values := $roles }}
 {{- $labels := include "tidelog.labels" $role }}
 {{- $servesClients := has $role (list "broker" "reader") }}
+{{- $external := and (eq $role "broker") $.Values.external.enabled }}
 {{- /* A reader opens no volume. */}}
 {{- $backend := eq $role "reader" | ternary "" (include "tidelog.backend" $) }}
 {{- $usesDevices := has $backend (list "device" "ec2") }}
@@ -53,8 +54,7 @@ spec:
   template:
     metadata:
       labels: {{ $labels }}
-      annotations:
-        checksum/settings: {{ include "tidelog.properties" $ | sha256sum }}
+      annotations: {{ include "tidelog.annotations" (list $ $values) }}
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -79,7 +79,7 @@ spec:
               labelSelector:
                 matchLabels: {{ $labels }}
         {{- end }}
-      nodeSelector: {{ toJson ($values.nodeSelector | default dict) }}
+      {{- include "tidelog.scheduling" (list $ $values) | indent 6 }}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
@@ -103,6 +103,15 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: TIDELOG_ADVERTISED_HOST
               value: $(POD_NAME).{{ $role }}.{{ $.Release.Namespace }}.svc
+            {{- if $external }}
+            {{- $address := eq $.Values.external.type "NodePort" | ternary
+              (printf "%s:%d+id" $.Values.external.host (add1 $.Values.external.nodePort))
+              (printf "$(POD_NAME).%s:9095" $.Values.external.host) }}
+            - name: TIDELOG_KAFKA_LISTENERS
+              value: {{ list (get $.Values.settings "kafka.listeners") "EXTERNAL://0.0.0.0:9095" | compact | join "," | quote }}
+            - name: TIDELOG_KAFKA_ADVERTISED_LISTENERS
+              value: {{ list (get $.Values.settings "kafka.advertised.listeners") (print "EXTERNAL://" $address) | compact | join "," | quote }}
+            {{- end }}
             {{- if eq $backend "device" }}
             - name: TIDELOG_HOST_ID
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
@@ -122,6 +131,9 @@ spec:
             - {name: http, containerPort: 9094}
             {{- if $servesClients }}
             - {name: kafka, containerPort: 9092}
+            {{- end }}
+            {{- if $external }}
+            - {name: external, containerPort: 9095}
             {{- end }}
           resources: {{ toJson $values.resources }}
           # There is no liveness probe: a node that waits for its peers is not ready, and a restart would not help it.
@@ -175,7 +187,7 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with $values.storageClass }}
+        {{- with $values.storageClass | default $.Values.storageClass }}
         storageClassName: {{ quote . }}
         {{- end }}
         resources:

@@ -1,6 +1,10 @@
 package io.tidelog.broker;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.limits.HeapPlan;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
@@ -70,7 +74,7 @@ public final class BrokerMemory {
 
   /** An operator who sets a cache above its share gets the difference beyond the budget. */
   public long getDirectBytes() {
-    Settings scaled = getScaledSettings();
+    Settings scaled = applyScaledDefaults();
     long excessBytes =
         SCALED_SETTINGS.stream()
             .mapToLong(setting -> scaled.getValue(setting) - getScaledDefault(setting))
@@ -78,8 +82,40 @@ public final class BrokerMemory {
     return budgetBytes - getHeapBytes() - JVM_BYTES - budgetBytes / 64 + Math.max(0, excessBytes);
   }
 
+  /** Returns the plan of this process's heap. Throws ConfigurationException if it is too small. */
+  public static HeapPlan createHeapPlan(Settings scaledSettings, PrometheusRegistry metrics) {
+    var plan =
+        new HeapPlan(
+            HeapShare.getHeapBytes(),
+            Math.min(
+                Integer.MAX_VALUE, scaledSettings.getValue(HistorySettings.CLEANER_MAP_BYTES)));
+    GaugeWithCallback.builder()
+        .name("tidelog_heap_pool_usage_ratio")
+        .help("The used part of the heap for partitions, groups, connections and requests")
+        .callback(
+            callback -> callback.call((double) plan.sumUsedBytes() / (double) plan.getPoolBytes()))
+        .register(metrics);
+    return plan;
+  }
+
   /** Returns the settings with a value for each cache and buffer that has none. */
   public Settings getScaledSettings() {
+    return getScaledSettings(HeapShare.getHeapBytes());
+  }
+
+  /**
+   * The key map is on the heap, which jvm.options may have made smaller than its part of the
+   * budget. A smaller map only takes more passes.
+   */
+  Settings getScaledSettings(long maxHeapBytes) {
+    Setting<Long> keyMap = HistorySettings.CLEANER_MAP_BYTES;
+    long maxKeyMapBytes = maxHeapBytes / (settings.hasValue(keyMap) ? 4 : 16);
+    Settings scaled = applyScaledDefaults();
+    return scaled.withValue(
+        keyMap, Long.toString(Math.min(scaled.getValue(keyMap), maxKeyMapBytes)));
+  }
+
+  private Settings applyScaledDefaults() {
     Settings scaled = settings;
     for (Setting<Long> setting : SCALED_SETTINGS) {
       scaled = scaled.withDefault(setting, Long.toString(getScaledDefault(setting)));

@@ -4,9 +4,13 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.control.LogLevelUpdater;
+import io.tidelog.broker.diagnostics.DiagnosticsService;
+import io.tidelog.broker.diagnostics.TimedVolumeHost;
 import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.inspection.BrokerInspection;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.membership.BrokerBackends;
 import io.tidelog.broker.membership.BrokerIdentities;
 import io.tidelog.broker.membership.BrokerMonitor;
@@ -17,9 +21,9 @@ import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.security.BrokerSecurity;
+import io.tidelog.broker.share.ShareService;
 import io.tidelog.broker.warmup.WarmUp;
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Node;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
@@ -86,7 +90,7 @@ public final class BrokerNode implements Node {
   private final SessionClient controller;
   private final SynchronizedClock clock;
   private final RpcServer rpcServer;
-  private final VolumeHost volumeHost;
+  private final TimedVolumeHost volumeHost;
   private final HistoryStores stores;
   private final ObjectHistory history;
   private final BrokerLog log;
@@ -95,6 +99,8 @@ public final class BrokerNode implements Node {
   private final LinkCopiers copiers;
   private final ControlPlane controlPlane;
   private final KafkaListener listener;
+  private final DiagnosticsService diagnostics;
+  private final ShareService shareGroups;
   private final ControllerSession session;
   private final BrokerMonitor monitor;
   private final BrokerRetirement retirement;
@@ -107,6 +113,7 @@ public final class BrokerNode implements Node {
 
   private BrokerNode(Settings settings, BrokerBackends backends, PrometheusRegistry metrics) {
     brokerId = settings.getValue(NodeSettings.NODE_ID);
+    HeapPlan heap = BrokerMemory.createHeapPlan(settings, metrics);
     security = new BrokerSecurity(settings, this::getView, metrics);
     var pacer = new Pacer(settings, System.nanoTime());
     networkLoops = new NetworkLoops(settings, pacer);
@@ -116,7 +123,7 @@ public final class BrokerNode implements Node {
     controller = backends.openController(controllerLoop.next());
     rpcServer = new RpcServer(rpcLoop, settings);
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
-    volumeHost = backends.openVolumeHost(logLoop);
+    volumeHost = new TimedVolumeHost(backends.openVolumeHost(logLoop), settings, metrics);
     clock =
         SynchronizedClock.startClock(
             brokerId, volumeHost.getHostId(), heartbeatScheduler, controller);
@@ -150,10 +157,13 @@ public final class BrokerNode implements Node {
                 controller,
                 peers,
                 history));
+    heap.addState(
+        () -> BrokerIdentities.estimateHeapBytes(log.getRecentStatistics().partitionCount()));
     peers.serveRequests(brokerId, rpcServer, scheduler, log);
     forwarder =
         new RequestForwarder(settings, this::getView, rpcServer, new HomeSelector(settings));
     log.addListener(forwarder);
+    log.addListener(new LogLevelUpdater(settings));
     var linkMemory =
         new ResponseMemory(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES) / 4);
     copiers =
@@ -170,6 +180,7 @@ public final class BrokerNode implements Node {
     controlPlane =
         new ControlPlane(
             settings,
+            heap,
             scheduler,
             clock,
             log,
@@ -183,6 +194,7 @@ public final class BrokerNode implements Node {
     listener =
         new KafkaListener(
             settings,
+            heap,
             networkLoops,
             pacer,
             clock,
@@ -195,6 +207,18 @@ public final class BrokerNode implements Node {
             metrics,
             history::recordProduceLatency,
             /* reader= */ null);
+    shareGroups =
+        new ShareService(
+            settings,
+            log,
+            controlPlane.getShareStates(),
+            security,
+            fenceCheck,
+            listener.getServer().getResources(),
+            listener.getTraffic(),
+            heap,
+            metrics);
+    listener.serveShareGroups(shareGroups);
     warmUp = new WarmUp(settings, BrokerNode::startScratchBroker);
     monitor =
         new BrokerMonitor(
@@ -206,6 +230,7 @@ public final class BrokerNode implements Node {
             this::getView,
             listener.getServer().getClientChannels(),
             metrics);
+    listener.getDetector().setHalfOpenCheck(monitor::checkHalfOpenConnection);
     retirement =
         new BrokerRetirement(settings, controller, listener.getServer()::disconnectClients);
     session =
@@ -225,6 +250,14 @@ public final class BrokerNode implements Node {
     BrokerProbes.addHandlers(rpcServer, rpcClient, session);
     BrokerInspection.addHandlers(rpcServer, brokerId, log, security.getAccessControl(), metrics);
     LogMetrics.registerMetrics(log, metrics);
+    diagnostics =
+        new DiagnosticsService(
+            settings,
+            listener.getClientTraffic(),
+            controlPlane.getRebalances(),
+            volumeHost,
+            rpcServer,
+            metrics);
   }
 
   /** Binds the ports and registers with the controllers. Throws ConfigurationException. */
@@ -290,7 +323,9 @@ public final class BrokerNode implements Node {
     warmUp.close();
     session.close();
     monitor.close();
+    diagnostics.close();
     listener.close();
+    shareGroups.close();
     forwarder.close();
     controlPlane.close();
     security.close();

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
 import io.tidelog.broker.admin.DescribeQuorumHandler;
+import io.tidelog.broker.admin.RequestAuditor;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorStateSampler;
@@ -13,12 +14,16 @@ import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.PlatformaticListings;
+import io.tidelog.broker.diagnostics.RebalanceHistory;
 import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.group.LinkedPositions;
+import io.tidelog.broker.group.ShareGroupApis;
+import io.tidelog.broker.group.ShareStateClient;
 import io.tidelog.broker.group.StartOffsets;
 import io.tidelog.broker.group.StreamsGroupApis;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.broker.link.LinkControl;
 import io.tidelog.broker.network.ApiRegistry;
@@ -28,6 +33,7 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.AuditRecorder;
 import io.tidelog.link.ProgressReader;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.CoordinatorState;
@@ -46,6 +52,9 @@ public final class ControlPlane implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("control-plane").daemon().factory());
+  private final ExecutorService shardLoadExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("transaction-loader").daemon().factory());
   private final StallDetector stallDetector = new StallDetector();
 
   // The memory limits of the requests in progress bound its queue.
@@ -53,6 +62,8 @@ public final class ControlPlane implements AutoCloseable {
   private final GroupService groups;
   private final CoordinatorStateSampler stateSampler;
   private final LinkControl links;
+  private final RebalanceHistory rebalances;
+  private final ShareStateClient shareStates;
 
   /**
    * Fills {@code registry}, adds handlers to {@code rpcServer} and listens to {@code log}, which
@@ -62,6 +73,7 @@ public final class ControlPlane implements AutoCloseable {
    */
   public ControlPlane(
       Settings settings,
+      HeapPlan heap,
       Scheduler scheduler,
       ClusterClock clock,
       Log log,
@@ -88,11 +100,13 @@ public final class ControlPlane implements AutoCloseable {
             settings,
             logAccess,
             scheduler,
+            shardLoadExecutor,
             clock,
             controller,
             rpcServer,
             rpcClient,
             this::writeOffsetsMarker);
+    rebalances = new RebalanceHistory(System::currentTimeMillis, metrics);
     groups =
         new GroupService(
             settings.getValue(NodeSettings.NODE_ID),
@@ -100,7 +114,9 @@ public final class ControlPlane implements AutoCloseable {
             logAccess,
             transactions.getOffsetCommitVerifier(),
             security.getAccessControl().getPlugin(),
-            clock);
+            rebalances::recordRebalance,
+            clock,
+            heap);
 
     stateSampler =
         new CoordinatorStateSampler(
@@ -108,6 +124,7 @@ public final class ControlPlane implements AutoCloseable {
             log,
             groupSettings.getHeapCapacityBytes(),
             groups::findHeapBytes);
+    heap.addState(stateSampler::getUsedHeapBytes);
     log.addListener(logAccess);
     log.addListener(groups);
     AdminApis.registerHandlers(
@@ -118,13 +135,20 @@ public final class ControlPlane implements AutoCloseable {
         0,
         2,
         new DescribeQuorumHandler(controllerClient::getControllerAddresses, rpcClient, logAccess));
-    GroupApis.registerHandlers(registry, groups, logAccess);
-    var startOffsets =
-        new StartOffsets(
+    GroupApis.registerHandlers(registry, groups, logAccess, controller);
+    var endOffsets = new EndOffsetLookup(logAccess, rpcServer, rpcClient);
+    new ShareGroupApis(groups, logAccess::getView, endOffsets).registerHandlers(registry);
+    shareStates =
+        new ShareStateClient(
+            settings.getValue(NodeSettings.NODE_ID),
             groups,
             logAccess::getView,
-            new EndOffsetLookup(logAccess, rpcServer, rpcClient),
-            groupSettings.getStartOffsetMode());
+            rpcServer,
+            rpcClient,
+            executor);
+    var startOffsets =
+        new StartOffsets(
+            groups, logAccess::getView, endOffsets, groupSettings.getStartOffsetMode());
     registry.wrapHandler(ApiKeys.OFFSET_FETCH, startOffsets::wrapHandler);
     var positions = new LinkedPositions(groups, logAccess::getView, executor);
     links =
@@ -155,11 +179,23 @@ public final class ControlPlane implements AutoCloseable {
         rpcClient);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, KafkaGoListings::wrapHandler);
     registry.wrapHandler(ApiKeys.LIST_GROUPS, PlatformaticListings::wrapHandler);
+    registry.wrapHandler(ApiKeys.CONSUMER_GROUP_HEARTBEAT, rebalances::wrapHeartbeats);
+    registry.wrapHandler(ApiKeys.STREAMS_GROUP_HEARTBEAT, rebalances::wrapHeartbeats);
+    registry.wrapHandler(ApiKeys.SHARE_GROUP_HEARTBEAT, rebalances::wrapHeartbeats);
+    RequestAuditor.wrapHandlers(registry, new AuditRecorder(controllerClient)::recordEvent);
   }
 
   /** Returns a future that fails if the group coordinator cannot start or continue. */
   public CompletableFuture<Void> getFailure() {
     return groups.getFailure();
+  }
+
+  public RebalanceHistory getRebalances() {
+    return rebalances;
+  }
+
+  public ShareStateClient getShareStates() {
+    return shareStates;
   }
 
   public CoordinatorState getCoordinatorState() {
@@ -176,6 +212,7 @@ public final class ControlPlane implements AutoCloseable {
     links.close();
     groups.close();
     thread.close();
+    shardLoadExecutor.close();
   }
 
   private CompletableFuture<Void> checkTopicName(String name) {

@@ -3,6 +3,8 @@ package io.tidelog.broker;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.diagnostics.ClientCounters;
+import io.tidelog.broker.diagnostics.ClientTraffic;
 import io.tidelog.broker.discovery.ApiVersionsHandler;
 import io.tidelog.broker.discovery.MetadataHandler;
 import io.tidelog.broker.discovery.StaleViewGuard;
@@ -15,6 +17,7 @@ import io.tidelog.broker.forwarding.HomeService;
 import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.forwarding.RequestRouter;
 import io.tidelog.broker.limits.FairExecutor;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.ApiRegistry;
@@ -33,12 +36,14 @@ import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.produce.ProduceService;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.security.authorization.ApiAuthorizer;
+import io.tidelog.broker.share.ShareService;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.link.relay.WriteRelay;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.HomeLoad;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +64,8 @@ public final class KafkaListener implements AutoCloseable {
   private static final int WORKER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
+  private static final long HEAP_BYTES_PER_CONNECTION = 5 << 10;
+
   private final RequestExecutors executors;
 
   /** Validates costly Produce requests, whose memory the listener accounts for. */
@@ -78,6 +85,7 @@ public final class KafkaListener implements AutoCloseable {
   private final ApiAuthorizer authorizer;
   private final RequestRouter router;
   private final SocketServer server;
+  private final UnresponsiveBrokerDetector detector;
   private final FenceCheck fenceCheck;
   private final HomeService homes;
   private final TrafficMetrics traffic;
@@ -86,6 +94,7 @@ public final class KafkaListener implements AutoCloseable {
   /** Binds the port, and so must not run on an event loop. {@code apis} must be complete. */
   public KafkaListener(
       Settings settings,
+      HeapPlan heap,
       NetworkLoops loops,
       Pacer pacer,
       ClusterClock clock,
@@ -100,7 +109,7 @@ public final class KafkaListener implements AutoCloseable {
       @Nullable ReaderRole reader) {
     this.reader = reader;
     this.fenceCheck = fenceCheck;
-    executors = new RequestExecutors(security.getRequestQuota(), metrics);
+    executors = new RequestExecutors(security.getRequestQuota(), heap, metrics);
     int brokerId = settings.getValue(NodeSettings.NODE_ID);
     var apiVersions =
         new ApiVersionsHandler(
@@ -111,9 +120,11 @@ public final class KafkaListener implements AutoCloseable {
             apis.getHandshakeListener());
 
     authorizer = new ApiAuthorizer(security.getAccessControl(), log::getView);
-    ConnectionAdmission admission = security.createAdmission(apiVersions);
+    ConnectionAdmission admission = security.createAdmission(apiVersions, apis.getAuditRecorder());
     server = new SocketServer(settings, loops, endpoints, admission, metrics);
-    var detector =
+    Collection<?> connections = server.getClientChannels();
+    heap.addState(() -> HEAP_BYTES_PER_CONNECTION * connections.size());
+    detector =
         new UnresponsiveBrokerDetector(
             brokerId, log.getView(), detectorThread, this::releaseWaitingClients);
     metadataHandler =
@@ -135,6 +146,7 @@ public final class KafkaListener implements AutoCloseable {
     var produceService =
         new ProduceService(
             settings,
+            heap,
             directory,
             loops.getLoops(),
             server.getResources().requestMemory(),
@@ -146,7 +158,14 @@ public final class KafkaListener implements AutoCloseable {
             clock);
     var fetchService =
         new FetchService(
-            settings, directory, fenceCheck, loops.getLoops(), this::getWorker, traffic, pacer);
+            settings,
+            heap,
+            directory,
+            fenceCheck,
+            loops.getLoops(),
+            this::getWorker,
+            traffic,
+            pacer);
     fetchService.registerMetrics(metrics);
     homes =
         new HomeService(
@@ -194,6 +213,12 @@ public final class KafkaListener implements AutoCloseable {
     forwarder.attachListener(server, admission, endpoints);
   }
 
+  /** Must precede {@link #startAccepting}. */
+  public void serveShareGroups(ShareService service) {
+    addEndpoint(ApiKeys.SHARE_FETCH, 1, 2, service::handleFetch);
+    addEndpoint(ApiKeys.SHARE_ACKNOWLEDGE, 1, 2, service::handleAcknowledge);
+  }
+
   /**
    * Starts accepting connections. Call it once, when the view lists this broker.
    *
@@ -214,6 +239,14 @@ public final class KafkaListener implements AutoCloseable {
 
   public long getFetchedBytes() {
     return traffic.getFetchedBytes();
+  }
+
+  public TrafficMetrics getTraffic() {
+    return traffic;
+  }
+
+  public ClientTraffic getClientTraffic() {
+    return traffic.getClientTraffic();
   }
 
   public HomeLoad getHomeLoad() {
@@ -267,8 +300,20 @@ public final class KafkaListener implements AutoCloseable {
             new ApiEndpoint(
                 (short) minVersion,
                 (short) maxVersion,
-                connection -> new HandlerProcessor(connection, guarded, executors)));
+                connection -> {
+                  ClientCounters counters = traffic.getClientCounters(connection.getClient());
+                  EncodingHandler counted =
+                      (request, client) -> {
+                        counters.recordOtherRequest();
+                        return guarded.handleRequest(request, client);
+                      };
+                  return new HandlerProcessor(connection, counted, executors);
+                }));
     checkState(previous == null, "%s has two handlers", apiKey);
+  }
+
+  UnresponsiveBrokerDetector getDetector() {
+    return detector;
   }
 
   /** Makes the clients leave a broker that is frozen or cut off, until {@code replacement}. */

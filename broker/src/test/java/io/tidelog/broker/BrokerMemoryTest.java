@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.history.context.HistorySettings;
 import io.tidelog.log.LogSettings;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,16 @@ class BrokerMemoryTest {
 
     assertEquals(8L << 30, memory.getScaledSettings().getValue(LogSettings.HOT_CACHE_BYTES));
     assertTrue(memory.getDirectBytes() > 8L << 30);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"memory.bytes, 100GiB, 128", "history.cleaner.map.bytes, 2GiB, 512"})
+  void fitsTheKeyMapInASmallerHeap(String key, String value, long expectedMib) {
+    var settings = new Settings(Map.of(key, value)).withDefault(BrokerMemory.MEMORY_BYTES, "6GiB");
+
+    Settings scaled = new BrokerMemory(settings).getScaledSettings(2L << 30);
+
+    assertEquals(expectedMib << 20, scaled.getValue(HistorySettings.CLEANER_MAP_BYTES));
   }
 
   @Test

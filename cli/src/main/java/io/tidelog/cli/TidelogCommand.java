@@ -2,6 +2,7 @@ package io.tidelog.cli;
 
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.command.AbandonWalCommand;
+import io.tidelog.cli.command.AuditLogCommand;
 import io.tidelog.cli.command.ConfirmTimeCommand;
 import io.tidelog.cli.command.ConsoleCommand;
 import io.tidelog.cli.command.DeclareLostCommand;
@@ -13,12 +14,15 @@ import io.tidelog.cli.command.MoveCommand;
 import io.tidelog.cli.command.RestartCommand;
 import io.tidelog.cli.command.ScaleCommand;
 import io.tidelog.cli.command.StatusCommand;
+import io.tidelog.cli.command.TopCommand;
+import io.tidelog.cli.command.UndeleteCommand;
 import io.tidelog.cli.command.UpCommand;
 import io.tidelog.cli.config.OptionalModule;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsReference;
 import io.tidelog.cli.history.HistoryCommands;
+import io.tidelog.cli.kubernetes.ScaleKubernetesCommand;
 import io.tidelog.cli.link.LinkCommands;
 import io.tidelog.cli.node.NodeCommand;
 import io.tidelog.cli.node.OptimizeCommand;
@@ -61,8 +65,12 @@ public final class TidelogCommand {
   private static final List<Class<?>> OPERATOR_COMMANDS =
       List.of(
           StatusCommand.class,
+          TopCommand.class,
+          AuditLogCommand.class,
+          UndeleteCommand.class,
           ConsoleCommand.class,
           ScaleCommand.class,
+          ScaleKubernetesCommand.class,
           DrainCommand.class,
           MoveCommand.class,
           FinishUpgradeCommand.class,

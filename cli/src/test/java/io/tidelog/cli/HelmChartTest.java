@@ -4,22 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.tidelog.broker.network.ListenerDefinition;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.security.SecuritySettings;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.SettingsOptions;
+import io.tidelog.cli.kubernetes.ScaleKubernetesCommand;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.ObjectServiceSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
-import io.tidelog.controller.supervisor.SupervisorSettings;
+import io.tidelog.metadata.model.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +74,7 @@ class HelmChartTest {
             "rpc",
             settings.getValue(NodeSettings.RPC_PORT),
             "http",
-            settings.getValue(ProcessSettings.HTTP_PORT),
+            settings.getValue(NodeSettings.HTTP_PORT),
             "kafka",
             settings.getValue(ListenerSettings.KAFKA_PORT)),
         getPods("broker")
@@ -101,8 +105,7 @@ class HelmChartTest {
     renderChart(ENDPOINT, "reader.replicas=2", "reader.autoscaler.enabled=true");
     assertFalse(getPods("reader").has("replicas"));
     assertTrue(getPods("broker").has("replicas"));
-    assertEquals(
-        2, getResource("HorizontalPodAutoscaler", "reader").at("/spec/minReplicas").asInt());
+    assertEquals("--readers=2:40", listAutoscalerArguments().getLast());
   }
 
   @Test
@@ -210,14 +213,116 @@ class HelmChartTest {
   void leavesTheBrokerCountToAnAutoscalerWithTheControllersBounds() throws Exception {
     renderChart(ENDPOINT, "autoscaler.enabled=true");
 
-    JsonNode autoscaler = getResource("HorizontalPodAutoscaler", "broker").get("spec");
     assertNull(getPods("broker").get("replicas"));
+    List<String> arguments = listAutoscalerArguments();
+    var command = new CommandLine(new ScaleKubernetesCommand());
+    assertEquals(command.getCommandName(), arguments.getFirst());
     assertEquals(
-        loadSettings().getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS),
-        autoscaler.get("minReplicas").asInt());
+        loadSettings().getValue(ClusterSettings.AUTOSCALE_MIN_BROKERS)
+            + ":"
+            + loadSettings().getValue(ClusterSettings.AUTOSCALE_MAX_BROKERS),
+        command
+            .parseArgs(arguments.stream().skip(1).toArray(String[]::new))
+            .matchedOptionValue("--brokers", ""));
     assertEquals(
-        loadSettings().getValue(SupervisorSettings.AUTOSCALE_MAX_BROKERS),
-        autoscaler.get("maxReplicas").asInt());
+        "[[\"broker\"], [\"broker\"]]",
+        getResource("Role", "autoscaler").findValues("resourceNames").toString());
+  }
+
+  @Test
+  void givesEveryPodTheDefaultsUnlessItsRoleOverridesThem() throws Exception {
+    renderChart(
+        ENDPOINT,
+        "settings.volume\\.backend=service",
+        "autoscaler.enabled=true",
+        "imagePullSecrets={registry}",
+        "tolerations[0].key=all",
+        "broker.tolerations[0].key=brokers",
+        "storageClass=standard",
+        "volumeService.storageClass=nvme");
+
+    for (JsonNode pods :
+        List.of(
+            getPods("controller"),
+            getPods("volume-service"),
+            getResource("Deployment", "autoscaler"))) {
+      assertEquals("[{\"key\":\"all\"}]", pods.findValue("tolerations").toString());
+      assertEquals("[{\"name\":\"registry\"}]", pods.findValue("imagePullSecrets").toString());
+    }
+    assertEquals("[{\"key\":\"brokers\"}]", getPods("broker").findValue("tolerations").toString());
+    assertEquals("standard", getPods("controller").findValue("storageClassName").asText());
+    assertEquals("nvme", getPods("volume-service").findValue("storageClassName").asText());
+  }
+
+  @Test
+  void advertisesEachBrokersOwnExternalService() throws Exception {
+    renderChart(
+        ENDPOINT,
+        "external.enabled=true",
+        "external.host=kafka.example.com",
+        "external.type=NodePort",
+        "autoscaler.enabled=true");
+    JsonNode service = getResource("Service", "external-broker-7").get("spec");
+    assertEquals(
+        "broker-7", service.get("selector").get("statefulset.kubernetes.io/pod-name").asText());
+    assertEquals(
+        Map.of("EXTERNAL", new Address("kafka.example.com", service.findValue("nodePort").asInt())),
+        ListenerDefinition.getAdvertisedAddresses(loadSettings()));
+    assertEquals(
+        31_000, getResource("Service", "external-bootstrap").findValue("nodePort").asInt());
+    assertEquals(
+        31_120, getResource("Service", "external-broker-119").findValue("nodePort").asInt());
+    assertTrue(
+        getResource("NetworkPolicy", "tidelog").findValuesAsText("port").contains("external"));
+
+    renderChart(ENDPOINT, "external.enabled=true", "external.host=kafka.example.com");
+    assertEquals(
+        Map.of("EXTERNAL", new Address("broker-7.kafka.example.com", 9095)),
+        ListenerDefinition.getAdvertisedAddresses(loadSettings()));
+    assertEquals(
+        "broker-2.kafka.example.com",
+        getResource("Service", "external-broker-2")
+            .findValue("external-dns.alpha.kubernetes.io/hostname")
+            .asText());
+  }
+
+  @Test
+  void refusesExternalAccessWithoutAuthentication() {
+    AssertionError error =
+        assertThrows(
+            AssertionError.class,
+            () ->
+                renderChart(
+                    ENDPOINT,
+                    "external.enabled=true",
+                    "external.host=a",
+                    "settings.kafka\\.allow\\.unauthenticated=true"));
+    assertTrue(error.getMessage().contains("needs clients to authenticate"), error::getMessage);
+  }
+
+  @Test
+  void scrapesTheJobsOfThePrometheusConfiguration() throws Exception {
+    renderChart(ENDPOINT, "monitoring.podMonitors=true", "monitoring.namespace=prometheus");
+
+    for (JsonNode job :
+        new YAMLMapper()
+            .readTree(Path.of("../deploy/monitoring/prometheus.yaml").toFile())
+            .get("scrape_configs")) {
+      JsonNode monitor = getResource("PodMonitor", job.get("job_name").asText());
+      assertEquals(job.path("metrics_path").asText("/metrics"), monitor.findValue("path").asText());
+      assertEquals(job.get("job_name"), monitor.findValue("replacement"));
+    }
+    assertEquals(
+        "prometheus",
+        getResource("NetworkPolicy", "tidelog").findValue("kubernetes.io/metadata.name").asText());
+  }
+
+  private List<String> listAutoscalerArguments() {
+    return getResource("Deployment", "autoscaler")
+        .findValue("args")
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
   }
 
   private void renderChart(String... values) throws Exception {
@@ -234,7 +339,7 @@ class HelmChartTest {
     assertEquals(0, helm.waitFor(), new String(helm.getErrorStream().readAllBytes(), UTF_8));
   }
 
-  /** Gives each of a broker's environment variables the value 7, unless it is a secret. */
+  /** Returns the settings of the pod broker-7. */
   private Settings loadSettings() throws IOException {
     Path file =
         Files.writeString(
@@ -247,7 +352,13 @@ class HelmChartTest {
             .collect(
                 Collectors.toMap(
                     variable -> variable.get("name").asText(),
-                    variable -> variable.findValue("secretKeyRef") == null ? "7" : PASSWORD));
+                    variable ->
+                        variable.findValue("secretKeyRef") != null
+                            ? PASSWORD
+                            : variable
+                                .path("value")
+                                .asText("7")
+                                .replace("$(POD_NAME)", "broker-7")));
     return new Settings(
         CommandLine.populateCommand(new SettingsOptions(), "--config", file.toString())
             .loadEntries(environment, key -> key));

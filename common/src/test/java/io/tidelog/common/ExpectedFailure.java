@@ -19,6 +19,7 @@ public @interface ExpectedFailure {
 
   /**
    * Whether the bug shows in every run. If so, a pass fails the build until the mark is removed.
+   * Otherwise the test cannot fail, and runs only with {@code -Dtidelog.test.intermittent=true}.
    */
   boolean deterministic() default true;
 }

@@ -3,13 +3,25 @@ package io.tidelog.common;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.lang.reflect.Method;
+import org.junit.jupiter.api.extension.ConditionEvaluationResult;
+import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /** Implements {@link ExpectedFailure}. */
-final class ExpectedFailureInterceptor implements InvocationInterceptor {
+final class ExpectedFailureInterceptor implements ExecutionCondition, InvocationInterceptor {
+  @Override
+  public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
+    ExpectedFailure mark = context.getRequiredTestMethod().getAnnotation(ExpectedFailure.class);
+    return mark.deterministic() || Boolean.getBoolean("tidelog.test.intermittent")
+        ? ConditionEvaluationResult.enabled(null)
+        : ConditionEvaluationResult.disabled(
+            "bug=%s shows intermittently; run with -Dtidelog.test.intermittent=true"
+                .formatted(mark.bug()));
+  }
+
   @Override
   public void interceptTestMethod(
       Invocation<Void> invocation,

@@ -40,6 +40,14 @@ public final class CommandAdmission {
   }
 
   public CompletableFuture<CommandResult> submitCommand(Command command) {
+    return submitCommand(command, append);
+  }
+
+  /**
+   * As {@link #submitCommand(Command)}, but passes an admitted command to {@code appendAdmitted}.
+   */
+  CompletableFuture<CommandResult> submitCommand(
+      Command command, Function<Command, CompletableFuture<CommandResult>> appendAdmitted) {
     pendingCommands.removeIf(pending -> pending.result().isDone());
     AdmissionRules rules = state.getAdmissionRules();
     Set<ConflictKey> checkedKeys = rules.listCheckedKeys(command);
@@ -47,7 +55,7 @@ public final class CommandAdmission {
       if (!Collections.disjoint(pending.writtenKeys(), checkedKeys)) {
         var applied = new CompletableFuture<CommandResult>();
         scheduler.onCompletion(pending.result(), applied::complete, applied::completeExceptionally);
-        return applied.thenCompose(_ -> submitCommand(command));
+        return applied.thenCompose(_ -> submitCommand(command, appendAdmitted));
       }
     }
     CommandResult answer = rules.findAnswer(command);
@@ -59,7 +67,7 @@ public final class CommandAdmission {
     if (answer != null) {
       return CompletableFuture.completedFuture(answer);
     }
-    CompletableFuture<CommandResult> result = append.apply(command);
+    CompletableFuture<CommandResult> result = appendAdmitted.apply(command);
     Set<ConflictKey> writtenKeys = ConflictKey.listWrittenKeys(command);
     if (!writtenKeys.isEmpty()) {
       pendingCommands.add(

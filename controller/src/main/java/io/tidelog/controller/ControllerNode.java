@@ -75,6 +75,7 @@ final class ControllerNode implements Node {
               createWorkerPool("controller-encoder"), createWorkerPool("controller-scanner"));
       var service =
           new ControllerService(
+              settings,
               context,
               workers,
               createLeadershipFactory(settings, context, workers, client, registry));
@@ -238,7 +239,8 @@ final class ControllerNode implements Node {
                 backupSource,
                 backups,
                 backupIntervalMs,
-                timeMs -> backupTime.set(timeMs / 1000.0)));
+                timeMs -> backupTime.set(timeMs / 1000.0)),
+            settings);
   }
 
   private void registerGauge(

@@ -8,6 +8,9 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.CodecException;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.common.settings.LogLevels;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.audit.CommandAuditor;
 import io.tidelog.controller.backup.BackupSource;
 import io.tidelog.controller.backup.BackupStore;
 import io.tidelog.controller.backup.ProbeVotes;
@@ -24,12 +27,15 @@ import io.tidelog.controller.raft.RaftMember;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.ReplicatedState;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Query;
 import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -74,6 +80,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
 
   private final MirroredLog log;
   private final BackupStore backups;
+  private final DynamicSettings settings;
   private final LeaderTermPolls leaderTermPolls = new LeaderTermPolls();
   private final Map<Integer, BrokerConnection> connectionsByBrokerId = new ConcurrentHashMap<>();
   private final Map<Integer, RpcConnection> connectionsByReaderId = new ConcurrentHashMap<>();
@@ -82,17 +89,25 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
   private final LeadershipFactory leadershipFactory;
   private @Nullable RaftMember member;
   private volatile @Nullable Leadership leadership;
-  private @Nullable Function<Command, CompletableFuture<CommandResult>> submit;
+  private @Nullable CommandAdmission admission;
+  private @Nullable CommandAuditor auditor;
 
   private volatile String clusterId = "";
 
   /** The term in which Raft has elected this controller, which may not serve yet. */
   private long electedTerm = NOT_LEADER;
 
-  ControllerService(MirrorContext context, Workers workers, LeadershipFactory leadershipFactory) {
+  ControllerService(
+      Settings staticSettings,
+      MirrorContext context,
+      Workers workers,
+      LeadershipFactory leadershipFactory) {
     this.workers = workers;
     scheduler = context.scheduler();
     log = new MirroredLog(context);
+    settings =
+        DynamicSettings.forController(staticSettings, () -> log.getClusterState().getEntries());
+    applyLogLevels();
     backups = context.backups();
     this.leadershipFactory = leadershipFactory;
   }
@@ -107,7 +122,11 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                 .thenApply(term -> term.withAddresses(raftMember.getAddresses())));
     server.addHandler(
         ControllerProtocol.SUBMIT,
-        command -> callLeadership(leader -> submitCommand(leader, command)));
+        (command, connection) -> submitCommand(command, Actor.NODE, connection));
+    server.addHandler(
+        ControllerProtocol.SUBMIT_AS,
+        (submission, connection) ->
+            submitCommand(submission.command(), submission.actor(), connection));
     server.addHandler(
         RaftProtocol.DESCRIBE_MEMBER,
         override -> {
@@ -157,6 +176,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     awaitTask(
         () -> {
           log.addCommittedEntry(term, index, entry);
+          applyLogLevels();
           publishClusterId();
         });
   }
@@ -173,6 +193,7 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
                 () -> {
                   try {
                     log.loadSnapshot(snapshot);
+                    applyLogLevels();
                     publishClusterId();
                     return Optional.<IOException>empty();
                   } catch (IOException e) {
@@ -200,9 +221,11 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
       Function<Command, CompletableFuture<CommandResult>> termSubmit, BackupSource backupSource) {
     LOG.info("This controller is the leader in term={}", electedTerm);
     var levelCheck = new FeatureLevelCheck(log.getClusterState(), termSubmit);
-    submit =
-        new CommandAdmission(scheduler, log.getClusterState(), levelCheck::submitCommand)
-            ::submitCommand;
+    admission = new CommandAdmission(scheduler, log.getClusterState(), levelCheck::submitCommand);
+    auditor =
+        new CommandAuditor(
+            log.getClusterState(), scheduler::getWallTimeMs, levelCheck::submitCommand);
+    Function<Command, CompletableFuture<CommandResult>> submit = admission::submitCommand;
     publishClusterId();
     RaftMember raftMember = requireNonNull(member);
     leadership =
@@ -243,6 +266,10 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
           member = null;
           log.close();
         });
+  }
+
+  private void applyLogLevels() {
+    LogLevels.applySetting(settings.getValue(LogLevels.LEVELS_BY_LOGGER));
   }
 
   private void publishClusterId() {
@@ -299,11 +326,29 @@ final class ControllerService implements ReplicatedState, MirrorLeader.Listener,
     return started.thenCompose(response -> response);
   }
 
-  private CompletableFuture<CommandResult> submitCommand(Leadership leader, Command command) {
-    CommandResult refusal = leader.findRefusal(command);
-    return refusal != null
-        ? CompletableFuture.completedFuture(refusal)
-        : leader.submitAfterTimeCheck(command, requireNonNull(submit));
+  /** Every command of another process passes through here, and so through the audit. */
+  private CompletableFuture<CommandResult> submitCommand(
+      Command command, Actor actor, RpcConnection connection) {
+    String peerHost = connection.getRemoteHost();
+    return callLeadership(
+        leader -> {
+          CommandResult refusal = leader.findRefusal(command);
+          if (refusal != null) {
+            return CompletableFuture.completedFuture(refusal);
+          }
+          CommandAdmission termAdmission = requireNonNull(admission);
+          CommandAuditor termAuditor = requireNonNull(auditor);
+          CompletableFuture<CommandResult> result =
+              leader.submitAfterTimeCheck(
+                  command,
+                  checked ->
+                      termAdmission.submitCommand(
+                          checked,
+                          admitted -> termAuditor.appendCommand(admitted, actor, peerHost)));
+          return command instanceof OperatorCommand.ConfirmTime
+              ? termAuditor.recordCommand(command, actor, peerHost, result)
+              : result;
+        });
   }
 
   /** A query changes nothing, so one that fails is reported to its sender only. */

@@ -1,6 +1,7 @@
 package io.tidelog.controller;
 
 import io.tidelog.common.codec.RecordCodec;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.state.ClusterState;
@@ -20,7 +21,8 @@ record FeatureLevelCheck(
     }
     String message =
         "%s needs feature level %d. Upgrade every node, then run `tidelog finish-upgrade`"
-            .formatted(command.getClass().getSimpleName(), requiredLevel);
+            .formatted(
+                AuditCommand.unwrapCommand(command).getClass().getSimpleName(), requiredLevel);
     return CompletableFuture.completedFuture(
         new CommandResult(CommandResult.Status.INVALID, message, state.getVersion(), 0, List.of()));
   }

@@ -3,11 +3,14 @@ package io.tidelog.controller;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.backup.BackupWriter;
 import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
 import io.tidelog.controller.supervisor.Supervisor;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -41,6 +44,7 @@ public final class Leadership implements AutoCloseable {
   private final BackupWriter backups;
   private final TrimFailures trimFailures;
   private final ReaderRegistry readers;
+  private final DeletionClock deletionClock;
 
   /** Of the policies in this term's FindJob queries, or 0. */
   private long minEraseDelayMs;
@@ -55,7 +59,8 @@ public final class Leadership implements AutoCloseable {
       ClusterState state,
       Function<Command, CompletableFuture<CommandResult>> submit,
       Supervisor supervisor,
-      BackupWriter backups) {
+      BackupWriter backups,
+      Settings settings) {
     this.scheduler = scheduler;
     this.state = state;
     this.workers = workers;
@@ -66,6 +71,19 @@ public final class Leadership implements AutoCloseable {
     polls = new UpdatePolls(scheduler, state, deferredTasks, workers);
     clocks = new ClockAgreement(scheduler, hostId, followerIds, state, submit);
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
+    var dynamicSettings = DynamicSettings.forController(settings, state::getEntries);
+    // The grace period overlaps the erase delay, so it cannot be longer without missing the
+    // deadline.
+    deletionClock =
+        new DeletionClock(
+            scheduler,
+            state,
+            submit,
+            () ->
+                Math.min(
+                    dynamicSettings.getValue(ClusterSettings.UNDELETE_GRACE_MS),
+                    minEraseDelayMs == 0 ? Long.MAX_VALUE : minEraseDelayMs));
+    deletionClock.scheduleAdvance();
     this.supervisor = supervisor;
     supervisor.startSupervision(backups::mayRecoverLostWal);
   }
@@ -86,6 +104,7 @@ public final class Leadership implements AutoCloseable {
   public void onCommandApplied(Command command, CommandResult result) {
     supervisor.onCommandApplied(command, result);
     trimFailures.onCommandApplied(command, result);
+    deletionClock.scheduleAdvance();
     polls.onStateChanged();
   }
 
@@ -154,6 +173,7 @@ public final class Leadership implements AutoCloseable {
   private CompletableFuture<HistoryQuery.FoundJob> findJob(HistoryQuery.FindJob request) {
     long eraseDelayMs = request.policy().eraseDelayMs();
     minEraseDelayMs = minEraseDelayMs == 0 ? eraseDelayMs : Math.min(minEraseDelayMs, eraseDelayMs);
+    deletionClock.scheduleAdvance();
     return backups
         .findJob(request, this::planJob)
         .thenApply(
@@ -195,5 +215,6 @@ public final class Leadership implements AutoCloseable {
     backups.close();
     polls.close();
     clocks.close();
+    deletionClock.close();
   }
 }

@@ -158,7 +158,10 @@ class ControllerNodeTest {
     }
   }
 
-  /** The procedure of docs/operations.md for a controller whose successor has another address. */
+  /**
+   * The procedure of docs/guides/operations.md for a controller whose successor has another
+   * address.
+   */
   @Test
   void replacesAControllerWithAnEmptyOneAtAnotherAddress() throws IOException {
     List<Address> allAddresses = QuorumFixtures.createAddresses(4);

@@ -1,6 +1,7 @@
 package io.tidelog.history;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.Address;
@@ -15,6 +16,7 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.RestorableDeletion;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
@@ -67,6 +69,7 @@ final class FakeController implements ControllerClient, HistoryHost {
   private double faultProbability;
   private int maxCommandSizeBytes;
   private long queryCount;
+  private Consumer<Runnable> operationRunner = Runnable::run;
 
   FakeController(Scheduler scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -106,6 +109,11 @@ final class FakeController implements ControllerClient, HistoryHost {
 
   void setCommandListener(Consumer<Command> listener) {
     commandListener = listener;
+  }
+
+  /** {@code runner} is given the work of each later command and query, to run it at once. */
+  void setOperationRunner(Consumer<Runnable> runner) {
+    operationRunner = runner;
   }
 
   int getMaxCommandSizeBytes() {
@@ -323,10 +331,12 @@ final class FakeController implements ControllerClient, HistoryHost {
     }
     scheduler.scheduleMs(
         drawDelayMs(),
-        () -> {
-          T result = operation.get();
-          scheduler.scheduleMs(drawDelayMs(), () -> response.complete(result));
-        });
+        () ->
+            operationRunner.accept(
+                () -> {
+                  T result = operation.get();
+                  scheduler.scheduleMs(drawDelayMs(), () -> response.complete(result));
+                }));
     return response;
   }
 
@@ -352,5 +362,20 @@ final class FakeController implements ControllerClient, HistoryHost {
   @Override
   public RetentionPolicy getRetentionPolicy(int topicNumber) {
     return RetentionPolicy.of(findTopic(topicNumber));
+  }
+
+  @Override
+  public List<RestorableDeletion> getDeletions(int topicNumber) {
+    return List.of();
+  }
+
+  @Override
+  public long getGraceMs(int topicNumber) {
+    return 0;
+  }
+
+  @Override
+  public void hideExpiredRecords(Map<Long, Long> offsetByPartitionId) {
+    assertEquals(Map.of(), offsetByPartitionId);
   }
 }

@@ -13,7 +13,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 /**
  * Counts the stored bytes and the requests of the real code, with default settings, real payloads
  * and a simulated clock. Each argument is a text file whose lines are stored as records. See
- * docs/history.md.
+ * docs/internals/history.md.
  */
 public final class HistoryCosts {
   private HistoryCosts() {}

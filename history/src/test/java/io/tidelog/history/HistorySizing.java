@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.ManualScheduler;
+import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.TailSlice;
@@ -21,7 +22,11 @@ import io.tidelog.history.read.ColdReader;
 import io.tidelog.history.read.OffsetRange;
 import io.tidelog.history.upload.FlushUploader;
 import io.tidelog.metadata.history.ShardHeader;
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.protocol.Command;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,6 +36,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +44,7 @@ import java.util.stream.Stream;
 /**
  * Runs the real upload, compaction, index and deletion code on a simulated clock, with sizes in
  * place of payloads. The arguments are KEY=VALUE pairs: history settings, and the workload below.
- * See docs/history.md.
+ * See docs/internals/history.md.
  */
 public final class HistorySizing {
   /**
@@ -62,7 +68,19 @@ public final class HistorySizing {
       long objectCount,
       long meanExtentBytes,
       long maxSeekIndexReadCount,
-      long maxSeekIndexMs) {}
+      long maxSeekIndexMs,
+      long maxSeekIndexBytes,
+      long extentCount,
+      long indexBytes,
+      long maxRootObjectBytes,
+      ControllerLoad controllerLoad) {}
+
+  /** The history's work in the controller, without RPC and replication. */
+  record ControllerLoad(
+      double commandsPerSecond,
+      double commandBytesPerSecond,
+      double cores,
+      double maxOperationMs) {}
 
   private static final class SimulatedPartition {
     long partitionId;
@@ -72,7 +90,6 @@ public final class HistorySizing {
   }
 
   private static final int TOPIC_COUNT = 1500;
-  private static final int PARTITION_COUNT = 40_000;
   private static final long HOUR_MS = 3_600_000;
 
   /**
@@ -90,12 +107,14 @@ public final class HistorySizing {
   private static final Setting<Long> FLEET_RATE =
       Setting.ofLong(
           "fleet.bytes.per.second", 3_000_000_000L, 1, Long.MAX_VALUE, "The ingest rate.");
+  private static final Setting<Integer> PARTITION_COUNT =
+      Setting.ofInt("fleet.partitions", 40_000, TOPIC_COUNT, 1_000_000, "The partition count.");
   private static final Setting<Boolean> ZIPF =
       Setting.ofBoolean("zipf", true, "Whether topic popularity follows Zipf's law.");
-  private static final Setting<Integer> HOURS =
-      Setting.ofInt("hours", 192, 1, 10_000, "The simulated time.");
-  private static final Setting<Integer> RETENTION_HOURS =
-      Setting.ofInt("retention.hours", 168, 1, 10_000, "The longest retention.");
+  private static final Setting<Long> DURATION_MS =
+      Setting.ofLong("duration.ms", 192 * HOUR_MS, 1, Long.MAX_VALUE, "The simulated time.");
+  private static final Setting<Long> RETENTION_MS =
+      Setting.ofLong("retention.ms", 168 * HOUR_MS, 168, Long.MAX_VALUE, "The longest retention.");
   private static final Setting<Integer> FLUSH_BYTES =
       Setting.ofInt(
           "flush.bytes", 512 << 20, 1, Integer.MAX_VALUE, "The size of a flush within 30 s.");
@@ -110,7 +129,12 @@ public final class HistorySizing {
   private final List<MaintenanceRunner> runners = new ArrayList<>();
   private final ByteBuf blankPayload =
       Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(new byte[16 << 20]));
+  private ClusterView initialView = ClusterView.EMPTY;
   private long ingestedBytes;
+  private long commandCount;
+  private long commandBytes;
+  private long controllerCpuNs;
+  private long maxOperationNs;
   private boolean stopped;
 
   HistorySizing(Map<String, String> arguments) {
@@ -138,19 +162,39 @@ public final class HistorySizing {
             brokerId ->
                 startBroker(
                     brokerId, fleet.get((2 * brokerId + 1) * fleet.size() / (2 * brokerCount))));
-    long durationMs = settings.getValue(HOURS) * HOUR_MS;
+    initialView = controller.getView();
+    long durationMs = settings.getValue(DURATION_MS);
     scheduler.runFor(durationMs * 3 / 4);
     Arrays.fill(store.putCountByKind, 0);
     Arrays.fill(store.writtenBytesByKind, 0);
     store.otherWriteCount = 0;
     store.indexReadCount = 0;
     ingestedBytes = 0;
+    measureController();
     long maxSnapshotBytes = 0;
     for (long elapsedMs = 0; elapsedMs < durationMs / 4; elapsedMs += 30_000) {
       scheduler.runFor(30_000);
       maxSnapshotBytes = Math.max(maxSnapshotBytes, controller.encodeSnapshot().length);
     }
     return collectFigures(durationMs, maxSnapshotBytes);
+  }
+
+  private void measureController() {
+    RecordCodec<Command> codec = RecordCodec.of(Command.class);
+    controller.setCommandListener(
+        command -> {
+          commandCount++;
+          commandBytes += codec.encodeValue(command).length;
+        });
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    controller.setOperationRunner(
+        operation -> {
+          long startNs = threads.getCurrentThreadCpuTime();
+          operation.run();
+          long cpuNs = threads.getCurrentThreadCpuTime() - startNs;
+          controllerCpuNs += cpuNs;
+          maxOperationNs = Math.max(maxOperationNs, cpuNs);
+        });
   }
 
   private Figures collectFigures(long durationMs, long maxSnapshotBytes) {
@@ -175,6 +219,13 @@ public final class HistorySizing {
             / hours;
     double indexReads = (double) store.indexReadCount / hours;
     double erasureRatio = (double) computeHourlyErasureBytes() * hours / (double) ingestedBytes;
+    double seconds = hours * 3600;
+    var controllerLoad =
+        new ControllerLoad(
+            (double) commandCount / seconds,
+            (double) commandBytes / seconds,
+            (double) controllerCpuNs / 1e9 / seconds,
+            (double) maxOperationNs / 1e6);
     stopped = true;
     runners.forEach(MaintenanceRunner::close);
     scheduler.runFor(600_000);
@@ -186,9 +237,12 @@ public final class HistorySizing {
     store.stallsDataReads = true;
     long maxIndexReadCount = 0;
     long maxSeekMs = 0;
+    long maxSeekBytes = 0;
     for (int seek = 0; seek < 1000; seek++) {
       long indexReadCount = store.indexReadCount;
+      long indexReadBytes = store.indexReadBytes;
       maxSeekMs = Math.max(maxSeekMs, seekRandomly(seek % 2 == 0, durationMs));
+      maxSeekBytes = Math.max(maxSeekBytes, store.indexReadBytes - indexReadBytes);
       maxIndexReadCount = Math.max(maxIndexReadCount, store.indexReadCount - indexReadCount);
     }
     return new Figures(
@@ -206,7 +260,12 @@ public final class HistorySizing {
         report.objectCount(),
         report.dataBytes() / report.extentCount(),
         maxIndexReadCount,
-        maxSeekMs);
+        maxSeekMs,
+        maxSeekBytes,
+        report.extentCount(),
+        store.getIndexBytes(),
+        store.maxRootObjectBytes,
+        controllerLoad);
   }
 
   /**
@@ -275,17 +334,17 @@ public final class HistorySizing {
         Stream.<List<SimulatedPartition>>generate(ArrayList::new)
             .limit(settings.getValue(FLEET_SIZE))
             .toList();
+    int fleetPartitionCount = settings.getValue(PARTITION_COUNT);
     double[] loads = new double[fleet.size()];
     for (int topic = 0; topic < TOPIC_COUNT; topic++) {
       long retentionMs =
-          settings.getValue(RETENTION_HOURS)
-              * HOUR_MS
+          settings.getValue(RETENTION_MS)
               * RETENTION_SHARES_OF_168[topic % RETENTION_SHARES_OF_168.length]
               / 168;
       controller.putTopic(
           topic + 1, "topic-" + topic, Map.of("retention.ms", String.valueOf(retentionMs)));
       int partitionCount =
-          PARTITION_COUNT / TOPIC_COUNT + (topic < PARTITION_COUNT % TOPIC_COUNT ? 1 : 0);
+          fleetPartitionCount / TOPIC_COUNT + (topic < fleetPartitionCount % TOPIC_COUNT ? 1 : 0);
       for (int index = 0; index < partitionCount; index++) {
         var partition = new SimulatedPartition();
         partition.partitionId = PartitionIds.of(topic + 1, index);
@@ -304,8 +363,12 @@ public final class HistorySizing {
   }
 
   private HistoryContext createContext() {
+    return createContext(controller::getView);
+  }
+
+  private HistoryContext createContext(Supplier<ClusterView> view) {
     return new HistoryContext(
-        settings, scheduler, scheduler, controller, controller::getView, new PrometheusRegistry());
+        settings, scheduler, scheduler, controller, view, new PrometheusRegistry());
   }
 
   private void startBroker(int brokerId, List<SimulatedPartition> owned) {
@@ -313,7 +376,8 @@ public final class HistorySizing {
     long walEpoch = controller.createWal(brokerId);
     owned.forEach(partition -> controller.createPartition(partition.partitionId, walEpoch));
     partitions.addAll(owned);
-    HistoryContext context = createContext();
+    // Nothing moves, and a new view after each commit would take much of the simulation's time.
+    HistoryContext context = createContext(() -> initialView);
     runners.add(
         new MaintenanceRunner(
             context,

@@ -1,6 +1,7 @@
 package io.tidelog.history;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.history.api.ReadResult;
 import java.util.Map;
@@ -60,6 +61,27 @@ class ReadBackoffTest {
     produceLatencyMs = 5;
     replayFor(60);
     assertEquals(1, replayFor(2), 0.2, "with 2 ms more latency");
+  }
+
+  @Test
+  void catchesUpWithAPartitionThatGrowsFasterThanTheMinimumRate() {
+    fixture.appendBatches(model, 2000, 4000);
+    fixture.uploadFlush();
+    fixture.store.setLatencyMs(5, 20);
+    produceLatencyMs = 30;
+    reportLatencyRepeatedly();
+
+    // The reader's offset returns to 0 at the end of the partition, which grows by 1.2 MiB/s.
+    for (int second = 0; ; second++) {
+      assertTrue(second < 45, "offset=" + offset + ", endOffset=" + model.endOffset);
+      long previousOffset = offset;
+      replayFor(1);
+      if (offset < previousOffset) {
+        break;
+      }
+      fixture.appendBatches(model, 315, 4000);
+      fixture.uploadFlush();
+    }
   }
 
   private void reportLatencyRepeatedly() {

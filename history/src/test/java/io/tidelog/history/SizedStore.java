@@ -23,6 +23,8 @@ final class SizedStore implements ObjectStore {
   final long[] writtenBytesByKind = new long[ObjectFooter.Kind.values().length];
   long otherWriteCount;
   long indexReadCount;
+  long indexReadBytes;
+  long maxRootObjectBytes;
   long dataReadCount;
   boolean stallsDataReads;
 
@@ -36,6 +38,13 @@ final class SizedStore implements ObjectStore {
 
   long getStoredBytes() {
     return objects.values().stream().mapToLong(StoredObject::sizeBytes).sum();
+  }
+
+  long getIndexBytes() {
+    return objects.values().stream()
+        .filter(object -> object.content() != null)
+        .mapToLong(StoredObject::sizeBytes)
+        .sum();
   }
 
   @Override
@@ -62,6 +71,9 @@ final class SizedStore implements ObjectStore {
         () -> {
           putCountByKind[kind.ordinal()]++;
           writtenBytesByKind[kind.ordinal()] += body.getSizeBytes();
+          if (kind == ObjectFooter.Kind.ROOT_PAGES) {
+            maxRootObjectBytes = Math.max(maxRootObjectBytes, body.getSizeBytes());
+          }
           objects.put(
               key,
               new StoredObject(
@@ -86,6 +98,7 @@ final class SizedStore implements ObjectStore {
                   ObjectStoreException.Kind.NOT_FOUND, "No content for key=" + key, null));
     }
     indexReadCount++;
+    indexReadBytes += sizeBytes;
     return scheduleResponse(
         sizeBytes, () -> Unpooled.wrappedBuffer(content, (int) position, sizeBytes));
   }

@@ -298,7 +298,7 @@ public final class BrokerLog implements Log {
   @Override
   public boolean hasBackfillCapacity() {
     WalAppender appender = findAppender();
-    return appender != null && MirrorAppender.hasBackfillCapacity(context, appender);
+    return appender != null && LinkAppender.hasBackfillCapacity(context, appender);
   }
 
   @Override
@@ -308,6 +308,12 @@ public final class BrokerLog implements Log {
 
   @Override
   public @Nullable LeaderPartition findPartition(long partitionId) {
+    OwnedPartition partition = context.rows.findPartition(partitionId);
+    return partition == null || partition.isHidden() ? null : partition;
+  }
+
+  @Override
+  public @Nullable LeaderPartition findMarkerTarget(long partitionId) {
     return context.rows.findPartition(partitionId);
   }
 

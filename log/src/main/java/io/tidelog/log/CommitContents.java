@@ -1,6 +1,7 @@
 package io.tidelog.log;
 
 import io.tidelog.log.state.TailRow;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** The partitions that one commit extends, and their end offsets. Reusable and not thread-safe. */
@@ -8,6 +9,12 @@ final class CommitContents {
   private int[] slots = new int[16];
   private long[] endOffsets = new long[slots.length];
   private int count;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+  /** Runs {@code task} at the confirmation, for an append to a tail that may have no slot. */
+  void addTask(Runnable task) {
+    tasks.add(task);
+  }
 
   /** Counts an append to {@code row}, whose end offset already includes it. */
   void recordAppend(int slot, TailRow row, long commitSequence, int sizeBytes) {
@@ -47,6 +54,9 @@ final class CommitContents {
 
   /** Raises and publishes the high watermarks, and leaves this empty. */
   void confirmOffsets(TailRows rows, PublishedOffsets published) {
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
     for (int index = 0; index < count; index++) {
       int slot = slots[index];
       long offset = endOffsets[index];

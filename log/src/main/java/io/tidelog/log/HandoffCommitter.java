@@ -34,14 +34,18 @@ final class HandoffCommitter {
   /** The planned moves of a writable source never wait, since that would lengthen their pause. */
   void commitHandoffs(List<BrokerCommand.Handoff> handoffs) {
     queuedTransfers.add(handoffs);
-    submitCommand();
+    submitCommands();
+  }
+
+  void submitCommands() {
+    while (!queuedTransfers.isEmpty()
+        && source.isEndDecided()
+        && (pendingCommandCount < MAX_PENDING_COMMAND_COUNT || source.isWritable())) {
+      submitCommand();
+    }
   }
 
   private void submitCommand() {
-    if (queuedTransfers.isEmpty()
-        || (pendingCommandCount >= MAX_PENDING_COMMAND_COUNT && !source.isWritable())) {
-      return;
-    }
     List<BrokerCommand.Handoff> handoffs = new ArrayList<>();
     int entryCount = 0;
     do {
@@ -55,7 +59,7 @@ final class HandoffCommitter {
         () -> !source.isClosed(),
         _ -> {
           pendingCommandCount--;
-          submitCommand();
+          submitCommands();
         });
   }
 

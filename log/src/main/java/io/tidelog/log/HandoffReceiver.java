@@ -1,16 +1,24 @@
 package io.tidelog.log;
 
 import io.tidelog.log.state.PartitionState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The target's side of the handoffs to one WAL. Confined to the log's thread. */
 final class HandoffReceiver {
+  /** A smaller table delays its first batch by microseconds. */
+  private static final long MIN_UNPACKED_TABLE_BYTES = 4 << 10;
+
+  /** About a millisecond of work. */
+  private static final long UNPACKING_STEP_BYTES = 128 << 10;
+
   private final LogContext context;
   private final TailTable tails;
 
   private final List<CompletableFuture<PeerResponse>> pendingResponses = new ArrayList<>();
+  private final ArrayDeque<WalTail> packedTails = new ArrayDeque<>();
 
   HandoffReceiver(LogContext context, TailTable tails) {
     this.context = context;
@@ -63,6 +71,7 @@ final class HandoffReceiver {
         () -> {
           response.complete(new PeerResponse.StatesStored());
           pendingResponses.removeIf(CompletableFuture::isDone);
+          queueUnpacking(newTails);
         };
     long addedStateBytes = newTails.stream().mapToLong(WalTail::getSnapshotSizeBytes).sum();
     boolean undecoded = newTails.stream().anyMatch(tail -> tail.state.hasDeferredBatches());
@@ -85,6 +94,35 @@ final class HandoffReceiver {
     newTails.forEach(tails::addTail);
     newTails.forEach(context.effects::addChangedTail);
     return response;
+  }
+
+  /**
+   * The producers of a failed broker's busy partitions all return at once. Their tables are
+   * unpacked while the controller commits the handoffs, instead of ahead of the first batches.
+   */
+  private void queueUnpacking(List<WalTail> storedTails) {
+    boolean idle = packedTails.isEmpty();
+    storedTails.stream()
+        .filter(tail -> tail.state.hasDeferredBatches())
+        .filter(tail -> tail.state.getProducerSizeBytes() >= MIN_UNPACKED_TABLE_BYTES)
+        .forEach(packedTails::add);
+    if (idle && !packedTails.isEmpty()) {
+      context.scheduler.execute(this::unpackTables);
+    }
+  }
+
+  private void unpackTables() {
+    for (long stepBytes = 0; stepBytes < UNPACKING_STEP_BYTES && !packedTails.isEmpty(); ) {
+      WalTail tail = packedTails.removeFirst();
+      if (tail.state.hasDeferredBatches()) {
+        stepBytes += tail.state.getProducerSizeBytes();
+        tail.markChanged();
+        tail.state.recordDeferredBatches();
+      }
+    }
+    if (!packedTails.isEmpty()) {
+      context.scheduler.execute(this::unpackTables);
+    }
   }
 
   CompletableFuture<PeerResponse> refuseStates(PeerRequest.TransferStates request, String reason) {

@@ -1,6 +1,7 @@
 package io.tidelog.log;
 
 import static io.tidelog.common.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.log.state.PartitionState;
@@ -12,6 +13,7 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /// The source's side of the handoffs from one WAL: moves, drains and takeovers alike.
 ///
 ///     queued     the view shows an attempt; the tail still takes appends
-///     frozen     no appends; once the last is confirmed, the state goes to the target
+///     frozen     no appends; once the last is confirmed, the state goes to the target. If that
+///                is a WAL of this broker, a [DualWriter] then continues the appends
 ///     abandoned  the target refused or timed out: resume, and abort the attempt
 ///     submitted  the commit is submitted: stay frozen until the view shows the outcome
 ///
@@ -39,6 +42,11 @@ final class HandoffSender {
 
     /** Runs {@code task} once every append so far is confirmed or undone. */
     void runAfterAppends(Runnable task);
+
+    /** Returns false while a recoverer's end is uncommitted, which another one may not find. */
+    default boolean isEndDecided() {
+      return true;
+    }
   }
 
   private record Move(WalTail tail, int attemptEpoch) {
@@ -115,8 +123,9 @@ final class HandoffSender {
     return !source.isWritable() && topic != null && topic.isInternal();
   }
 
-  /** Starts transfers up to the limit, taking the targets in turn. */
+  /** Starts transfers up to the limit, taking the targets in turn, and submits waiting commits. */
   void startTransfers() {
+    committer.submitCommands();
     int maxTransferCount =
         source.isWritable() ? WRITABLE_TRANSFER_COUNT : UNWRITABLE_TRANSFER_COUNT;
     while (transferCount < maxTransferCount
@@ -161,7 +170,9 @@ final class HandoffSender {
     List<PeerRequest.TransferredState> states = new ArrayList<>();
     boolean mayDeferBatches =
         ActiveFeatureLevel.getLevel(context.getView().entries()) >= FeatureLevel.DEFERRED_BATCHES;
+    Map<Move, BrokerCommand.Handoff> handoffsByMove = new HashMap<>();
     for (Move move : getFrozenMoves(moves)) {
+      handoffsByMove.put(move, move.toHandoff());
       PartitionState state = move.tail().state;
       checkState(
           state.getHighWatermark() == state.getEndOffset(),
@@ -175,7 +186,7 @@ final class HandoffSender {
       states.add(
           new PeerRequest.TransferredState(
               new TailKey(move.tail().key.partitionId(), move.attemptEpoch()),
-              state.encodeState()));
+              move.tail().encodeHandoffState()));
     }
     if (states.isEmpty()) {
       finishTransfer();
@@ -194,7 +205,10 @@ final class HandoffSender {
         response -> {
           if (response instanceof PeerResponse.StatesStored) {
             adaptTimeout(startTimeNs);
-            submitCommit(getFrozenMoves(moves));
+            submitCommit(
+                getFrozenMoves(moves).stream()
+                    .map(move -> requireNonNull(handoffsByMove.get(move)))
+                    .toList());
           } else {
             abandonMoves(targetWalEpoch, moves, response);
           }
@@ -211,10 +225,10 @@ final class HandoffSender {
         Math.clamp(2 * elapsedMs, UNWRITABLE_TIMEOUT_MS, MAX_UNWRITABLE_TIMEOUT_MS);
   }
 
-  private void submitCommit(List<Move> moves) {
-    if (!moves.isEmpty()) {
+  private void submitCommit(List<BrokerCommand.Handoff> handoffs) {
+    if (!handoffs.isEmpty()) {
       context.countEvent(LogEvent.HANDOFF_SUBMITTED);
-      committer.commitHandoffs(moves.stream().map(Move::toHandoff).toList());
+      committer.commitHandoffs(handoffs);
     }
     finishTransfer();
   }

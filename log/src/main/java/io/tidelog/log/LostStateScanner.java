@@ -71,7 +71,7 @@ final class LostStateScanner {
     }
     Map<Long, OpenTransaction> openByProducerId = new LinkedHashMap<>();
     tail.openAtStart().forEach(open -> openByProducerId.put(open.producerId(), open));
-    if (partition.logStartOffset() < tail.startOffset()) {
+    if (partition.getRetainedStartOffset() < tail.startOffset()) {
       scan.openByProducerId.forEach(openByProducerId::putIfAbsent);
     }
     Tail bounds = tail.withStart(tail.startOffset(), List.copyOf(openByProducerId.values()));
@@ -113,7 +113,7 @@ final class LostStateScanner {
     if (partition == null || tail == null || isClosed.getAsBoolean()) {
       return;
     }
-    long offset = Math.max(scan.nextOffset, partition.logStartOffset());
+    long offset = Math.max(scan.nextOffset, partition.getRetainedStartOffset());
     long uploadedOffset = partition.tails().getFirst().startOffset();
     if (offset >= tail.startOffset()) {
       scan.finished = true;

@@ -52,6 +52,12 @@ final class OwnedPartition implements LeaderPartition {
   private final int slot;
 
   private volatile Status status = Status.PAUSED;
+
+  /**
+   * Whether the topic is deleted, so that the partition is CLOSED to all but transaction markers.
+   */
+  private volatile boolean hidden;
+
   private volatile long pauseStartNs;
   private volatile long logStartOffset;
   private volatile List<LostRange> lostRanges = List.of();
@@ -59,7 +65,10 @@ final class OwnedPartition implements LeaderPartition {
   private long minHotOffset;
 
   /** Null unless the topic's link is unpromoted, or the copy is unfinished after its promotion. */
-  private @Nullable MirrorAppender mirror;
+  private @Nullable LinkAppender mirror;
+
+  /** Null unless the partition is PAUSED for a handoff to another WAL of this broker. */
+  private @Nullable DualWriter dualWriter;
 
   /** The least offset of a local batch, or -1 before the promotion of the topic's link. */
   private long firstWritableOffset;
@@ -102,7 +111,7 @@ final class OwnedPartition implements LeaderPartition {
 
   /** Follows an append. Lets regular batches bypass these objects, until one of them changes. */
   void tryEnableRow(long appenderId) {
-    if (mirror != null) {
+    if (mirror != null || hidden) {
       return;
     }
     TailRow row = tail.row;
@@ -118,10 +127,11 @@ final class OwnedPartition implements LeaderPartition {
   }
 
   /** Follows the view, and returns whether the status or logStartOffset changed. */
-  boolean updateStatus(Status newStatus, @Nullable Partition partition) {
+  boolean updateStatus(Status newStatus, boolean newHidden, @Nullable Partition partition) {
     tail.row.disableRow();
     long newLogStartOffset = partition == null ? 0 : partition.logStartOffset();
-    boolean changed = status != newStatus || logStartOffset != newLogStartOffset;
+    boolean changed =
+        status != newStatus || hidden != newHidden || logStartOffset != newLogStartOffset;
     changed |= updateMirror();
     List<LostRange> previousLostRanges = lostRanges;
     if (partition != null && tail.isLast()) {
@@ -132,11 +142,35 @@ final class OwnedPartition implements LeaderPartition {
       pauseStartNs = context.scheduler.getTimeNs();
     }
     logStartOffset = newLogStartOffset;
+    // An aborted handoff leaves its dual writes to this tail.
+    if (getHighWatermark() < tail.getConfirmedEndOffset()) {
+      publishOffsets();
+    }
+    // Other threads must not see a deleted topic as ACTIVE in between.
+    hidden |= newHidden;
     status = newStatus;
+    hidden = newHidden;
     if (changed || !lostRanges.equals(previousLostRanges)) {
       version = published.advanceVersion(slot);
     }
     return changed;
+  }
+
+  /** Follows {@link #updateStatus}. A link's copy and its promotion wait for the handoff. */
+  void setDualWriter(@Nullable DualWriter writer) {
+    if (writer != null && mirror == null && dualWriter == null) {
+      context.effects.addEffect(LogEffects.Kind.CAPACITY_AVAILABLE);
+    }
+    dualWriter = mirror == null ? writer : null;
+  }
+
+  @Override
+  public boolean acceptsProducerBatches() {
+    return status == Status.ACTIVE || findDualWriter() != null;
+  }
+
+  private @Nullable DualWriter findDualWriter() {
+    return dualWriter != null && dualWriter.isUsable() ? dualWriter : null;
   }
 
   /** Returns whether the topic has been promoted since the previous call. */
@@ -151,7 +185,7 @@ final class OwnedPartition implements LeaderPartition {
         promotion == null
             ? -1
             : promotion.getFirstWritableOffset(PartitionIds.getPartitionIndex(partitionId));
-    MirrorAppender current = mirror == null ? new MirrorAppender(this, appender) : mirror;
+    LinkAppender current = mirror == null ? new LinkAppender(this, appender) : mirror;
     mirror = promotion == null || current.isUnfinished(firstWritableOffset) ? current : null;
     return wasUnpromoted && promotion != null;
   }
@@ -195,8 +229,12 @@ final class OwnedPartition implements LeaderPartition {
 
   private void publishOffsets() {
     if (status != Status.CLOSED) {
+      long highWatermark = tail.getConfirmedEndOffset();
       published.publishOffsets(
-          slot, tail.getLastEntryId(), state.getHighWatermark(), state.getLastStableOffset());
+          slot,
+          tail.getLastEntryId(),
+          highWatermark,
+          Math.min(highWatermark, state.getLastStableOffset()));
     }
   }
 
@@ -233,7 +271,17 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public Status getStatus() {
+    Status current = status;
+    return hidden ? Status.CLOSED : current;
+  }
+
+  @Override
+  public Status getMarkerStatus() {
     return status;
+  }
+
+  boolean isHidden() {
+    return hidden;
   }
 
   @Override
@@ -272,8 +320,13 @@ final class OwnedPartition implements LeaderPartition {
       long digest,
       AppendResult result) {
     if (status != Status.ACTIVE) {
-      throw new IllegalStateException(
-          "Append to %s, whose status is %s".formatted(tail.key, status));
+      DualWriter writer = findDualWriter();
+      if (writer == null) {
+        throw new IllegalStateException(
+            "Append to %s, whose status is %s".formatted(tail.key, status));
+      }
+      writer.appendBatch(source, batchIndex, batchSizeBytes, oldest, digest, result);
+      return;
     }
     if (!finishPromotion()) {
       // Callers test findMirror first. A local batch would take an offset of the source.

@@ -31,7 +31,8 @@ final class OwnedPartitionTable {
 
   /** Any thread may call this. */
   @Nullable OwnedPartition findSharedPartition(long partitionId) {
-    return sharedPartitionsById.get(new PartitionKey(partitionId));
+    OwnedPartition partition = sharedPartitionsById.get(new PartitionKey(partitionId));
+    return partition == null || partition.isHidden() ? null : partition;
   }
 
   int getPartitionCount() {
@@ -77,26 +78,31 @@ final class OwnedPartitionTable {
       changedPartitions.add(owned);
     }
     if (leaderWal != null && leaderTail != null) {
-      updateLeader(leaderWal, leaderTail, partition);
+      updateLeader(leaderWal, leaderTail, partition, wals);
     }
   }
 
-  private void updateLeader(WriterWal wal, WalTail tail, @Nullable Partition partition) {
+  private void updateLeader(
+      WriterWal wal, WalTail tail, @Nullable Partition partition, Collection<HeldWal> wals) {
     OwnedPartition existing = partitionsById.get(tail.key.partitionId());
     OwnedPartition owned =
         existing == null ? new OwnedPartition(context, wal.getAppender(), tail) : existing;
     // The controller confirms a deletion once every broker has applied its beginning.
     Topic topic = context.getView().findTopic(tail.key.partitionId());
-    boolean active =
-        topic != null
-            && !topic.isDeleting()
-            && tail.getPhase() == WalTail.Phase.OPEN
-            && wal.isWritable();
+    if (topic != null) {
+      tail.state.setMinContinuousProducerId(topic.minContinuousProducerId());
+    }
+    boolean served = topic != null && (topic.deleted() || !topic.isDeleting()) && wal.isWritable();
+    boolean active = served && tail.getPhase() == WalTail.Phase.OPEN;
     if (owned.updateStatus(
-            active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED, partition)
+            active ? LeaderPartition.Status.ACTIVE : LeaderPartition.Status.PAUSED,
+            topic != null && topic.deleted(),
+            partition)
         || existing == null) {
       changedPartitions.add(owned);
     }
+    owned.setDualWriter(
+        served && !owned.isHidden() ? DualWriter.tryCreate(context, wal, tail, wals) : null);
     if (existing == null) {
       partitionsById.put(owned.getPartitionId(), owned);
       sharedPartitionsById.put(new PartitionKey(owned.getPartitionId()), owned);

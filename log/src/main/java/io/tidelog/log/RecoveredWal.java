@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A revoked WAL that this broker recovers, hands off and uploads.
  *
+ * <p>The states travel to their targets while the controller commits the WAL's end. Only the
+ * handoffs' commits and the uploads wait for that.
+ *
  * <p>Its tails come from a volume and may violate any invariant. Stopping the process for that
  * would stop every broker that inherits the WAL, in turn. All code that reads the tails therefore
  * runs in {@link #runContained}, calls nothing outside this WAL synchronously, and on an exception
@@ -42,12 +45,19 @@ final class RecoveredWal extends HeldWal {
 
   private LoadBudget.@Nullable Reservation scanMemory;
 
-  /** The view version from which the tails are known to match the view. */
-  private long readyVersion = Long.MAX_VALUE;
+  /** Whether {@link #tails} has the result of a recovery. */
+  private boolean recovered;
+
+  /** The end that this holder uses, from its first recovery on. */
+  private long endPosition;
+
+  private boolean endCommitted;
 
   RecoveredWal(LogContext context, Wal wal, WalFollower.@Nullable FollowedWal followed) {
     super(context, wal, followed == null ? context.createStore(wal) : followed.store());
     this.followed = followed;
+    endPosition = wal.endPosition();
+    endCommitted = endPosition != Wal.UNKNOWN_END;
     containedContext = new LogContext(context, this::runContained);
     offlineTails = new OfflineTails(context, wal, tails);
   }
@@ -55,7 +65,7 @@ final class RecoveredWal extends HeldWal {
   @Override
   void openWal() {
     if (wal.isLost()) {
-      readyVersion = 0;
+      recovered = true;
     } else {
       opener.runStep(() -> store.fenceReplicas(wal), _ -> recoverTails());
     }
@@ -63,18 +73,35 @@ final class RecoveredWal extends HeldWal {
 
   @Override
   boolean tryActivateWal() {
-    if (tailManager != null || isClosed() || context.getView().version() < readyVersion) {
+    if (tailManager != null || isClosed() || !recovered) {
       return false;
     }
     runContained(
         () -> {
           // One missing tail keeps all partitions offline, before any is handed off.
-          if (!wal.isLost()) {
-            tails.checkCoverage(wal.walEpoch(), context.getView(), context.heldPartitions);
+          if (wal.isLost() || checkCoverage()) {
+            tailManager = new TailManager(containedContext, wal, tails, this, segments, null);
           }
-          tailManager = new TailManager(containedContext, wal, tails, this, segments, null);
         });
     return isReady();
+  }
+
+  /** Until the commit of the end, a gap may mean that this holder is superseded. */
+  private boolean checkCoverage() {
+    try {
+      tails.checkCoverage(wal.walEpoch(), context.getView(), context.heldPartitions);
+      return true;
+    } catch (CorruptWalException e) {
+      if (endCommitted) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public boolean isEndDecided() {
+    return endCommitted;
   }
 
   @Override
@@ -125,7 +152,7 @@ final class RecoveredWal extends HeldWal {
 
   private void dropTails() {
     tailManager = null;
-    readyVersion = Long.MAX_VALUE;
+    recovered = false;
     tails.removeAllTails();
     offlineTails.removeAllTails();
     segments.releaseSegments(Long.MAX_VALUE);
@@ -157,8 +184,7 @@ final class RecoveredWal extends HeldWal {
       followed = null;
     }
     ClusterView view = context.getView();
-    // A repetition uses the end that this holder has committed.
-    Wal current = view.wals().getOrDefault(wal.walEpoch(), wal);
+    Wal current = view.wals().getOrDefault(wal.walEpoch(), wal).withEndPosition(endPosition);
     context.scheduler.onCompletion(
         recovery.thenCompose(
             started ->
@@ -169,12 +195,16 @@ final class RecoveredWal extends HeldWal {
                     readBytes -> recoveredBytes.accumulateAndGet(readBytes, Math::max))),
         result -> {
           releaseScanMemory();
-          if (current.endPosition() == Wal.UNKNOWN_END) {
-            commitEnd(result);
-          } else if (!isClosed()) {
-            context.countEvent(LogEvent.WAL_RECOVERED_AT_COMMITTED_END);
-            runContained(() -> adoptTails(result, 0));
+          if (isClosed()) {
+            return;
           }
+          if (endPosition == Wal.UNKNOWN_END) {
+            endPosition = result.endPosition();
+            commitEnd();
+          } else {
+            context.countEvent(LogEvent.WAL_RECOVERED_AT_COMMITTED_END);
+          }
+          runContained(() -> adoptTails(result));
         },
         error -> {
           releaseScanMemory();
@@ -243,22 +273,23 @@ final class RecoveredWal extends HeldWal {
     }
   }
 
-  private void commitEnd(WalRecovery.Result recovered) {
+  private void commitEnd() {
     context.submitUntilDecided(
         new BrokerCommand.CommitWalEnd(
-            wal.walEpoch(), wal.holderEpoch(), recovered.endPosition(), store.isEndUnverified()),
+            wal.walEpoch(), wal.holderEpoch(), endPosition, store.isEndUnverified()),
         () -> !isClosed(),
         result -> {
           if (result.status() == CommandResult.Status.OK) {
             context.countEvent(LogEvent.WAL_RECOVERED);
-            runContained(() -> adoptTails(recovered, result.version()));
+            endCommitted = true;
+            context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
           } else {
             onSuperseded();
           }
         });
   }
 
-  private void adoptTails(WalRecovery.Result result, long commitVersion) {
+  private void adoptTails(WalRecovery.Result result) {
     recovering = false;
     LOG.info(
         "Recovered walEpoch={} with endPosition={}, tailCount={}, stateReadBytes={}, dataReadBytes={}",
@@ -268,11 +299,11 @@ final class RecoveredWal extends HeldWal {
         result.stateReadBytes(),
         result.dataReadBytes());
     result.tails().forEach(tails::addTail);
-    long endPosition = result.endPosition();
     segments =
-        new SegmentLoader(containedContext, wal, store, null, () -> endPosition, () -> endPosition);
-    // The writer released tails on views of up to this version.
-    readyVersion = commitVersion;
+        new SegmentLoader(
+            containedContext, wal, store, null, result::endPosition, result::endPosition);
+    // The writer released tails only on views before the revocation, which this broker has seen.
+    recovered = true;
     context.effects.addEffect(LogEffects.Kind.WAL_OPENED);
   }
 

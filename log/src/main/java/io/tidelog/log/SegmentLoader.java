@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Provides the segments of one WAL from its hot cache, or else from a replica. One load runs at a
- * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Readers get
+ * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Only the
+ * flushes of a writer's backlog load beside the readers, which would halve their rate. Readers get
  * the newest segment first. A load starts once the broker's budget for its purpose has granted its
  * memory. Confined to the log's thread.
  */
@@ -68,7 +69,8 @@ final class SegmentLoader implements SegmentSource {
   private @Nullable ReservedLoad nextReaderLoad;
 
   private long firstNeededNumber;
-  private boolean loading;
+  private boolean loadingForReaders;
+  private boolean loadingForUpload;
   private boolean uploadIsNext;
   private Priority uploadPriority = Priority.LOW;
 
@@ -207,7 +209,7 @@ final class SegmentLoader implements SegmentSource {
     if (stallError != null) {
       failAllLoads(stallError);
     }
-    if (loading) {
+    if ((loadingForReaders || loadingForUpload) && uploadPriority == Priority.LOW) {
       return;
     }
     if (nextReaderLoad == null && !readerLoads.isEmpty()) {
@@ -217,19 +219,21 @@ final class SegmentLoader implements SegmentSource {
               load, context.readerSegments.reserveMemory(load.sizeBytes(), this::scheduleNextLoad));
     }
     // Readers and uploads alternate, because a starved upload would fill the WAL.
-    ReservedLoad uploadLoad = uploadLoads.peekFirst();
-    (uploadIsNext ? Stream.of(uploadLoad, nextReaderLoad) : Stream.of(nextReaderLoad, uploadLoad))
+    ReservedLoad uploadLoad = loadingForUpload ? null : uploadLoads.peekFirst();
+    ReservedLoad readerLoad = loadingForReaders ? null : nextReaderLoad;
+    (uploadIsNext ? Stream.of(uploadLoad, readerLoad) : Stream.of(readerLoad, uploadLoad))
         .filter(Objects::nonNull)
         .filter(reserved -> reserved.reservation().isGranted())
-        .findFirst()
-        .ifPresent(this::startLoad);
+        .limit(uploadPriority == Priority.LOW ? 1 : 2)
+        .toList()
+        .forEach(this::startLoad);
   }
 
   private void startLoad(ReservedLoad reserved) {
     long number = reserved.load().number();
     boolean forReaders = reserved.equals(nextReaderLoad);
     uploadIsNext = forReaders;
-    loading = true;
+    setLoading(forReaders, true);
     Scheduler.Timer timer = context.scheduler.scheduleMs(timeoutMs, this::reportStall);
     Consumer<Runnable> finishLoad =
         completeResults -> {
@@ -243,8 +247,10 @@ final class SegmentLoader implements SegmentSource {
             }
             completeResults.run();
           }
-          stallError = null;
-          loading = false;
+          setLoading(forReaders, false);
+          if (!loadingForReaders && !loadingForUpload) {
+            stallError = null;
+          }
           startNextLoad();
         };
     context.scheduler.onCompletion(
@@ -254,6 +260,14 @@ final class SegmentLoader implements SegmentSource {
           segment.buffer().release();
         },
         error -> finishLoad.accept(() -> failLoad(reserved, classifyFailure(number, error))));
+  }
+
+  private void setLoading(boolean forReaders, boolean loading) {
+    if (forReaders) {
+      loadingForReaders = loading;
+    } else {
+      loadingForUpload = loading;
+    }
   }
 
   /** The readers of all partitions would otherwise each scan the whole segment. */
@@ -306,7 +320,7 @@ final class SegmentLoader implements SegmentSource {
     context.countEvent(LogEvent.SEGMENT_LOADED);
     var builder = new SegmentBatches.Builder();
     long endPosition = Math.min(getEndPosition.getAsLong(), ring.getSegmentPosition(number + 1));
-    return (uploadPriority == Priority.HIGH ? fastReader : reader)
+    return (target != null && uploadPriority == Priority.HIGH ? fastReader : reader)
         .readFrames(
             ring.getSegmentPosition(number),
             endPosition,
@@ -347,6 +361,9 @@ final class SegmentLoader implements SegmentSource {
   }
 
   private void reportStall() {
+    if (stallError != null) {
+      return;
+    }
     stallError = new IOException("A read of the WAL's volume exceeds timeoutMs=" + timeoutMs);
     timeoutMs *= 2;
     failAllLoads(stallError);

@@ -139,7 +139,9 @@ final class TailManager {
     } else {
       urgency = holder.isWritable() ? Flusher.Urgency.ACTIVE : Flusher.Urgency.INACTIVE;
     }
-    flusher.flushIfDue(backlog, urgency);
+    if (holder.isEndDecided()) {
+      flusher.flushIfDue(backlog, urgency);
+    }
   }
 
   /** Returns null while the state at the start of a lost tail is unknown. */

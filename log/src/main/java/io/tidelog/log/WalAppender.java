@@ -228,35 +228,66 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
       long digest,
       AppendResult result) {
     WalTail tail = partition.getTail();
+    if (!checkBatch(tail, source, sourceIndex, sizeBytes, oldest, digest, result)) {
+      result.setOutcome(result.getStatus(), result.getBaseOffset(), requestCommit());
+    } else if (checkCapacity(tail, source, sourceIndex, sizeBytes, digest, result)) {
+      long baseOffset = tail.state.getEndOffset();
+      storeBatch(tail, source, sourceIndex, sizeBytes, digest);
+      long commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
+      openCommit.recordAppend(partition.getSlot(), tail.row, commitSequence, sizeBytes);
+      partition.tryEnableRow(appenderId);
+      result.setOutcome(AppendResult.Status.APPENDED, baseOffset, commitSequence);
+    }
+  }
+
+  /** Returns whether the tail's state admits the batch. If not, {@code result} has the answer. */
+  boolean checkBatch(
+      WalTail tail,
+      ByteBuf source,
+      int sourceIndex,
+      int sizeBytes,
+      boolean oldest,
+      long digest,
+      AppendResult result) {
     if (sizeBytes > maxBatchSizeBytes) {
       throw new IllegalArgumentException(
           "Batch of sizeBytes=%d exceeds the WAL's limit of %d"
               .formatted(sizeBytes, maxBatchSizeBytes));
     }
     tail.checkBatch(source, sourceIndex, oldest, digest, producerBudget, result);
-    if (result.getStatus() != AppendResult.Status.APPENDED) {
-      if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
-        context.countEvent(LogEvent.PRODUCER_STATE_FULL);
-        context.stateRefusalTimeNs = context.scheduler.getTimeNs();
-      }
-      result.setOutcome(result.getStatus(), result.getBaseOffset(), requestCommit());
-      return;
+    if (result.getStatus() == AppendResult.Status.PRODUCER_STATE_FULL) {
+      context.countEvent(LogEvent.PRODUCER_STATE_FULL);
+      context.stateRefusalTimeNs = context.scheduler.getTimeNs();
     }
-    long storedDigest =
-        digest != BatchDigests.NONE && isLevelActive(FeatureLevel.BATCH_DIGESTS)
-            ? digest
-            : BatchDigests.NONE;
-    int entrySizeBytes = DataEntries.getHeaderSizeBytes(storedDigest) + sizeBytes;
+    return result.getStatus() == AppendResult.Status.APPENDED;
+  }
+
+  /** Returns whether the WAL has room for the batch. If not, it sets {@code result} to WAL_FULL. */
+  boolean checkCapacity(
+      WalTail tail,
+      ByteBuf source,
+      int sourceIndex,
+      int sizeBytes,
+      long digest,
+      AppendResult result) {
+    int entrySizeBytes = DataEntries.getHeaderSizeBytes(getStoredDigest(digest)) + sizeBytes;
     boolean fromCoordinator = tail.state.needsRecords(source, sourceIndex);
-    if (!hasCapacity(entrySizeBytes, fromCoordinator)) {
-      coordinatorRefused |= fromCoordinator;
-      producerRefused |= !fromCoordinator;
-      context.countEvent(LogEvent.WAL_FULL);
-      result.setOutcome(AppendResult.Status.WAL_FULL, -1, 0);
-      return;
+    if (sizeBytes <= maxBatchSizeBytes && hasCapacity(entrySizeBytes, fromCoordinator)) {
+      return true;
     }
+    coordinatorRefused |= fromCoordinator;
+    producerRefused |= !fromCoordinator;
+    context.countEvent(LogEvent.WAL_FULL);
+    result.setOutcome(AppendResult.Status.WAL_FULL, -1, 0);
+    return false;
+  }
+
+  /** Adds a batch that has passed both checks to the open commit, at the tail's end offset. */
+  void storeBatch(WalTail tail, ByteBuf source, int sourceIndex, int sizeBytes, long digest) {
+    long storedDigest = getStoredDigest(digest);
     long baseOffset = tail.state.getEndOffset();
-    int entryIndex = committer.allocateEntry(entrySizeBytes);
+    int entryIndex =
+        committer.allocateEntry(DataEntries.getHeaderSizeBytes(storedDigest) + sizeBytes);
     HotSegment target = requireNonNull(segment);
     ByteBuf buffer = target.getBuffer();
     int batchIndex =
@@ -264,11 +295,11 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
             buffer,
             entryIndex,
             storedDigest,
-            partition.getPartitionId(),
+            tail.key.partitionId(),
             source,
             sourceIndex,
             sizeBytes);
-    RecordBatches.assignOffset(buffer, batchIndex, baseOffset, partition.getLeaderEpoch());
+    RecordBatches.assignOffset(buffer, batchIndex, baseOffset, tail.key.leaderEpoch());
     tail.applyBatch(segmentNumber, buffer, batchIndex, digest);
     indexBatch(
         tail.row,
@@ -279,10 +310,17 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
         sizeBytes);
     checkpointer.describeBatch(
         tail, buffer, batchIndex, storedDigest, isLevelActive(FeatureLevel.PACKED_DESCRIPTORS));
-    long commitSequence = walCommits.mapCommit(committer.getOpenCommitSequence());
-    openCommit.recordAppend(partition.getSlot(), tail.row, commitSequence, sizeBytes);
-    partition.tryEnableRow(appenderId);
-    result.setOutcome(AppendResult.Status.APPENDED, baseOffset, commitSequence);
+  }
+
+  private long getStoredDigest(long digest) {
+    return digest != BatchDigests.NONE && isLevelActive(FeatureLevel.BATCH_DIGESTS)
+        ? digest
+        : BatchDigests.NONE;
+  }
+
+  /** See {@link CommitContents#addTask}. */
+  void addConfirmationTask(Runnable task) {
+    openCommit.addTask(task);
   }
 
   /** Keeps the unconfirmed commits from raising the high watermark of a closed partition's slot. */

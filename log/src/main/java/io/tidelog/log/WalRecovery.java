@@ -5,11 +5,11 @@ import io.tidelog.metadata.model.Wal;
 import io.tidelog.wal.CorruptWalException;
 import io.tidelog.wal.FrameReplicator;
 import io.tidelog.wal.GroupCommitter;
-import io.tidelog.wal.MarkerLossCheck;
-import io.tidelog.wal.MarkerSet;
 import io.tidelog.wal.Ring;
 import io.tidelog.wal.RingReader;
 import io.tidelog.wal.WalLayout;
+import io.tidelog.wal.WalMarkerLossCheck;
+import io.tidelog.wal.WalMarkerSet;
 import io.tidelog.wal.WalStore;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +46,7 @@ final class WalRecovery {
   private final WalStore store;
   private final WalLayout layout;
   private final Executor worker;
-  private final MarkerLossCheck markerLossCheck;
+  private final WalMarkerLossCheck markerLossCheck;
   private TailReplay replay = new TailReplay();
   private StateRecordReader recordReader;
 
@@ -70,7 +70,7 @@ final class WalRecovery {
     this.store = store;
     this.layout = store.getLayout();
     this.worker = worker;
-    markerLossCheck = new MarkerLossCheck(layout);
+    markerLossCheck = new WalMarkerLossCheck(layout);
     recordReader = new StateRecordReader(layout.stateRing().getSizeBytes(), replay::addRecord);
   }
 
@@ -85,8 +85,8 @@ final class WalRecovery {
             });
   }
 
-  private CompletableFuture<MarkerSet> applyMarkers(
-      CompletableFuture<MarkerSet> markerRead, ClusterView view) {
+  private CompletableFuture<WalMarkerSet> applyMarkers(
+      CompletableFuture<WalMarkerSet> markerRead, ClusterView view) {
     return markerRead.thenApplyAsync(
         markers -> {
           moveStart(
@@ -176,7 +176,7 @@ final class WalRecovery {
   }
 
   private CompletableFuture<Void> replayState(
-      RingReader stateReader, MarkerSet markers, ClusterView view) {
+      RingReader stateReader, WalMarkerSet markers, ClusterView view) {
     RingReader.FrameVisitor visitor =
         (position, frame, payloadIndex, payloadSizeBytes) -> {
           recordProgress(payloadSizeBytes);
@@ -215,7 +215,11 @@ final class WalRecovery {
 
   /** Returns the end of a WAL whose writer can confirm nothing more. */
   private CompletableFuture<Long> replayFinalBatches(
-      RingReader stateReader, RingReader dataReader, MarkerSet markers, Wal wal, ClusterView view) {
+      RingReader stateReader,
+      RingReader dataReader,
+      WalMarkerSet markers,
+      Wal wal,
+      ClusterView view) {
     CompletableFuture<Long> end = replayBatches(dataReader, markers, wal.endPosition(), view);
     return !store.hasInitialMarkers() && markers.getHighestMarkers().isInitial()
         ? end.thenCompose(
@@ -228,7 +232,7 @@ final class WalRecovery {
 
   /** Returns the end of the data ring. */
   private CompletableFuture<Long> replayBatches(
-      RingReader dataReader, MarkerSet markers, long committedEndPosition, ClusterView view) {
+      RingReader dataReader, WalMarkerSet markers, long committedEndPosition, ClusterView view) {
     long scanPosition = replay.getScanPosition();
     Ring ring = layout.dataRing();
     RingReader.FrameVisitor visitor =
@@ -267,7 +271,7 @@ final class WalRecovery {
 
   /** Returns the end of the data ring, once a write quorum has had every frame below it. */
   private CompletableFuture<Long> findDataEnd(
-      RingReader dataReader, MarkerSet markers, RingReader.FrameVisitor replayFrame) {
+      RingReader dataReader, WalMarkerSet markers, RingReader.FrameVisitor replayFrame) {
     long scanPosition = replay.getScanPosition();
     long expectedBytes = markers.getHighestMarkers().durablePosition() - scanPosition;
     var replicator = new FrameReplicator(store, worker);

@@ -65,6 +65,9 @@ final class WalTail {
   private long uploadedOffset;
   private long sealedEndOffset = Tail.OPEN_END;
 
+  /** The end offset of an undecided handoff's state. Later batches are a {@link DualWriter}'s. */
+  private long handoffOffset = Tail.OPEN_END;
+
   private WalTail(TailKey key, PartitionState state, SegmentRunList runs, Phase phase) {
     this.key = key;
     this.state = state;
@@ -89,6 +92,8 @@ final class WalTail {
   static WalTail createIncoming(TailKey key, PartitionState state, long attemptVersion) {
     var tail = new WalTail(key, state, new SegmentRunList(), Phase.INCOMING);
     tail.attemptVersion = attemptVersion;
+    tail.uploadedOffset = state.getEndOffset();
+    tail.handoffOffset = state.getEndOffset();
     return tail;
   }
 
@@ -123,9 +128,16 @@ final class WalTail {
     phase = Phase.FROZEN;
   }
 
+  /** Returns the state for the target of the handoff, which ends this tail at its end offset. */
+  byte[] encodeHandoffState() {
+    handoffOffset = state.getEndOffset();
+    return state.encodeState();
+  }
+
   void resumeAppends() {
     checkState(phase == Phase.FROZEN, "Cannot resume %s in phase=%s", key, phase);
     phase = Phase.OPEN;
+    handoffOffset = Tail.OPEN_END;
   }
 
   /** Adopts the controller's bounds, and forgets the runs that are uploaded. */
@@ -144,9 +156,12 @@ final class WalTail {
     getRuns().removeRuns(uploadedOffset);
     if (sealedEndOffset != Tail.OPEN_END) {
       phase = Phase.SEALED;
+      // Dual writes beyond the end are never read, and a truncation would need the owner's state.
+      state.confirmOffsets(state.getEndOffset());
       state.releaseOwnerState();
     } else if (phase == Phase.INCOMING) {
       phase = Phase.OPEN;
+      handoffOffset = Tail.OPEN_END;
     }
   }
 
@@ -285,7 +300,7 @@ final class WalTail {
 
   /** Returns the end of what may be read and uploaded. */
   long getConfirmedEndOffset() {
-    return Math.min(sealedEndOffset, state.getHighWatermark());
+    return Math.min(Math.min(sealedEndOffset, handoffOffset), state.getHighWatermark());
   }
 
   /** Returns the first offset that this tail can read from its volume. */

@@ -81,6 +81,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  boolean isAuthenticated() {
+    return phase == Phase.AUTHENTICATED;
+  }
+
   void close() {
     closeWithError(getDisconnectionKind(), "the connection was closed");
   }

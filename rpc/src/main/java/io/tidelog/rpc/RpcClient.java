@@ -98,6 +98,12 @@ public final class RpcClient implements AutoCloseable {
         .whenComplete((_, _) -> connection.close());
   }
 
+  /** Returns whether a connection to {@code address} is open. Runs on the client's event loop. */
+  public boolean isConnected(Address address) {
+    ClientConnection connection = connections.get(address);
+    return connection != null && connection.isAuthenticated();
+  }
+
   /** Closes the connection to {@code address}, which fails its calls. The next call reconnects. */
   public void closeConnection(Address address) {
     tryExecute(

@@ -54,6 +54,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
+  public String getRemoteHost() {
+    return Transport.getRemoteHost(channel);
+  }
+
+  @Override
   public void close() {
     channel.close();
   }

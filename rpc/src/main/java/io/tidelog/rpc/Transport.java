@@ -10,10 +10,12 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidelog.common.settings.ConfigurationException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +27,11 @@ public final class Transport {
 
   /** Returns a group of daemon threads whose names start with {@code name}. */
   public static EventLoopGroup createGroup(String name, int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+    return createGroup(new DefaultThreadFactory(name, true), threadCount);
+  }
+
+  public static EventLoopGroup createGroup(ThreadFactory threadFactory, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, EpollIoHandler.newFactory());
   }
 
   /** Closes the group's channels and waits for its threads. Must not be called from one of them. */
@@ -72,5 +77,12 @@ public final class Transport {
                   Objects.toString(result.cause().getMessage(), "unknown host")));
     }
     return result.channel();
+  }
+
+  /** Returns the IP address of the channel's peer, or an empty string if it has none. */
+  public static String getRemoteHost(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toAddressString(address.getAddress())
+        : "";
   }
 }

@@ -72,8 +72,7 @@ final class ClientOracle {
 
   Destination findDestination(TopicPartition name) {
     long partitionId = PartitionIds.of(lastTopicNumbersByName.get(name.topic()), name.partition());
-    return new Destination(
-        name, partitionId, cluster.getState().getPartitions().findPartition(partitionId) == null);
+    return new Destination(name, partitionId, cluster.findVisiblePartition(partitionId) == null);
   }
 
   Send createSend(Object producer, TopicPartition partition, Transaction transaction) {
@@ -141,7 +140,7 @@ final class ClientOracle {
   }
 
   private boolean mayBeRemoved(Send send, Position position, List<Send> finalRead) {
-    Partition partition = cluster.getState().getPartitions().findPartition(position.partitionId());
+    Partition partition = cluster.findVisiblePartition(position.partitionId());
     if (partition == null || Math.max(0, position.offset()) < partition.logStartOffset()) {
       cluster
           .getTrace()

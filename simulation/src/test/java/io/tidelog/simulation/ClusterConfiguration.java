@@ -90,6 +90,12 @@ record ClusterConfiguration(int brokerCount, long walCapacityBytes, Map<String, 
     return new ClusterConfiguration(brokerCount, Math.max(walCapacityBytes, 1024 * KIB), extended);
   }
 
+  ClusterConfiguration withGracePeriod(long graceMs) {
+    Map<String, String> extended = new TreeMap<>(settings);
+    extended.put("undelete.grace.ms", String.valueOf(graceMs));
+    return new ClusterConfiguration(brokerCount, walCapacityBytes, extended);
+  }
+
   boolean hasReplicatedWals() {
     return settings.entrySet().containsAll(REPLICATED_WAL_SETTINGS.entrySet());
   }

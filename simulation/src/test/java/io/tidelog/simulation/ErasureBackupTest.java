@@ -29,6 +29,8 @@ class ErasureBackupTest {
               "16384",
               "history.erase.deadline.ms",
               "40000",
+              "undelete.grace.ms",
+              "0",
               "controller.backup.interval.ms",
               "30000"));
   private final SimulatedCluster cluster = scenario.cluster;

@@ -80,7 +80,7 @@ final class FetchingConsumer {
   }
 
   private boolean isDeleted() {
-    return cluster.getState().getPartitions().findPartition(partitionId) == null;
+    return cluster.findVisiblePartition(partitionId) == null;
   }
 
   private void openSession() {

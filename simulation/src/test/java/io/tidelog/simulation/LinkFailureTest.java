@@ -111,6 +111,30 @@ class LinkFailureTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"60", "720"})
+  void theTimeWithoutBrokersCountsTowardsTheRetentionOfTombstones(int outageSeconds) {
+    int retentionMs = 660_000;
+    startLink(
+        Map.of(),
+        Map.of("cleanup.policy", "compact", "delete.retention.ms", String.valueOf(retentionMs)),
+        0);
+    appendRecords(1);
+    waitUntilCopied();
+    cluster.getBrokers().forEach(broker -> broker.killProcess(true));
+    appendRecords(3);
+    source.compactRecords();
+    cluster.getScheduler().runFor(TimeUnit.SECONDS.toMillis(outageSeconds));
+    cluster.restartBroker(0);
+    cluster.restartBroker(1);
+    if (TimeUnit.SECONDS.toMillis(outageSeconds) < retentionMs) {
+      waitUntilCopied();
+    } else {
+      assertFailure("more than delete.retention.ms=" + retentionMs);
+      assertEquals(1, findPartition().getHighWatermark());
+    }
+  }
+
   @Test
   void aFormerOwnerAcknowledgesNothingThatThePromotionHasMissed() {
     startLink(Map.of(), Map.of(), 0);

@@ -47,7 +47,14 @@ final class LinkOperator {
     UUID topicId = cluster.getSource().createTopic(name, sourceStartOffsets);
     var topic =
         new LinkCommand.SourceTopic(
-            topicId, name, sourceStartOffsets.size(), configs, 1, 1_000_000, List.of());
+            topicId,
+            name,
+            sourceStartOffsets.size(),
+            configs,
+            1,
+            1_000_000,
+            cluster.getScheduler().getWallTimeMs(),
+            List.of());
     runCommand(new LinkCommand.MirrorTopics(linkId, List.of(topic)));
     return getTopic(name);
   }

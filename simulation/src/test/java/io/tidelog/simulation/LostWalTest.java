@@ -18,7 +18,13 @@ class LostWalTest {
           3,
           1,
           1 << 20,
-          Map.of("history.poll.interval.ms", "200", "history.index.interval.ms", "1000"));
+          Map.of(
+              "history.poll.interval.ms",
+              "200",
+              "history.index.interval.ms",
+              "1000",
+              "undelete.grace.ms",
+              "0"));
   private final SimulatedCluster cluster = scenario.cluster;
   private final long partitionId = scenario.getReference().getPartitionId();
 

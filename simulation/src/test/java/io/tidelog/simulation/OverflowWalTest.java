@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Outages of the object store that outlast an ordinary WAL. Sizes are the defaults divided by
  * SCALE. Each broker receives the equally scaled bytes of an hour at 33 MB/s within DURATION_S.
- * docs/verification.md has the properties for a whole hour.
+ * docs/internals/verification.md has the properties for a whole hour.
  */
 class OverflowWalTest {
   private static final int SCALE = Integer.getInteger("outage.scale", 4096);

@@ -8,8 +8,12 @@ import io.tidelog.history.api.RecordBatches;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.HistoryCommand;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,6 +76,38 @@ class PolicyChangeTest {
     assertEquals(
         0,
         MemoryRecords.readableRecords(read.join().batches().nioBuffer()).firstBatch().baseOffset());
+  }
+
+  @Test
+  void anUndoRevealsNoValueThatCompactionHasSuperseded() {
+    IntStream.range(0, RECORD_COUNT).forEach(_ -> appendRecord());
+    cluster.submitCommand(
+        new TopicCommand.AdvanceLogStartOffsets(
+            Map.of(scenario.getReference().getPartitionId(), 3L)));
+    alterTopic(Map.of("cleanup.policy", "compact,delete", "segment.ms", "1"));
+    scenario.runUntilApplied(HistoryCommand.CommitKeyCompaction.class);
+    cluster.getScheduler().runFor(10_000);
+    assertEquals(3, scenario.getPartition().logStartOffset());
+    ClusterQuery.Deletions listing = cluster.getState().runQuery(new ClusterQuery.ListDeletions());
+    ClusterQuery.DeletionStatus deletion = listing.deletions().getFirst();
+
+    cluster.submitCommand(
+        new OperatorCommand.UndoDeletion(
+            deletion.topicNumber(),
+            deletion.topicId(),
+            deletion.deletionId(),
+            listing.version(),
+            deletion.topicName(),
+            Precondition.NONE));
+    scenario.runUntil(() -> getPartition().getLogStartOffset() == 0);
+
+    var read = getPartition().readCold(0, RECORD_COUNT, 1 << 20);
+    scenario.runUntil(read::isDone);
+    List<Long> offsets = new ArrayList<>();
+    MemoryRecords.readableRecords(read.join().batches().nioBuffer())
+        .records()
+        .forEach(record -> offsets.add(record.offset()));
+    assertEquals(List.of(RECORD_COUNT - 1L), offsets);
   }
 
   private void alterTopic(Map<String, String> updates) {

@@ -84,7 +84,7 @@ final class ReadChecker {
     expected.forEach(expectedRecords::add);
     int erasedCount = expectedRecords.size() - actualRecords.size();
     return erasedCount > 0
-        && expected.baseOffset() + erasedCount <= reference.getLogStartOffset()
+        && expected.baseOffset() + erasedCount <= reference.getRetainedStartOffset()
         && actual.producerId() == expected.producerId()
         && actual.producerEpoch() == expected.producerEpoch()
         && actual.isTransactional() == expected.isTransactional()
@@ -106,7 +106,7 @@ final class ReadChecker {
         trace.countPath("read.compacted_record");
         checkInvariant(
             !reference.getState().getKeys().isLatestValue(expected)
-                || expected.offset() < reference.getLogStartOffset(),
+                || expected.offset() < reference.getRetainedStartOffset(),
             "read",
             "%s lacks %s",
             reference,
@@ -155,7 +155,8 @@ final class ReadChecker {
         if (ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
           abortedProducerIds.remove(batch.producerId());
         }
-      } else if (batch.isTransactional() && batch.lastOffset() >= reference.getLogStartOffset()) {
+      } else if (batch.isTransactional()
+          && batch.lastOffset() >= reference.getRetainedStartOffset()) {
         checkInvariant(
             abortedProducerIds.contains(batch.producerId())
                 == reference.getState().isAborted(batch),

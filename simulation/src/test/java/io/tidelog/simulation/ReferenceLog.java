@@ -6,6 +6,8 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +22,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * The one history that a partition may have. An appended batch becomes final as soon as any high
- * watermark, upload or handoff covers it, and every later observation must agree with it.
+ * watermark, upload or handoff covers it, and every later observation must agree with it. Only a
+ * dual write may be acknowledged before that, and the next owner that serves must then have it.
  */
 final class ReferenceLog {
   private final Topic topic;
@@ -29,11 +32,18 @@ final class ReferenceLog {
   private final ArrayDeque<RecordBatch> pendingBatches = new ArrayDeque<>();
   private final Map<Integer, Long> endOffsetsByLeaderEpoch = new HashMap<>();
   private final ReferenceState state;
+
+  /** The copies of dual writes for the targets of handoffs, whatever their outcome. */
+  private final List<RecordBatch> dualWrites = new ArrayList<>();
+
+  private long acknowledgedOffset;
   private int leaderEpoch;
   private int checkedLeaderEpoch = -1;
   private long endOffset;
   private long logStartOffset;
+  private long retainedStartOffset;
   private boolean deleted;
+  private boolean hidden;
 
   ReferenceLog(Topic topic, long partitionId) {
     this.topic = topic;
@@ -62,8 +72,17 @@ final class ReferenceLog {
     return logStartOffset;
   }
 
+  long getRetainedStartOffset() {
+    return retainedStartOffset;
+  }
+
   boolean isDeleted() {
     return deleted;
+  }
+
+  /** Returns whether the topic is deleted, but can be restored. */
+  boolean isHidden() {
+    return hidden;
   }
 
   ReferenceState getState() {
@@ -109,6 +128,41 @@ final class ReferenceLog {
     }
   }
 
+  /** Records the target's copy of an append during a handoff within one broker. */
+  void recordDualWrite(RecordBatch batch) {
+    dualWrites.add(batch);
+    if (batch.partitionLeaderEpoch() == leaderEpoch) {
+      recordAppend(batch);
+    }
+  }
+
+  /** Returns the batch that an acknowledgement of {@code baseOffset} promises, or null. */
+  RecordBatch acknowledgeBatch(long baseOffset) {
+    if (baseOffset < endOffset) {
+      return batchesByBaseOffset.get(baseOffset);
+    }
+    return pendingBatches.stream()
+        .filter(batch -> batch.baseOffset() == baseOffset && acknowledgeDualWrite(batch))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether a dual write of {@code batch} is pending, which must then become final. */
+  boolean acknowledgeDualWrite(RecordBatch batch) {
+    for (RecordBatch pending : pendingBatches) {
+      if (pending.checksum() == batch.checksum()
+          && dualWrites.stream()
+              .anyMatch(
+                  copy ->
+                      copy.baseOffset() == pending.baseOffset()
+                          && copy.checksum() == pending.checksum())) {
+        acknowledgedOffset = Math.max(acknowledgedOffset, pending.nextOffset());
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Runs after every event of a broker that has the partition. */
   void checkOwner(LeaderPartition owner) {
     if (deleted || owner.getLeaderEpoch() > leaderEpoch) {
@@ -129,6 +183,13 @@ final class ReferenceLog {
       return;
     }
     finalizeBatches(highWatermark);
+    checkInvariant(
+        owner.getStatus() != LeaderPartition.Status.ACTIVE || highWatermark >= acknowledgedOffset,
+        "no lost write",
+        "%s is served with highWatermark=%d below acknowledgedOffset=%d",
+        this,
+        highWatermark,
+        acknowledgedOffset);
     if (highWatermark == endOffset) {
       long expected = Math.max(owner.getLogStartOffset(), state.getLastStableOffset(endOffset));
       if (owner.getLastStableOffset() != expected) {
@@ -147,12 +208,26 @@ final class ReferenceLog {
   }
 
   /** Runs after every command. */
-  void checkControllerState(ClusterState cluster) {
+  void checkControllerState(ClusterState cluster, Command command) {
     Partition partition = cluster.getPartitions().findPartition(partitionId);
     deleted = partition == null;
     if (deleted) {
       return;
     }
+    boolean mayReveal =
+        command instanceof OperatorCommand.UndoDeletion undo
+            && undo.topicNumber() == topic.topicNumber();
+    boolean wasHidden = hidden;
+    hidden = cluster.findTopic(topic.topicNumber()).deleted();
+    checkInvariant(
+        mayReveal || (partition.logStartOffset() >= logStartOffset && (hidden || !wasHidden)),
+        "stays deleted",
+        "%s has %s and deleted=%b after logStartOffset=%d and %s",
+        this,
+        partition,
+        hidden,
+        logStartOffset,
+        command);
     long startOffset = partition.tails().getLast().startOffset();
     if (partition.leaderEpoch() != leaderEpoch) {
       checkInvariant(
@@ -165,18 +240,32 @@ final class ReferenceLog {
       endOffsetsByLeaderEpoch.put(leaderEpoch, startOffset);
       leaderEpoch = partition.leaderEpoch();
       pendingBatches.clear();
+      dualWrites.stream()
+          .filter(batch -> batch.partitionLeaderEpoch() == leaderEpoch)
+          .forEach(this::recordAppend);
+      checkInvariant(
+          acknowledgedOffset
+              <= (pendingBatches.isEmpty() ? endOffset : pendingBatches.getLast().nextOffset()),
+          "no lost write",
+          "%s was handed off as %s after acknowledgedOffset=%d",
+          this,
+          partition,
+          acknowledgedOffset);
     } else if (startOffset > endOffset) {
       finalizeBatches(startOffset);
     }
     checkInvariant(
-        partition.logStartOffset() >= logStartOffset && partition.logStartOffset() <= endOffset,
+        partition.getRetainedStartOffset() >= retainedStartOffset
+            && partition.hiddenOffsetCount() >= 0
+            && partition.logStartOffset() <= endOffset,
         "chain",
-        "%s has %s after logStartOffset=%d",
+        "%s has %s after retainedStartOffset=%d",
         this,
         partition,
-        logStartOffset);
+        retainedStartOffset);
     logStartOffset = partition.logStartOffset();
-    long previousEndOffset = logStartOffset;
+    retainedStartOffset = partition.getRetainedStartOffset();
+    long previousEndOffset = retainedStartOffset;
     for (Tail tail : partition.tails()) {
       checkInvariant(
           previousEndOffset <= tail.startOffset()

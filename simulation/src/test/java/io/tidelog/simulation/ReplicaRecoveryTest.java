@@ -6,8 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
+import io.tidelog.metadata.model.Volume;
+import io.tidelog.metadata.model.Volume.Attachment;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.volumeservice.VolumeStorage;
 import java.util.HashMap;
 import java.util.List;
@@ -55,9 +58,14 @@ class ReplicaRecoveryTest {
 
     cluster.getBroker(0).killProcess(true);
     injectFault(fault);
-    cluster.getScheduler().runFor(3_000);
+    long startTimeNs = cluster.getScheduler().getTimeNs();
 
-    assertTrue(scenario.isEveryPartitionServed());
+    cluster.getScheduler().runUntil(scenario::isEveryPartitionServed, 3_000);
+    cluster
+        .getScheduler()
+        .runFor(3_000 - (cluster.getScheduler().getTimeNs() - startTimeNs) / 1_000_000);
+    // They stay served, except for a round of handoffs to a survivor's successor WAL.
+    cluster.getScheduler().runUntil(scenario::isEveryPartitionServed, 20);
     checkClusterAfterUpload();
   }
 
@@ -91,6 +99,35 @@ class ReplicaRecoveryTest {
 
     assertEquals(
         Wal.UNKNOWN_END, cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
+  }
+
+  /** Both replicas confirm each write, so one suffices, and an empty service cannot attach any. */
+  @Test
+  void recoversAWalOfTwoReplicasOnAHostThatCannotAttachTheEmptiedOne() {
+    Map<String, String> settings = new HashMap<>(ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+    settings.put("wal.replicas", "2");
+    scenario = new Scenario(3, 4, 8 << 20, settings);
+    cluster = scenario.cluster;
+    wal = scenario.getOwningWal();
+    assertEquals(2, wal.getVolumeIds().size());
+    faultyNode = cluster.getVolumes().getNode(wal.volumeId());
+    cluster.getObjects().setUnavailable(true);
+    workload = new Workload(cluster, 25, 3_000);
+    cluster.getScheduler().runFor(1_000);
+
+    cluster.getBroker(0).killProcess(true);
+    faultyNode.restartProcess(DiskImage.EMPTY);
+    Volume emptied = cluster.getState().getFleet().getWalVolumes(wal).getFirst();
+    for (String hostId : emptied.attachments().keySet()) {
+      cluster.submitCommand(
+          new SupervisorCommand.UpdateAttachment(
+              emptied.volumeNumber(), hostId, Attachment.ATTACHED, Attachment.ATTACHING));
+    }
+    cluster.getScheduler().runFor(100);
+    assertEquals(Wal.Phase.OPEN, scenario.getOwningWal().phase());
+    scenario.runUntil(() -> scenario.getOwningWal().walEpoch() != wal.walEpoch());
+
+    checkClusterAfterUpload();
   }
 
   @Test

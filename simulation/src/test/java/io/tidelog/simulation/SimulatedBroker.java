@@ -287,7 +287,7 @@ final class SimulatedBroker {
 
   private void checkPartitions() {
     for (ReferenceLog reference : cluster.getReferences()) {
-      LeaderPartition partition = log.findPartition(reference.getPartitionId());
+      LeaderPartition partition = log.findMarkerTarget(reference.getPartitionId());
       if (partition != null) {
         reference.checkOwner(partition);
       }

@@ -159,7 +159,17 @@ final class SimulatedCluster {
   }
 
   List<Topic> listTopics() {
-    return getState().getUpdate(Broker.NO_BROKER, 0).topics();
+    return getState().getUpdate(Broker.NO_BROKER, 0).topics().stream()
+        .filter(topic -> !topic.deleted())
+        .toList();
+  }
+
+  /** Returns null also during the grace period of a deleted topic, which clients do not see. */
+  Partition findVisiblePartition(long partitionId) {
+    Topic topic = getState().findTopic(PartitionIds.getTopicNumber(partitionId));
+    return topic == null || topic.deleted()
+        ? null
+        : getState().getPartitions().findPartition(partitionId);
   }
 
   <T> T drawElement(List<T> elements) {
@@ -254,13 +264,14 @@ final class SimulatedCluster {
   private void updateReferences(Command command) {
     if (command instanceof TopicCommand.CreateTopics && !configuration.isAged()) {
       for (Topic topic : listTopics()) {
-        if (references.stream().noneMatch(reference -> reference.getTopic().equals(topic))) {
+        if (references.stream()
+            .noneMatch(reference -> reference.getTopic().topicNumber() == topic.topicNumber())) {
           for (int index = 0; index < topic.partitionCount(); index++) {
             references.add(new ReferenceLog(topic, PartitionIds.of(topic.topicNumber(), index)));
           }
         }
       }
     }
-    references.forEach(reference -> reference.checkControllerState(getState()));
+    references.forEach(reference -> reference.checkControllerState(getState(), command));
   }
 }

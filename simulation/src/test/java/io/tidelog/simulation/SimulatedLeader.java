@@ -142,7 +142,8 @@ final class SimulatedLeader implements MirrorLeader.Listener, ConsensusLog {
             state,
             this::submitCommand,
             supervisor,
-            backups);
+            backups,
+            cluster.getSettings());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.group.EmbeddedGroups;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.EmbeddedConnections;
 import io.tidelog.broker.network.ListenerResources;
@@ -75,7 +76,8 @@ final class SimulatedListener {
             });
     groups =
         cluster.getConfiguration().hasGroups()
-            ? new EmbeddedGroups(settings, log, clock, transactions.getOffsetCommitVerifier())
+            ? new EmbeddedGroups(
+                settings, log, clock, transactions.getOffsetCommitVerifier(), controller)
             : null;
     var directory =
         new PartitionDirectory(
@@ -90,6 +92,7 @@ final class SimulatedListener {
     var produce =
         new ProduceService(
             settings,
+            HeapPlan.createUnlimited(),
             directory,
             List.of(loop),
             resources.requestMemory(),
@@ -108,7 +111,14 @@ final class SimulatedListener {
     log.addListener(ownerFeed);
     var fetch =
         new FetchService(
-            settings, directory, fenceCheck, List.of(loop), _ -> worker, traffic, pacer);
+            settings,
+            HeapPlan.createUnlimited(),
+            directory,
+            fenceCheck,
+            List.of(loop),
+            _ -> worker,
+            traffic,
+            pacer);
     log.addListener(directory);
     endpoints =
         Map.of(

@@ -207,8 +207,12 @@ final class SimulatedProducer {
 
   /** Runs in the broker, as its Produce handler does. An empty response is a retriable error. */
   private CompletableFuture<Optional<Response>> appendBatch(SimulatedBroker broker, Batch batch) {
-    LeaderPartition partition = broker.findActivePartition(reference.getPartitionId());
-    if (partition == null) {
+    LeaderPartition partition = broker.getLog().findPartition(reference.getPartitionId());
+    if (partition == null || !partition.acceptsProducerBatches()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    boolean dualWrite = partition.getStatus() != LeaderPartition.Status.ACTIVE;
+    if (dualWrite && (batch.header.isControlBatch() || reference.getTopic().isInternal())) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     var result = new AppendResult();
@@ -221,15 +225,23 @@ final class SimulatedProducer {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     if (result.getStatus() == AppendResult.Status.APPENDED && !reference.isDeleted()) {
-      ByteBuf stored = Unpooled.copiedBuffer(batch.bytes);
-      RecordBatches.assignOffset(stored, 0, result.getBaseOffset(), partition.getLeaderEpoch());
-      reference.recordAppend(RecordBatches.wrapBatch(stored, 0));
+      reference.recordAppend(copyBatch(batch, result, partition.getLeaderEpoch()));
+      if (dualWrite) {
+        Partition moving = broker.getView().findPartition(reference.getPartitionId());
+        reference.recordDualWrite(copyBatch(batch, result, moving.attempt().leaderEpoch()));
+      }
     }
     var response = new Response(result.getStatus(), result.getBaseOffset());
     return broker
         .getLog()
         .awaitCommit(result.getCommitSequence())
         .thenApply(confirmed -> Optional.of(response).filter(_ -> confirmed));
+  }
+
+  private static RecordBatch copyBatch(Batch batch, AppendResult result, int leaderEpoch) {
+    ByteBuf stored = Unpooled.copiedBuffer(batch.bytes);
+    RecordBatches.assignOffset(stored, 0, result.getBaseOffset(), leaderEpoch);
+    return RecordBatches.wrapBatch(stored, 0);
   }
 
   private boolean tryAppendRegularBatch(
@@ -275,7 +287,10 @@ final class SimulatedProducer {
     }
   }
 
-  /** These markers bypass MarkerWriter, so a delayed copy of one can end the next transaction. */
+  /**
+   * These markers bypass TransactionMarkerWriter, so a delayed copy of one can end the next
+   * transaction.
+   */
   private boolean precedesMarker(RecordBatch batch) {
     return reference.getBatchesFrom(0).values().stream()
         .filter(stored -> stored.producerId() == producerId)
@@ -287,8 +302,7 @@ final class SimulatedProducer {
   private boolean checkResponse(RecordBatch batch, boolean sentAsFirst, Response response) {
     return switch (response.status()) {
       case APPENDED, DUPLICATE -> {
-        RecordBatch stored =
-            reference.getBatchesFrom(response.baseOffset()).get(response.baseOffset());
+        RecordBatch stored = reference.acknowledgeBatch(response.baseOffset());
         checkInvariant(
             stored != null && stored.checksum() == batch.checksum(),
             "no lost write",
@@ -302,8 +316,9 @@ final class SimulatedProducer {
       case OLD_DUPLICATE -> {
         checkInvariant(
             reference
-                .getState()
-                .hasSequence(producerId, batch.producerEpoch(), batch.lastSequence()),
+                    .getState()
+                    .hasSequence(producerId, batch.producerEpoch(), batch.lastSequence())
+                || reference.acknowledgeDualWrite(batch),
             "no lost write",
             "%s answered %s for %s, which it does not have",
             reference,

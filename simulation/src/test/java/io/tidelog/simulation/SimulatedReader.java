@@ -152,7 +152,7 @@ final class SimulatedReader {
               cluster.getTrace().countPath("read.timestamp");
               checkInvariant(
                   match.map(TimestampedOffset::offset).equals(expected)
-                      || reference.getLogStartOffset() > startOffset
+                      || reference.getRetainedStartOffset() > startOffset
                       || reference.isDeleted(),
                   "timestamp search",
                   "%s found %s for timestamp=%d, highest=%b, expected %s",

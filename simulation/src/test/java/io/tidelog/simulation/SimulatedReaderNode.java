@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.EmbeddedConnections;
 import io.tidelog.broker.network.ListenerResources;
@@ -103,6 +104,7 @@ final class SimulatedReaderNode {
     fetchEndpoint =
         new FetchService(
                 settings,
+                HeapPlan.createUnlimited(),
                 directory,
                 new FenceCheck(session::getViewFreshness, remoteLog::confirmView),
                 List.of(loop),

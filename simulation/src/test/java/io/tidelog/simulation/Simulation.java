@@ -20,6 +20,9 @@ final class Simulation {
   /** The seeds from this one have a link instead. */
   static final long FIRST_LINK_SEED = 3_000_000;
 
+  /** The seeds from this one delete topics and records, and undo some of those deletions. */
+  static final long FIRST_UNDELETE_SEED = 500_000_000;
+
   private static final int AGED_SEED_INTERVAL = 10;
   private static final int GROUP_SEED_INTERVAL = 50;
 
@@ -33,6 +36,9 @@ final class Simulation {
     var random = new SplittableRandom(seed);
     if (seed >= FIRST_READER_SEED) {
       return runAgedCluster(random, /* hasReader= */ true);
+    }
+    if (seed >= FIRST_UNDELETE_SEED) {
+      return runUndeleteCluster(random);
     }
     if (seed >= FIRST_LINK_SEED) {
       return runLinkedCluster(random);
@@ -118,6 +124,26 @@ final class Simulation {
           .getTrace()
           .addCount("volume." + fault, cluster.getVolumes().getFaults().getInjectionCount(fault));
     }
+    return cluster.getTrace();
+  }
+
+  private static Trace runUndeleteCluster(SplittableRandom random) {
+    var cluster =
+        new SimulatedCluster(
+            random,
+            ClusterConfiguration.drawConfiguration(random)
+                .withGracePeriod(drawValue(random, 3_000, 10_000, 600_000)));
+    createTopic(cluster, "retained", random.nextInt(1, 4), Map.of());
+    createTopic(cluster, "expiring", 1, Map.of("retention.bytes", "200000"));
+    var workload = new Workload(cluster, drawValue(random, 8, 25), drawValue(random, 200, 3_000));
+    var operator = new DeletingOperator(cluster);
+    var faults = new FaultSchedule(cluster);
+    cluster.getScheduler().runFor(random.nextLong(10_000, 30_000));
+    faults.stopFaults();
+    operator.stopDeleting();
+    cluster.runUntil(
+        "every deletion is undone or final", () -> !cluster.getState().hasRestorableDeletion());
+    FinalChecks.checkCluster(cluster, workload);
     return cluster.getTrace();
   }
 

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
   private static final int READER_SEED_COUNT = 30;
-  private static final int LINK_SEED_COUNT = 25;
+  private static final int UNDELETE_SEED_COUNT = 40;
+  private static final int LINK_SEED_COUNT = 40;
 
   private static final List<String> REQUIRED_PATHS =
       List.of(
@@ -47,6 +48,8 @@ class SimulationTest {
     Set<LogEvent> missedEvents = EnumSet.allOf(LogEvent.class);
     missedEvents.removeIf(event -> reachedPaths.contains("log." + event));
     missedEvents.remove(LogEvent.WAL_CORRUPT);
+    // Only about one seed in 200 has it, so DualWriteTest draws its own faults.
+    missedEvents.remove(LogEvent.HANDOFF_DUAL_WRITE);
     assertEquals(Set.of(), missedEvents);
     assertEquals(
         List.of(), REQUIRED_PATHS.stream().filter(path -> !reachedPaths.contains(path)).toList());
@@ -83,6 +86,21 @@ class SimulationTest {
     assertEquals(
         runSeed(Simulation.FIRST_LINK_SEED).getDigest(),
         runSeed(Simulation.FIRST_LINK_SEED).getDigest());
+  }
+
+  @Test
+  void onlyAnUndoRevealsDeletedRecordsAndTheyAreIntact() {
+    Set<String> reachedPaths = ConcurrentHashMap.newKeySet();
+    LongStream.range(
+            Simulation.FIRST_UNDELETE_SEED, Simulation.FIRST_UNDELETE_SEED + UNDELETE_SEED_COUNT)
+        .parallel()
+        .forEach(seed -> reachedPaths.addAll(runSeed(seed).getCounts().keySet()));
+
+    assertEquals(
+        List.of(),
+        Stream.of("undo.topic", "undo.records", "undo.retention")
+            .filter(path -> !reachedPaths.contains(path))
+            .toList());
   }
 
   @Test

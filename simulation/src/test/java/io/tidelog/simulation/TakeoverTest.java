@@ -55,6 +55,33 @@ class TakeoverTest {
     assertTrue(killedBeforeEndCommit && usedCommittedEnd);
   }
 
+  @Test
+  void sendsStatesBeforeTheEndIsCommittedButCommitsNoHandoff() {
+    var scenario = new Scenario(3, 8);
+    SimulatedCluster cluster = scenario.cluster;
+    var workload = new Workload(cluster, 5, 2_000);
+    cluster.getScheduler().runFor(200);
+    Wal wal = scenario.getOwningWal();
+    FaultInjector faults = cluster.getVolumes().getFaults();
+    cluster.getBroker(0).killProcess(false);
+    faults.setProbability(VolumeFault.STALL, wal.volumeId(), 1);
+    scenario.runUntil(() -> scenario.getPartition().attempt() != null);
+    cluster.getScheduler().runFor(100);
+    SimulatedBroker recoverer = cluster.getBroker(scenario.getOwningWal().holderBrokerId());
+    String recovererName = recoverer.getProcess().getNodeName();
+    String controllerName = cluster.getController().getProcess().getNodeName();
+    cluster.getNetwork().blockLink(recovererName, controllerName);
+
+    faults.clearFaults();
+    scenario.runUntil(() -> recoverer.getLog().getEventCount(LogEvent.HANDOFF_SUBMITTED) > 0);
+
+    assertEquals(Wal.UNKNOWN_END, scenario.getOwningWal().endPosition());
+    cluster.getNetwork().unblockLink(recovererName, controllerName);
+    scenario.runUntil(scenario::isEveryPartitionServed);
+    cluster.restartBroker(0);
+    FinalChecks.checkCluster(cluster, workload);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsTheIdleTimeOfProducers(boolean startsFromSnapshot) {

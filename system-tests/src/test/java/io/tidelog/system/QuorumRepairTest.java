@@ -17,7 +17,7 @@ import java.util.Map;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
-/** The controller procedures of docs/controllers.md, through the command line. */
+/** The controller procedures of docs/guides/controllers.md, through the command line. */
 class QuorumRepairTest {
   @Test
   void replacesAControllerUnderLoadAndOpensTheGateWithoutADeadOne() throws IOException {

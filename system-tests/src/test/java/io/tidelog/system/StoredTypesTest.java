@@ -51,7 +51,7 @@ class StoredTypesTest {
       }
     }
     for (String released : listings) {
-      assertEquals(List.of(), compareListings(released, current), "See docs/formats.md");
+      assertEquals(List.of(), compareListings(released, current), "See docs/internals/formats.md");
     }
     String fixtureName = System.getProperty("fixture.name");
     if (fixtureName != null) {

@@ -2,7 +2,9 @@ package io.tidelog.volumeservice;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidelog.cloud.blocking.ShortTimeSlice;
 import io.tidelog.common.Scheduler;
 import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.Transport;
@@ -21,7 +23,9 @@ final class ConnectionLoops implements Scheduler, AutoCloseable {
 
   private static final int LOOP_COUNT = 32;
 
-  private final EventLoopGroup group = Transport.createGroup("volume-service", LOOP_COUNT);
+  private final EventLoopGroup group =
+      Transport.createGroup(
+          ShortTimeSlice.wrapFactory(new DefaultThreadFactory("volume-service", true)), LOOP_COUNT);
   private final List<Loop> loops = new ArrayList<>();
 
   @SuppressWarnings("ThreadLocalUsage") // The loops' threads end with this object.
@@ -38,10 +42,13 @@ final class ConnectionLoops implements Scheduler, AutoCloseable {
     return group;
   }
 
-  /** Returns the calling thread's loop, whose tasks run without the lock, or null if it is none. */
+  /**
+   * Returns the calling thread's loop, whose tasks run without the lock, or null if it is none or
+   * would reject them.
+   */
   @Nullable Executor findCurrentLoop() {
     EventLoop eventLoop = selectLoop().eventLoop();
-    return eventLoop.inEventLoop() ? eventLoop : null;
+    return eventLoop.inEventLoop() && !eventLoop.isShuttingDown() ? eventLoop : null;
   }
 
   @Override

@@ -69,9 +69,14 @@ final class DiskSpace {
     if (Files.notExists(file)) {
       Files.createFile(file);
     }
+    allocateRange(file, 0, sizeBytes);
+  }
+
+  /** Allocates the holes in a range of an existing file, and leaves its content unchanged. */
+  static void allocateRange(Path file, long position, long sizeBytes) throws IOException {
     int descriptor = callFunction(file, "open", file.toString(), O_WRONLY);
     try {
-      var _ = callFunction(file, "fallocate", descriptor, 0, 0L, sizeBytes);
+      var _ = callFunction(file, "fallocate", descriptor, 0, position, sizeBytes);
     } finally {
       LIBC.callFunction("close", JAVA_INT, descriptor);
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidelog.cloud.blocking.ShortTimeSlice;
 import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.common.files.DirectIo;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +69,8 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   private final Path directory;
   private final Map<String, FileChannel> channelsByVolumeId = new ConcurrentHashMap<>();
   private final ExecutorService writeThreads =
-      createThreadPool("volume-write-", WRITE_THREAD_COUNT);
+      Executors.newFixedThreadPool(
+          WRITE_THREAD_COUNT, ShortTimeSlice.wrapFactory(createThreadFactory("volume-write-")));
   private final ExecutorService readThreads = createThreadPool("volume-read-", READ_THREAD_COUNT);
 
   /** Runs deletions and creations in order, so that a creation finds the space of a deletion. */
@@ -75,17 +78,21 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
 
   private final ConnectionLoops loops;
   private final Map<String, Long> capacityBytesByVolumeId = new ConcurrentHashMap<>();
+  private final Map<String, AllocationPlan> allocationPlansByVolumeId = new ConcurrentHashMap<>();
   private final boolean preallocates;
+  private final boolean allocatesAhead;
   private final DiskSpace space;
   private final DiskErrors errors;
   private volatile long lastWriteDurationNs;
 
-  /** Unless it {@code preallocates}, the data files are sparse. */
+  /** Unless it {@code preallocates}, the data files are sparse beyond their writers. */
   FileVolumeStorage(Path dataDirectory, ConnectionLoops loops, boolean preallocates)
       throws IOException {
     this.loops = loops;
     this.preallocates = preallocates;
     directory = Directories.createDirectory(dataDirectory.resolve("volumes"));
+    // On tmpfs, an allocation would lock the file while it clears the pages.
+    allocatesAhead = !preallocates && !Files.getFileStore(directory).type().equals("tmpfs");
     space = new DiskSpace(dataDirectory);
     errors = new DiskErrors(dataDirectory, loops::getTimeNs);
   }
@@ -141,7 +148,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
                   : "its data file is missing or truncated");
         } else {
           openDataFile(volumeId);
-          capacityBytesByVolumeId.put(volumeId, state.capacityBytes());
+          registerVolume(state);
           states.add(state);
         }
         orphanFiles.remove(file);
@@ -179,7 +186,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
         replaceState(state);
       } else {
         createFiles(state);
-        capacityBytesByVolumeId.put(state.volumeId(), state.capacityBytes());
+        registerVolume(state);
       }
     } catch (IOException e) {
       errors.recordError(
@@ -248,6 +255,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
     Directories.syncDirectory(directory);
     FileChannel channel = channelsByVolumeId.remove(volumeId);
     capacityBytesByVolumeId.remove(volumeId);
+    allocationPlansByVolumeId.remove(volumeId);
     // Freeing gigabytes of blocks is slow, so it happens off the caller's thread.
     allocationThread.execute(
         () -> {
@@ -262,6 +270,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   @Override
   @SuppressWarnings("NullAway") // The result is a Void.
   public CompletableFuture<Void> writeBlocks(String volumeId, long position, ByteBuf data) {
+    allocateAhead(volumeId, position, data.readableBytes());
     return submitTransfer(
         selectWriteExecutor(data.readableBytes()),
         "A write",
@@ -276,6 +285,30 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
           }
           lastWriteDurationNs = System.nanoTime() - startNs;
           return null;
+        });
+  }
+
+  private void registerVolume(VolumeState state) {
+    capacityBytesByVolumeId.put(state.volumeId(), state.capacityBytes());
+    if (allocatesAhead) {
+      allocationPlansByVolumeId.put(state.volumeId(), new AllocationPlan(state.capacityBytes()));
+    }
+  }
+
+  private void allocateAhead(String volumeId, long position, int sizeBytes) {
+    AllocationPlan plan = allocationPlansByVolumeId.get(volumeId);
+    AllocationPlan.Range range = plan == null ? null : plan.recordWrite(position, sizeBytes);
+    if (range == null) {
+      return;
+    }
+    allocationThread.execute(
+        () -> {
+          try {
+            DiskSpace.allocateRange(getDataFile(volumeId), range.position(), range.sizeBytes());
+          } catch (IOException e) {
+            // The volume has been deleted, or a write will allocate its own blocks or fail.
+            LOG.debug("Cannot allocate {} of volumeId={}", range, volumeId, e);
+          }
         });
   }
 
@@ -359,7 +392,10 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   }
 
   private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
-    return Executors.newFixedThreadPool(
-        threadCount, Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+    return Executors.newFixedThreadPool(threadCount, createThreadFactory(namePrefix));
+  }
+
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
   }
 }

@@ -46,12 +46,16 @@ final class EndVote {
   private final WalStore store;
   private final Ring ring;
   private final RangeReader reader;
-  private final MarkerSet markerSet;
+  private final WalMarkerSet markerSet;
   private final Executor executor;
   private final long position;
 
   EndVote(
-      WalStore store, RangeReader reader, MarkerSet markerSet, Executor executor, long position) {
+      WalStore store,
+      RangeReader reader,
+      WalMarkerSet markerSet,
+      Executor executor,
+      long position) {
     this.store = store;
     this.ring = reader.getRing();
     this.reader = reader;

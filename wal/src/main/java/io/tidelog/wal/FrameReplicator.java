@@ -40,7 +40,7 @@ public final class FrameReplicator implements RingReader.FrameVisitor {
   }
 
   /** Completes once a write quorum, or every replica that exists, has the visited frames. */
-  public CompletableFuture<?> replicateFrames(MarkerSet markerSet) {
+  public CompletableFuture<?> replicateFrames(WalMarkerSet markerSet) {
     List<Frame> frames = List.copyOf(unconfirmedFrames);
     return frames.isEmpty()
         ? CompletableFuture.completedFuture(null)

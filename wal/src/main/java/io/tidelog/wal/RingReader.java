@@ -106,7 +106,7 @@ public final class RingReader {
    * @param readAheadCount the segments after the current one that are being read, at least 1
    */
   public CompletableFuture<Long> scanFrames(
-      long startPosition, int readAheadCount, MarkerSet markers, FrameVisitor visitor) {
+      long startPosition, int readAheadCount, WalMarkerSet markers, FrameVisitor visitor) {
     var reads = new ArrayDeque<CompletableFuture<FrameCopies>>();
     reads.add(readSegment(startPosition));
     return scanSegment(startPosition, reads, readAheadCount, markers, visitor);
@@ -129,7 +129,7 @@ public final class RingReader {
    * END_WINDOW_BYTES after it, or at the start of the next segment.
    */
   public CompletableFuture<Long> scanLastFrames(
-      long startPosition, long expectedBytes, MarkerSet markers, FrameVisitor visitor) {
+      long startPosition, long expectedBytes, WalMarkerSet markers, FrameVisitor visitor) {
     int remainingBytes = ring.getRemainingBytes(startPosition);
     return readRange(
             startPosition,
@@ -171,7 +171,7 @@ public final class RingReader {
       long startPosition,
       ArrayDeque<CompletableFuture<FrameCopies>> reads,
       int readAheadCount,
-      MarkerSet markers,
+      WalMarkerSet markers,
       FrameVisitor visitor) {
     long segmentNumber = ring.getSegmentNumber(startPosition);
     long segmentEndPosition = ring.getSegmentPosition(segmentNumber + 1);
@@ -219,7 +219,7 @@ public final class RingReader {
   }
 
   /** The vote reads the hole again, which also corrects a read that was damaged in transit. */
-  private CompletableFuture<FrameCopies> voteOnEnd(long position, MarkerSet markers) {
+  private CompletableFuture<FrameCopies> voteOnEnd(long position, WalMarkerSet markers) {
     return new EndVote(store, rangeReader, markers, executor, position).runVote();
   }
 

@@ -108,12 +108,12 @@ public final class WalStore implements AutoCloseable {
   }
 
   /** Reads the markers of any read quorum, which may show an old start of the state ring. */
-  public CompletableFuture<MarkerSet> pollMarkers() {
-    return pollReadQuorum(WalReplica::readMarkers).thenApply(MarkerSet::new);
+  public CompletableFuture<WalMarkerSet> pollMarkers() {
+    return pollReadQuorum(WalReplica::readMarkers).thenApply(WalMarkerSet::new);
   }
 
   /** Reads the markers of a trusted read quorum, or else of all replicas. */
-  public CompletableFuture<MarkerSet> readMarkers() {
+  public CompletableFuture<WalMarkerSet> readMarkers() {
     return pollReplicas(
             ReplicaPoll.Policy.ALL_REPLICAS,
             this::readTrustedMarkers,
@@ -122,7 +122,7 @@ public final class WalStore implements AutoCloseable {
             answers -> {
               Map<WalReplica, ReplicaMarkers> markers = new LinkedHashMap<>();
               answers.forEach((replica, answer) -> markers.put(replica, answer.markers()));
-              return new MarkerSet(markers);
+              return new WalMarkerSet(markers);
             });
   }
 

@@ -34,7 +34,7 @@ class SpanningFrameTest implements GroupCommitter.Listener<String> {
           this);
 
   /** They cover no frame, so the scans rely on the frames alone. */
-  private final MarkerSet markers = WalFixtures.awaitResult(host, store.readMarkers());
+  private final WalMarkerSet markers = WalFixtures.awaitResult(host, store.readMarkers());
 
   private final Random random = new Random(1);
   private ByteBuf segment;

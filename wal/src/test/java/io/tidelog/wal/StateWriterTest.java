@@ -37,7 +37,7 @@ class StateWriterTest {
     assertTrue(writer.isFull());
     assertEquals(layout.stateRing().getSizeBytes(), writer.getUsedBytes());
 
-    MarkerSet markers = WalFixtures.awaitResult(host, store.readMarkers());
+    WalMarkerSet markers = WalFixtures.awaitResult(host, store.readMarkers());
     var reader = new RingReader(store, layout.stateRing(), Runnable::run, 2);
     ByteBuf expected = Unpooled.buffer().writeInt(record.length).writeBytes(record);
     expected.writerIndex(expected.writerIndex() - (int) writer.getQueuedBytes());

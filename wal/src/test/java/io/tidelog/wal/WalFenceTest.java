@@ -120,7 +120,7 @@ class WalFenceTest {
   @Test
   void endsAtAHoleThatAFencedWriterFillsDuringTheScan() {
     writeFence(layout.fence());
-    MarkerSet markers = WalFixtures.awaitResult(recovererHost, recovererStore.readMarkers());
+    WalMarkerSet markers = WalFixtures.awaitResult(recovererHost, recovererStore.readMarkers());
     runSteps(
         this::submitEntry,
         writerHost::completeWrites,
@@ -148,7 +148,7 @@ class WalFenceTest {
     assertEquals(0, committer.getConfirmedCommitSequence());
     runSteps(writerHost::completeReads);
     assertEquals(2, committer.getConfirmedCommitSequence());
-    MarkerSet markers = WalFixtures.awaitResult(recovererHost, recovererStore.readMarkers());
+    WalMarkerSet markers = WalFixtures.awaitResult(recovererHost, recovererStore.readMarkers());
     assertEquals(new WalMarkers(0, BLOCK_SIZE_BYTES, 0), markers.getHighestMarkers());
   }
 

@@ -2,13 +2,13 @@ package io.tidelog.broker.admin;
 
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
-import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.DynamicSettings;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Registers the handlers for topics, configs, placement and the cluster. */
@@ -22,7 +22,7 @@ public final class AdminApis {
       LogAccess logAccess,
       ControllerAccess controller,
       TopicCreator creator) {
-    var dynamicSettings = new DynamicBrokerSettings(settings, logAccess::getView);
+    var dynamicSettings = DynamicSettings.forBroker(settings, logAccess::getView);
     registry.setTopicCreator(
         new ApiRegistry.AutomaticTopicCreator(
             () -> dynamicSettings.getValue(ControlSettings.AUTO_CREATE_TOPICS),
@@ -37,7 +37,7 @@ public final class AdminApis {
     registry.registerHandler(
         ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(logAccess, controller));
 
-    var topics = new TopicHandlers(controller);
+    var topics = new TopicHandlers(controller, dynamicSettings);
     registry.registerHandler(ApiKeys.DELETE_TOPICS, 1, 6, topics::deleteTopics);
     registry.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, topics::createPartitions);
     registry.registerHandler(

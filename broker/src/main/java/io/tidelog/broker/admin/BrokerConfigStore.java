@@ -4,14 +4,19 @@ import io.tidelog.broker.control.ConfigChange;
 import io.tidelog.broker.control.ConfigEntries;
 import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.CoordinatorTopic;
-import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.group.GroupSettings;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.LogLevels;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.history.context.HistorySettings;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.protocol.ConditionalCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -42,19 +47,31 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
           "follower.replication.throttled.rate",
           "replica.alter.log.dirs.io.max.bytes.per.second");
 
-  /** The settings that their users read through {@link DynamicBrokerSettings}, by Kafka's name. */
+  /** Release 0.3.0 ignores these, and refuses every change to a resource that has one. */
+  private static final List<Setting<?>> INCIDENT_SETTINGS =
+      Stream.concat(
+              Stream.of(
+                  ControlSettings.DELETE_TOPICS,
+                  HistorySettings.READ_BYTES_PER_SECOND,
+                  HistorySettings.READ_MIN_BYTES_PER_SECOND,
+                  HistorySettings.READ_BACKOFF_LATENCY_MS,
+                  LogLevels.LEVELS_BY_LOGGER),
+              ClusterSettings.ALL.stream())
+          .toList();
+
+  /** The settings that their users read through {@link DynamicSettings}, by Kafka's name. */
   private static final Map<String, Setting<?>> DYNAMIC_SETTINGS =
-      Stream.of(
-              ControlSettings.DEFAULT_PARTITION_COUNT,
-              ControlSettings.DEFAULT_REPLICATION_FACTOR,
-              ControlSettings.AUTO_CREATE_TOPICS,
-              ListenerSettings.MAX_CONNECTIONS,
-              ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS,
-              ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES,
-              ListenerSettings.MAX_CONNECTION_RATE)
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  DynamicBrokerSettings::getKafkaName, setting -> setting));
+      Stream.concat(
+              INCIDENT_SETTINGS.stream(),
+              Stream.of(
+                  ControlSettings.DEFAULT_PARTITION_COUNT,
+                  ControlSettings.DEFAULT_REPLICATION_FACTOR,
+                  ControlSettings.AUTO_CREATE_TOPICS,
+                  ListenerSettings.MAX_CONNECTIONS,
+                  ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS,
+                  ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES,
+                  ListenerSettings.MAX_CONNECTION_RATE))
+          .collect(Collectors.toUnmodifiableMap(DynamicSettings::getKafkaName, setting -> setting));
 
   private final Settings settings;
   private final TopicConfigStore topics;
@@ -77,7 +94,6 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
     }
     staticValues.put("broker.id", brokerName);
 
-    staticValues.put("delete.topic.enable", "true");
     staticValues.put(
         "transaction.state.log.num.partitions", String.valueOf(CoordinatorTopic.PARTITION_COUNT));
   }
@@ -117,16 +133,20 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
                   ConfigDescription.describeValue(
                       key, value, true, ConfigSource.STATIC_BROKER_CONFIG)));
     }
+    Map<String, String> clusterOverrides = getOverrides(view, "");
     DYNAMIC_SETTINGS.forEach(
-        (key, setting) ->
+        (key, setting) -> {
+          // Only the controllers know their own settings.
+          if (!ClusterSettings.ALL.contains(setting) || clusterOverrides.containsKey(key)) {
             configs.add(
                 describeDynamicValue(
                     key,
                     formatValue(settings.getValue(setting)),
                     settings.hasValue(setting)
                         ? ConfigSource.STATIC_BROKER_CONFIG
-                        : ConfigSource.DEFAULT_CONFIG)));
-    Map<String, String> clusterOverrides = getOverrides(view, "");
+                        : ConfigSource.DEFAULT_CONFIG));
+          }
+        });
     THROTTLE_KEYS.stream()
         .filter(key -> overrides.containsKey(key) || clusterOverrides.containsKey(key))
         .forEach(
@@ -174,6 +194,26 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
     Map<String, String> values =
         new TreeMap<>(resourceName.isEmpty() ? Map.of() : getOverrides(view, ""));
     values.putAll(overrides);
+    if (ActiveFeatureLevel.getLevel(view.entries()) < FeatureLevel.INCIDENT_SETTINGS) {
+      for (Setting<?> setting : INCIDENT_SETTINGS) {
+        if (overrides.containsKey(setting.key())) {
+          throw new InvalidRequestException(
+              "Cannot update "
+                  + setting.key()
+                  + " dynamically until 'tidelog finish-upgrade' has run");
+        }
+      }
+    }
+    if (values.containsKey(ClusterSettings.AUTOSCALE_MIN_BROKERS.key())
+        && values.containsKey(ClusterSettings.AUTOSCALE_MAX_BROKERS.key())) {
+      try {
+        ClusterSettings.validateBounds(
+            resolveValue(values, ClusterSettings.AUTOSCALE_MIN_BROKERS),
+            resolveValue(values, ClusterSettings.AUTOSCALE_MAX_BROKERS));
+      } catch (ConfigurationException e) {
+        throw new InvalidRequestException(e.getMessage(), e);
+      }
+    }
     if (resolveValue(values, ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS) == 0
         && resolveValue(values, ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES).isEmpty()) {
       throw new InvalidRequestException(
@@ -182,7 +222,7 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
   }
 
   private <T> T resolveValue(Map<String, String> dynamicValues, Setting<T> setting) {
-    String text = dynamicValues.get(DynamicBrokerSettings.getKafkaName(setting));
+    String text = dynamicValues.get(DynamicSettings.getKafkaName(setting));
     return (text == null ? settings : new Settings(Map.of(setting.key(), text))).getValue(setting);
   }
 
@@ -198,6 +238,10 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
       }
       synonym.validateNewValue(value);
     } else if (setting != null) {
+      if (!resourceName.isEmpty() && ClusterSettings.ALL.contains(setting)) {
+        throw new InvalidRequestException(
+            "The setting " + key + " applies to the whole cluster; set it with --entity-default");
+      }
       var _ = new Settings(Map.of(setting.key(), value)).getValue(setting);
     } else if (!THROTTLE_KEYS.contains(key)) {
       throw new InvalidRequestException(
@@ -248,6 +292,7 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
     ConfigDef.Type type =
         switch (settings.getValue(setting)) {
           case Integer _ -> ConfigDef.Type.INT;
+          case Long _ -> ConfigDef.Type.LONG;
           case Boolean _ -> ConfigDef.Type.BOOLEAN;
           default -> ConfigDef.Type.STRING;
         };
@@ -258,9 +303,15 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
   }
 
   private static String formatValue(Object value) {
-    return value instanceof Map<?, ?> countsByAddress
-        ? countsByAddress.entrySet().stream()
-            .map(entry -> ((InetAddress) entry.getKey()).getHostAddress() + ":" + entry.getValue())
+    return value instanceof Map<?, ?> entries
+        ? entries.entrySet().stream()
+            .map(
+                entry ->
+                    (entry.getKey() instanceof InetAddress address
+                            ? address.getHostAddress()
+                            : entry.getKey())
+                        + ":"
+                        + entry.getValue())
             .collect(Collectors.joining(","))
         : value.toString();
   }

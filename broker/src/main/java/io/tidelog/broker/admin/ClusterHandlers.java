@@ -93,7 +93,7 @@ final class ClusterHandlers {
     ClusterView view = logAccess.getView();
     Stream<Long> candidates =
         data.topics() == null
-            ? view.topicsByNumber().values().stream()
+            ? view.streamVisibleTopics()
                 .flatMap(topic -> topic.partitions().stream())
                 .map(Partition::partitionId)
             : data.topics().stream()

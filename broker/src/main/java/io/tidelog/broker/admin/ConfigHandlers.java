@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers DescribeConfigs, AlterConfigs, IncrementalAlterConfigs and ListConfigResources. */
 final class ConfigHandlers {
   /** A described config takes about 256 bytes, so a response takes at most 1/8 of the heap. */
-  private static final long MAX_DESCRIBED_CONFIG_COUNT = HeapShare.getBytes(8) / 256;
+  private static final long MAX_DESCRIBED_CONFIG_COUNT = HeapShare.HEADROOM.getBytes() / 256;
 
   private final LogAccess logAccess;
   private final ControllerAccess controller;

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -73,7 +72,7 @@ final class DeleteRecordsHandler implements ApiHandler {
                 commitDeletions(
                     deletions.stream().flatMap(Optional::stream).toList(),
                     data.timeoutMs(),
-                    request.executor()))
+                    request))
         .thenApply(_ -> response);
   }
 
@@ -130,7 +129,7 @@ final class DeleteRecordsHandler implements ApiHandler {
   }
 
   private CompletableFuture<Void> commitDeletions(
-      List<Deletion> deletions, int timeoutMs, Executor executor) {
+      List<Deletion> deletions, int timeoutMs, KafkaRequest request) {
     if (deletions.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -139,11 +138,15 @@ final class DeleteRecordsHandler implements ApiHandler {
         deletion ->
             offsets.merge(deletion.partitionId(), deletion.result().lowWatermark(), Math::max));
     return controller
-        .submitAndAwaitView(new TopicCommand.AdvanceLogStartOffsets(offsets), timeoutMs)
+        .submitAndAwaitView(
+            new TopicCommand.AdvanceLogStartOffsets(offsets), request.getActor(), timeoutMs)
         .thenCompose(
             _ ->
                 Futures.mapInBatches(
-                    Futures.DEFAULT_BATCH_SIZE, executor, deletions, this::confirmDeletion))
+                    Futures.DEFAULT_BATCH_SIZE,
+                    request.executor(),
+                    deletions,
+                    this::confirmDeletion))
         .thenAccept(_ -> {})
         .exceptionally(
             failure -> {

@@ -20,7 +20,7 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.coordinator.group.GroupConfig;
 
 /**
- * The settings of consumer and streams groups, which override the brokers' {@code group.*}
+ * The settings of consumer, share and streams groups, which override the brokers' {@code group.*}
  * settings.
  */
 final class GroupConfigStore implements ReplicatedConfigStore {
@@ -97,6 +97,6 @@ final class GroupConfigStore implements ReplicatedConfigStore {
   }
 
   private static boolean isSupported(String key) {
-    return key.startsWith("consumer.") || key.startsWith("streams.");
+    return key.startsWith("consumer.") || key.startsWith("streams.") || key.startsWith("share.");
   }
 }

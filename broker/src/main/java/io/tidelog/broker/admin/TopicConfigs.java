@@ -12,8 +12,9 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
 /**
- * Validates topic settings and resolves them against Kafka's defaults. docs/compatibility.md says
- * of each setting whether it is honored or has no meaning here.
+ * Validates topic settings and resolves them against Kafka's defaults.
+ * docs/reference/compatibility.md says of each setting whether it is honored or has no meaning
+ * here.
  */
 public final class TopicConfigs {
   private static final int MAX_VALUE_LENGTH = 4096;

@@ -4,7 +4,6 @@ import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Decision;
-import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
@@ -12,6 +11,7 @@ import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.protocol.TopicCommand.NewTopic;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class TopicCreator {
   private final ControllerAccess controller;
   private final RandomGenerator random;
   private final Function<String, CompletableFuture<Void>> checkName;
-  private final DynamicBrokerSettings settings;
+  private final DynamicSettings settings;
   private final Map<String, CompletableFuture<Errors>> pendingByName = new ConcurrentHashMap<>();
 
   /**
@@ -60,7 +60,7 @@ public final class TopicCreator {
     this.logAccess = logAccess;
     this.controller = controller;
     this.random = random;
-    this.settings = new DynamicBrokerSettings(settings, logAccess::getView);
+    this.settings = DynamicSettings.forBroker(settings, logAccess::getView);
   }
 
   /**

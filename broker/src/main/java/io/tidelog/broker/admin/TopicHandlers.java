@@ -3,12 +3,14 @@ package io.tidelog.broker.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.control.ChangeSubmitter;
+import io.tidelog.broker.control.ControlSettings;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
@@ -42,8 +44,10 @@ final class TopicHandlers {
   private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
 
   private final ControllerAccess controller;
+  private final DynamicSettings settings;
 
-  TopicHandlers(ControllerAccess controller) {
+  TopicHandlers(ControllerAccess controller, DynamicSettings settings) {
+    this.settings = settings;
     this.controller = controller;
   }
 
@@ -75,7 +79,10 @@ final class TopicHandlers {
                 submitter
                     .submitAndAwaitEffect(
                         body.data().timeoutMs(),
-                        view -> decideDeletion(view, chunk, countsByTarget),
+                        view -> {
+                          requireDeletionEnabled(request);
+                          return decideDeletion(view, chunk, countsByTarget);
+                        },
                         TopicHandlers::areTopicsDeleted)
                     .exceptionally(
                         failure ->
@@ -117,6 +124,14 @@ final class TopicHandlers {
                                 .setErrorCode(error.error().code())
                                 .setErrorMessage(error.message())))
         .thenApply(results -> new CreatePartitionsResponseData().setResults(results));
+  }
+
+  private void requireDeletionEnabled(KafkaRequest request) {
+    if (!settings.getValue(ControlSettings.DELETE_TOPICS)) {
+      // As in Kafka, the clients of earlier versions do not know the specific error.
+      throw (request.getVersion() < 3 ? Errors.INVALID_REQUEST : Errors.TOPIC_DELETION_DISABLED)
+          .exception("Topic deletion is disabled by delete.topic.enable=false.");
+    }
   }
 
   private static Topic getDeletableTopic(ClusterView view, DeleteTopicState target) {

@@ -21,9 +21,11 @@ final class ClientLibraries {
       Pattern.compile(
           "(?:.*rdkafka-|librdkafka |confluent-kafka-\\S+ )v?(\\d{1,4})\\.(\\d{1,4})(?!.*rdkafka).*");
 
-  /** The default ids of Java's producers and admin clients, and those of Streams and Connect. */
+  /**
+   * The default ids of Java's producers and admin clients, and those of Streams, Connect and links.
+   */
   private static final Pattern JAVA_NON_CONSUMER_ID =
-      Pattern.compile("(connector-)?(producer|adminclient)-.*|.*-producer");
+      Pattern.compile("(connector-)?(producer|adminclient)-.*|.*-producer|tidelog-link.*");
 
   private static final short KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final short KAFKAJS_FIND_COORDINATOR_VERSION = 2;
@@ -47,6 +49,7 @@ final class ClientLibraries {
           ClientTrait.REBOOTSTRAPS,
           ClientTrait.REJOINS_AFTER_RACK_CHANGE,
           ClientTrait.KEEPS_REMOVED_LEADER,
+          ClientTrait.OMITS_UNVALIDATED_POSITIONS,
           ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH,
           ClientTrait.RESETS_TO_LOG_START,
           ClientTrait.RETRIES_END_TXN_ON_SAME_CONNECTION,

@@ -24,7 +24,10 @@ public enum ClientTrait {
   /** As a consumer, rejoins its classic group when the racks of a partition's replicas change. */
   REJOINS_AFTER_RACK_CHANGE,
 
-  /** Has the client id of a Java producer or admin client. Depends on the request. */
+  /** As a consumer, commits nothing for a partition while it validates a new leader epoch. */
+  OMITS_UNVALIDATED_POSITIONS,
+
+  /** Has the client id of a Java producer or admin client, or of a link. Depends on the request. */
   NEVER_JOINS_GROUP,
   /** Keeps its requests in flight to a broker that Metadata omits. Depends on the request. */
   KEEPS_UNLISTED_BROKERS,

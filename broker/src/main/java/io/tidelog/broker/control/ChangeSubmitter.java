@@ -1,5 +1,6 @@
 package io.tidelog.broker.control;
 
+import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
@@ -30,6 +31,7 @@ public final class ChangeSubmitter {
 
   private final ControllerAccess controller;
   private final @Nullable Broker registration;
+  private final Actor actor;
   private final BooleanSupplier isCancelled;
   private final Executor executor;
   private final long rebaseDeadlineNs;
@@ -42,8 +44,10 @@ public final class ChangeSubmitter {
       LogAccess logAccess,
       int brokerId,
       long arrivalTimeNs,
+      Actor actor,
       BooleanSupplier isCancelled,
       Executor executor) {
+    this.actor = actor;
     this.controller = controller;
     registration = logAccess.getView().brokers().get(brokerId);
     maxBaseVersion = new AtomicLong(logAccess.getViewVersionAt(arrivalTimeNs));
@@ -94,7 +98,7 @@ public final class ChangeSubmitter {
               Command command =
                   decision.command().withPrecondition(new Precondition(baseVersion, brokerEpoch));
               return controller
-                  .sendCommand(command, deadlineNs)
+                  .sendCommand(command, actor, deadlineNs)
                   .thenCompose(
                       result -> {
                         if (result.status() == CommandResult.Status.OK) {

@@ -1,6 +1,7 @@
 package io.tidelog.broker.control;
 
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -30,7 +31,7 @@ public final class ConfigEntries {
   }
 
   public static ConfigEntries createForBrokers() {
-    return new ConfigEntries("config.v1.broker/");
+    return new ConfigEntries(DynamicSettings.ENTRY_PREFIX);
   }
 
   /** The caller must not modify the result. */

@@ -9,6 +9,8 @@ public final class ControlSettings {
           "auto.create.topics.enable",
           true,
           "Whether a Metadata request that allows it creates a missing topic.");
+  public static final Setting<Boolean> DELETE_TOPICS =
+      Setting.ofBoolean("delete.topic.enable", true, "Whether clients may delete topics.");
   public static final Setting<Integer> DEFAULT_PARTITION_COUNT =
       Setting.ofInt(
           "num.partitions",
@@ -61,6 +63,50 @@ public final class ControlSettings {
           1000,
           1_800_000,
           "The session timeout of members with group.protocol=consumer, unless their group overrides it.");
+  public static final Setting<Integer> SHARE_HEARTBEAT_INTERVAL_MS =
+      Setting.ofInt(
+          "group.share.heartbeat.interval.ms",
+          5000,
+          100,
+          15_000,
+          "The heartbeat interval of a share group's members, unless the group overrides it.");
+  public static final Setting<Integer> SHARE_SESSION_TIMEOUT_MS =
+      Setting.ofInt(
+          "group.share.session.timeout.ms",
+          45_000,
+          1000,
+          1_800_000,
+          "The session timeout of a share group's members, unless the group overrides it.");
+  public static final Setting<Integer> SHARE_LOCK_DURATION_MS =
+      Setting.ofInt(
+          "group.share.record.lock.duration.ms",
+          30_000,
+          1000,
+          3_600_000,
+          "How long a share consumer may hold a record without renewing it, unless its group overrides this.");
+  public static final Setting<Integer> SHARE_DELIVERY_LIMIT =
+      Setting.ofInt(
+          "group.share.delivery.count.limit",
+          5,
+          2,
+          10,
+          "How many failed deliveries make a share group give up a record, unless the group overrides it.");
+  public static final Setting<Integer> SHARE_MAX_LOCK_COUNT =
+      Setting.ofInt(
+          "group.share.partition.max.record.locks",
+          2000,
+          100,
+          10_000,
+          "How far a share group may read past the first unfinished record of a partition, unless the group overrides it.");
+  public static final Setting<Integer> SHARE_MAX_MEMBER_COUNT =
+      Setting.ofInt("group.share.max.size", 200, 1, 1000, "The most members of a share group.");
+  public static final Setting<Integer> SHARE_MAX_SESSION_COUNT =
+      Setting.ofInt(
+          "group.share.max.share.sessions",
+          2000,
+          1,
+          100_000,
+          "The most share consumers that fetch from one broker.");
   // Keeps consumers at the latest offset from skipping a partition's first records. Off because a
   // group that never commits would then replay the partition after each rebalance. Enable it if all
   // groups commit. See journal/decisions/start-offsets.md.

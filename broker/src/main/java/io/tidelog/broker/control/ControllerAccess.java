@@ -2,6 +2,7 @@ package io.tidelog.broker.control;
 
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.Scheduler;
+import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -56,13 +57,19 @@ public final class ControllerAccess {
 
   /** Submits a command, again while it is UNAVAILABLE, and fails unless its status becomes OK. */
   public CompletableFuture<CommandResult> submitCommand(Command command, int timeoutMs) {
-    return submitBefore(command, computeDeadlineNs(timeoutMs));
+    return submitBefore(command, Actor.NODE, computeDeadlineNs(timeoutMs));
   }
 
   /** As {@link #submitCommand}, and then waits until this broker's view includes the command. */
   public CompletableFuture<CommandResult> submitAndAwaitView(Command command, int timeoutMs) {
+    return submitAndAwaitView(command, Actor.NODE, timeoutMs);
+  }
+
+  /** As {@link #submitAndAwaitView(Command, int)}, on behalf of {@code actor}. */
+  public CompletableFuture<CommandResult> submitAndAwaitView(
+      Command command, Actor actor, int timeoutMs) {
     long deadlineNs = computeDeadlineNs(timeoutMs);
-    return submitBefore(command, deadlineNs)
+    return submitBefore(command, actor, deadlineNs)
         .thenCompose(result -> awaitVersion(result.version(), deadlineNs).thenApply(_ -> result));
   }
 
@@ -73,6 +80,7 @@ public final class ControllerAccess {
         logAccess,
         brokerId,
         request.arrivalTimeNs(),
+        request.getActor(),
         request.isCancelled(),
         request.executor());
   }
@@ -84,6 +92,7 @@ public final class ControllerAccess {
         logAccess,
         brokerId,
         scheduler.getTimeNs(),
+        request.getActor(),
         request.isCancelled(),
         request.executor());
   }
@@ -91,7 +100,7 @@ public final class ControllerAccess {
   /** As {@link #createSubmitter}, for a change that several requests share. */
   public ChangeSubmitter createSharedSubmitter() {
     return new ChangeSubmitter(
-        this, logAccess, brokerId, scheduler.getTimeNs(), () -> false, executor);
+        this, logAccess, brokerId, scheduler.getTimeNs(), Actor.NODE, () -> false, executor);
   }
 
   /** Returns whether the request is so old that its client may have given up on it. */
@@ -116,12 +125,17 @@ public final class ControllerAccess {
     };
   }
 
+  /** Returns the leader's current state. */
+  public CompletableFuture<ClusterView> fetchCurrentView(int timeoutMs) {
+    return readCurrentView(computeDeadlineNs(timeoutMs));
+  }
+
   CompletableFuture<ClusterView> readCurrentView(long deadlineNs) {
     return startCall(viewReader::readView, deadlineNs);
   }
 
-  CompletableFuture<CommandResult> sendCommand(Command command, long deadlineNs) {
-    return startCall(() -> client.submitCommand(command), deadlineNs);
+  CompletableFuture<CommandResult> sendCommand(Command command, Actor actor, long deadlineNs) {
+    return startCall(() -> client.submitCommand(command, actor), deadlineNs);
   }
 
   /** Completes when another attempt may start, or throws the refusal's error. */
@@ -158,14 +172,15 @@ public final class ControllerAccess {
             executor);
   }
 
-  private CompletableFuture<CommandResult> submitBefore(Command command, long deadlineNs) {
-    return sendCommand(command, deadlineNs)
+  private CompletableFuture<CommandResult> submitBefore(
+      Command command, Actor actor, long deadlineNs) {
+    return sendCommand(command, actor, deadlineNs)
         .thenCompose(
             result ->
                 result.status() == CommandResult.Status.OK
                     ? CompletableFuture.completedFuture(result)
                     : prepareRetry(result, deadlineNs)
-                        .thenComposeAsync(_ -> submitBefore(command, deadlineNs), executor));
+                        .thenComposeAsync(_ -> submitBefore(command, actor, deadlineNs), executor));
   }
 
   private <T> CompletableFuture<T> startCall(

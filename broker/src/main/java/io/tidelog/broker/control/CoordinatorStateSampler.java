@@ -20,6 +20,7 @@ public final class CoordinatorStateSampler {
   private final long heapCapacityBytes;
   private final IntFunction<OptionalLong> findGroupHeapBytes;
   private volatile CoordinatorState state = CoordinatorState.EMPTY;
+  private volatile long usedHeapBytes;
 
   /** {@code findGroupHeapBytes} has no result for an offsets partition that is still loading. */
   public CoordinatorStateSampler(
@@ -33,6 +34,11 @@ public final class CoordinatorStateSampler {
 
   public CoordinatorState getState() {
     return state;
+  }
+
+  /** Returns the estimated heap of this broker's groups and transactional ids. */
+  public long getUsedHeapBytes() {
+    return usedHeapBytes;
   }
 
   /**
@@ -99,6 +105,11 @@ public final class CoordinatorStateSampler {
       }
     }
 
+    // A transactional id has no estimate, and takes about twice its stored size.
+    usedHeapBytes =
+        sizes.values().stream()
+            .mapToLong(size -> size.heapBytes() > 0 ? size.heapBytes() : 2 * size.storedBytes())
+            .sum();
     state =
         new CoordinatorState(
             convertSizes(sizes, new StateSize(capacityBytes, heapCapacityBytes)),

@@ -128,7 +128,15 @@ public final class LogAccess implements Log.Listener {
    */
   public <T> CompletableFuture<T> callWhenActive(
       long partitionId, Function<LeaderPartition, CompletableFuture<T>> operation) {
-    return callOnLogThread(() -> awaitActivePartition(partitionId, operation));
+    return callOnLogThread(
+        () -> awaitActivePartition(() -> log.findPartition(partitionId), operation));
+  }
+
+  /** As {@link #callWhenActive}, with {@link Log#findMarkerTarget}. */
+  public <T> CompletableFuture<T> callForMarker(
+      long partitionId, Function<LeaderPartition, CompletableFuture<T>> operation) {
+    return callOnLogThread(
+        () -> awaitActivePartition(() -> log.findMarkerTarget(partitionId), operation));
   }
 
   /**
@@ -149,7 +157,8 @@ public final class LogAccess implements Log.Listener {
                 .thenCompose(
                     _ ->
                         exists.getAsBoolean()
-                            ? awaitActivePartition(partitionId.getAsLong(), operation)
+                            ? awaitActivePartition(
+                                () -> log.findPartition(partitionId.getAsLong()), operation)
                             : failAsNotLeader()));
   }
 
@@ -289,11 +298,12 @@ public final class LogAccess implements Log.Listener {
   }
 
   private <T> CompletableFuture<T> awaitActivePartition(
-      long partitionId, Function<LeaderPartition, CompletableFuture<T>> operation) {
-    return addWaiter(() -> !isPaused(partitionId), MAX_WAIT_MS)
+      Supplier<@Nullable LeaderPartition> lookup,
+      Function<LeaderPartition, CompletableFuture<T>> operation) {
+    return addWaiter(() -> !isPaused(lookup.get()), MAX_WAIT_MS)
         .thenCompose(
             _ -> {
-              LeaderPartition partition = log.findPartition(partitionId);
+              LeaderPartition partition = lookup.get();
               return partition != null && isActive(partition)
                   ? operation.apply(partition)
                   : failAsNotLeader();
@@ -306,13 +316,12 @@ public final class LogAccess implements Log.Listener {
     }
   }
 
-  private boolean isPaused(long partitionId) {
-    LeaderPartition partition = log.findPartition(partitionId);
+  private static boolean isPaused(@Nullable LeaderPartition partition) {
     return partition != null && !isActive(partition);
   }
 
   private static boolean isActive(LeaderPartition partition) {
-    return partition.getStatus() == LeaderPartition.Status.ACTIVE;
+    return partition.getMarkerStatus() == LeaderPartition.Status.ACTIVE;
   }
 
   private static <T> CompletableFuture<T> failAsNotLeader() {

@@ -46,7 +46,15 @@ public final class TopicLookup {
 
   /** Returns the partition's id, or {@link #NO_PARTITION}. */
   public static long findPartitionId(ClusterView view, String topicName, int partitionIndex) {
-    Topic topic = view.topicsByName().get(topicName);
+    return findPartitionId(view.topicsByName().get(topicName), partitionIndex);
+  }
+
+  /** Returns the partition's id, or {@link #NO_PARTITION}. */
+  public static long findPartitionId(ClusterView view, Uuid topicId, int partitionIndex) {
+    return findPartitionId(view.topicsById().get(fromKafkaId(topicId)), partitionIndex);
+  }
+
+  private static long findPartitionId(@Nullable Topic topic, int partitionIndex) {
     return topic != null && partitionIndex >= 0 && partitionIndex < topic.partitionCount()
         ? PartitionIds.of(topic.topicNumber(), partitionIndex)
         : NO_PARTITION;

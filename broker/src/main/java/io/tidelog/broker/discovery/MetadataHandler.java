@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.compatibility.RackOmission;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.limits.HeapShare;
@@ -57,7 +58,7 @@ public final class MetadataHandler implements EncodingHandler {
   private static final short FIRST_ERROR_VERSION = 13;
   private static final int OPERATIONS_OMITTED = Integer.MIN_VALUE;
   private static final long CREATION_TIMEOUT_MS = 1000;
-  private static final long MAX_CACHE_BYTES = HeapShare.getBytes(16);
+  private static final long MAX_CACHE_BYTES = HeapShare.METADATA_CACHE.getBytes();
   private static final long SIZE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -220,6 +221,7 @@ public final class MetadataHandler implements EncodingHandler {
             version,
             client.hasTrait(ClientTrait.REBOOTSTRAPS)
                 && takeoverWindow.isOpen(view, System.nanoTime()),
+            EpochOmission.omitsEpochs(client, context.header),
             homeId,
             homeId != Broker.NO_BROKER
                 && (request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
@@ -237,7 +239,7 @@ public final class MetadataHandler implements EncodingHandler {
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
     }
     KafkaJsRacks.NodeFormat nodeFormat =
-        RackOmission.omitsRacks(client.getProfile(), context.header, body)
+        RackOmission.omitsRacks(client.getProfile(), view, context.header, body)
             ? new KafkaJsRacks.NodeFormat(host -> host, _ -> null)
             : KafkaJsRacks.selectFormat(client, context, body, view);
     List<Broker> frozenBrokers =

@@ -52,7 +52,7 @@ final class TakeoverDelay {
     if (view != examinedView) {
       examinedView = view;
       leaderMissing =
-          view.topicsByNumber().values().stream()
+          view.streamVisibleTopics()
               .flatMap(topic -> topic.partitions().stream())
               .anyMatch(partition -> view.getLeaderId(partition) == Broker.NO_BROKER);
     }

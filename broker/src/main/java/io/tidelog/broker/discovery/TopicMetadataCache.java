@@ -42,6 +42,7 @@ final class TopicMetadataCache {
    * epoch, but not if a response lacks one. {@code omitsOfflineEpochs} therefore makes it find a
    * new leader within 100 ms. See journal/decisions/takeover-time.md.
    *
+   * @param omitsEpochs see {@link EpochOmission}
    * @param homeId replaces every leader, unless it is {@link Broker#NO_BROKER}
    * @param hidesOfflinePartitions whether the home also leads the partitions without an owner
    * @param lane that of {@link ReaderAssignment} on a reader, and otherwise {@link #NO_LANE}
@@ -49,11 +50,12 @@ final class TopicMetadataCache {
   record Format(
       short version,
       boolean omitsOfflineEpochs,
+      boolean omitsEpochs,
       int homeId,
       boolean hidesOfflinePartitions,
       int lane) {
     Format(short version, boolean omitsOfflineEpochs, int homeId, boolean hidesOfflinePartitions) {
-      this(version, omitsOfflineEpochs, homeId, hidesOfflinePartitions, NO_LANE);
+      this(version, omitsOfflineEpochs, false, homeId, hidesOfflinePartitions, NO_LANE);
     }
 
     int getLeaderId(int ownerId) {
@@ -208,7 +210,9 @@ final class TopicMetadataCache {
     if (allTopics == null) {
       allTopics =
           encodeArray(
-              latest.view.topicsByNumber().values().stream()
+              latest
+                  .view
+                  .streamVisibleTopics()
                   .map(source -> getTopic(latest, source.topic()))
                   .toList());
     }
@@ -306,7 +310,9 @@ final class TopicMetadataCache {
     for (int index = 0; index < partitions.size(); index++) {
       int position = output.position();
       output.put(partitionTemplates[index].bytes).putInt(position + PARTITION_INDEX_OFFSET, index);
-      if (partitionTemplates[index].hasLeaderEpoch) {
+      if (partitionTemplates[index].hasLeaderEpoch
+          && (!format.omitsEpochs()
+              || EpochOmission.needsValidation(topic, partitions.get(index)))) {
         output.putInt(position + LEADER_EPOCH_OFFSET, partitions.get(index).leaderEpoch());
       }
     }

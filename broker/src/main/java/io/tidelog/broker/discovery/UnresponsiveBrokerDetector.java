@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,8 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   /** A watchdog begins its resets up to 300 ms after the fence. */
   private static final int RESET_TIMEOUT_MS = 400;
 
+  private static final long HALF_OPEN_CHECK_TIMEOUT_MS = 1_000;
+
   private static final long LISTING_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final int brokerId;
@@ -48,6 +51,9 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
 
   /** Confined to the log's thread. */
   private ClusterView notifiedView = ClusterView.EMPTY;
+
+  private volatile Function<Broker, CompletableFuture<Boolean>> halfOpenCheck =
+      _ -> CompletableFuture.completedFuture(false);
 
   private ClusterView lastView;
   private CompletableFuture<Void> probes = CompletableFuture.completedFuture(null);
@@ -65,6 +71,14 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     this.brokerId = brokerId;
     this.onUnresponsiveBroker = onUnresponsiveBroker;
     lastView = view;
+  }
+
+  /**
+   * {@code check} completes with whether a broker's host lost its connections without closing them.
+   * Such a host may refuse new connections, as after a restart, while its clients still wait.
+   */
+  public void setHalfOpenCheck(Function<Broker, CompletableFuture<Boolean>> check) {
+    halfOpenCheck = check;
   }
 
   /**
@@ -167,7 +181,7 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
   }
 
   private void probeBroker(Broker broker, CompletableFuture<Void> replacement) {
-    if (isRefusingConnections(broker)) {
+    if (hasClosedConnections(broker)) {
       return;
     }
     LOG.info(
@@ -179,14 +193,17 @@ public final class UnresponsiveBrokerDetector implements Log.Listener {
     onUnresponsiveBroker.accept(replacement);
   }
 
-  private static boolean isRefusingConnections(Broker broker) {
+  private boolean hasClosedConnections(Broker broker) {
     try (var socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(broker.kafkaAddress().host(), broker.kafkaAddress().port()),
           CONNECT_TIMEOUT_MS);
       return !broker.isEvacuated() && isResetByPeer(socket);
     } catch (ConnectException e) {
-      return true;
+      return !halfOpenCheck
+          .apply(broker)
+          .completeOnTimeout(false, HALF_OPEN_CHECK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          .join();
     } catch (IOException e) {
       LOG.debug("Broker {} is unreachable or silent", broker.brokerId(), e);
       return false;

@@ -1,14 +1,11 @@
 package io.tidelog.broker.fetch;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.partition.AbortedBatches;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -26,20 +23,15 @@ final class AbortedBatchReplacer {
   private static final SimpleRecord EMPTY_RECORD =
       new SimpleRecord(RecordBatch.NO_TIMESTAMP, (byte[]) null, null);
 
-  /** Maps each producer's first offsets to the offsets of their markers. */
-  private final Map<Long, NavigableMap<Long, Long>> rangesByProducerId = new HashMap<>();
+  private final AbortedBatches aborted;
 
   AbortedBatchReplacer(List<AbortedTransaction> transactions) {
-    for (AbortedTransaction transaction : transactions) {
-      rangesByProducerId
-          .computeIfAbsent(transaction.producerId(), _ -> new TreeMap<>())
-          .put(transaction.firstOffset(), transaction.markerOffset());
-    }
+    aborted = new AbortedBatches(transactions);
   }
 
   /** Appends the replacement to {@code output}, or returns false if the batch needs none. */
   boolean tryWriteReplacement(ByteBuf buffer, int index, ByteBuf output) {
-    if (!hasAbortedRecords(buffer, index)) {
+    if (!aborted.hasAbortedRecords(buffer, index)) {
       return false;
     }
     try (var builder =
@@ -59,17 +51,5 @@ final class AbortedBatchReplacer {
       output.writeBytes(builder.build().buffer());
     }
     return true;
-  }
-
-  private boolean hasAbortedRecords(ByteBuf buffer, int index) {
-    NavigableMap<Long, Long> ranges =
-        rangesByProducerId.get(RecordBatches.getProducerId(buffer, index));
-    long baseOffset = RecordBatches.getBaseOffset(buffer, index);
-    Map.Entry<Long, Long> range = ranges == null ? null : ranges.floorEntry(baseOffset);
-    return range != null
-        && baseOffset < range.getValue()
-        && RecordBatches.isTransactional(buffer, index)
-        && !RecordBatches.isControl(buffer, index)
-        && buffer.getInt(index + RecordBatches.RECORD_COUNT_OFFSET) > 0;
   }
 }

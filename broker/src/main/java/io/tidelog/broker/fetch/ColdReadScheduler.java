@@ -92,7 +92,7 @@ final class ColdReadScheduler {
   /** Starts a read unless one is running, the last one has failed, or memory is short. */
   void startColdRead(FetchEntry entry) {
     EntryDetails details = entry.getOrCreateDetails();
-    if (details.coldRead != null && details.coldRead.hasFailed()) {
+    if (details.nextRead != null || (details.coldRead != null && details.coldRead.hasFailed())) {
       entry.discardColdRead();
     }
     if (details.coldRead != null) {
@@ -101,6 +101,23 @@ final class ColdReadScheduler {
       failedEntries.add(entry);
     } else if (!startFirstRead(entry) && isInTail(entry, entry.fetchOffset)) {
       deferredEntries.add(entry);
+    }
+  }
+
+  /**
+   * Starts the read that follows a response with {@code sentBytes} up to {@code nextOffset}, if
+   * memory is plentiful. A response does not wait for a cold read while other partitions have
+   * records, so a lagging partition would otherwise be in only every second response.
+   */
+  void startNextRead(FetchEntry entry, int sentBytes, long nextOffset) {
+    if (sentBytes >= MIN_READ_BYTES
+        && nextOffset < entry.getEndOffset(request)
+        && !readBlocked
+        && !objectAccount.isMemoryScarce()
+        && !tailAccount.isMemoryScarce()) {
+      EntryDetails details = entry.getOrCreateDetails();
+      details.nextReadOffset = nextOffset;
+      details.nextRead = startRead(entry, nextOffset, getMaxBytes(entry), sentBytes);
     }
   }
 

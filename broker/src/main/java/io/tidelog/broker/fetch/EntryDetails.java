@@ -23,6 +23,11 @@ final class EntryDetails {
 
   @Nullable ColdRead coldRead;
 
+  /** The read at nextReadOffset, which follows the last response. Null while coldRead is not. */
+  @Nullable ColdRead nextRead;
+
+  long nextReadOffset;
+
   /** Has the entry's recordBytes, if they are not in the hot cache. */
   @Nullable ReadResult coldResult;
 
@@ -41,8 +46,11 @@ final class EntryDetails {
   boolean missedHotCache;
 
   /** Follows a change of the fetch offset. */
-  void resetPosition() {
+  void resetPosition(long fetchOffset) {
+    ColdRead startedRead = fetchOffset == nextReadOffset ? nextRead : null;
+    nextRead = startedRead == null ? nextRead : null;
     resetPartition();
+    coldRead = startedRead;
     reachedLostRange = false;
     withheldEndOffset = -1;
     coldReadFailed = false;
@@ -56,6 +64,10 @@ final class EntryDetails {
   }
 
   void discardColdRead() {
+    if (nextRead != null) {
+      nextRead.discardResult();
+      nextRead = null;
+    }
     if (coldRead != null) {
       coldReadFailed = coldRead.hasFailed() && !coldRead.getReservation().wasRefused();
       requiredColdBytes = coldRead.getReservation().getRequiredBytes();

@@ -98,7 +98,7 @@ final class FetchEntry {
     expectedLeaderEpoch = leaderEpoch;
     if (details != null && offset != fetchOffset) {
       boolean wasCold = details.missedHotCache;
-      details.resetPosition();
+      details.resetPosition(offset);
       details = wasCold ? details : null;
       verified = false;
     }

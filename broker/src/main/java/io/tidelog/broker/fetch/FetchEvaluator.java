@@ -79,6 +79,12 @@ final class FetchEvaluator {
   /** Makes all checks, and returns whether the client may read at its position. */
   private boolean verifyPartition(FetchSession session, FetchRequest request, FetchEntry entry) {
     entry.verified = false;
+    if (entry.topic.isRenamed(directory.getLog().getView())) {
+      session.invalidateEpoch();
+      entry.setError(
+          entry.topic.getUnknownPartitionError(directory.getLog().getView(), request.version));
+      return false;
+    }
     ReadablePartition partition = entry.partition;
     if (partition == null || partition.getStatus() == ReadablePartition.Status.CLOSED) {
       partition =
@@ -215,7 +221,7 @@ final class FetchEvaluator {
 
   private Errors getAbsenceError(FetchSession session, FetchRequest request, FetchEntry entry) {
     ClusterView view = directory.getLog().getView();
-    if (entry.partitionId >= 0 && view.findPartition(entry.partitionId) != null) {
+    if (entry.partitionId >= 0 && view.findVisiblePartition(entry.partitionId) != null) {
       return Errors.NOT_LEADER_OR_FOLLOWER;
     }
     // The topic may be created again under the same name, with other partition ids.

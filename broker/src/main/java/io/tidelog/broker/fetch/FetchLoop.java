@@ -110,7 +110,9 @@ final class FetchLoop {
     subscriptions.releaseGroup(session);
   }
 
-  /** Calls {@link FetchProcessor#takeTurn} as soon as earlier requests have had theirs. */
+  /**
+   * Calls {@link FetchProcessor#processQueuedFetch} as soon as earlier requests have had theirs.
+   */
   void requestLaggingTurn(int session) {
     turns.addLaggingTurn(session);
     step.requestRun();
@@ -213,14 +215,14 @@ final class FetchLoop {
     long endNs = scheduler.getTimeNs() + TIME_SLICE_NS;
     while ((nextTurnIndex < prefetchedCount || prefetchTailTurns())
         && scheduler.getTimeNs() - endNs < 0) {
-      takeTurn(prefetchedSessions[nextTurnIndex++]);
+      processQueuedFetch(prefetchedSessions[nextTurnIndex++]);
     }
   }
 
   private void runLaggingTurns() {
     long endNs = scheduler.getTimeNs() + TIME_SLICE_NS;
     for (int session = turns.pollTurn(true); session != TurnQueue.NO_SESSION; ) {
-      takeTurn(session);
+      processQueuedFetch(session);
       session = scheduler.getTimeNs() - endNs < 0 ? turns.pollTurn(true) : TurnQueue.NO_SESSION;
     }
   }
@@ -247,10 +249,10 @@ final class FetchLoop {
     return prefetchedCount > 0;
   }
 
-  private void takeTurn(int session) {
+  private void processQueuedFetch(int session) {
     FetchProcessor processor = processorBySession[session];
     if (processor != null) {
-      processor.takeTurn();
+      processor.processQueuedFetch();
     }
   }
 }

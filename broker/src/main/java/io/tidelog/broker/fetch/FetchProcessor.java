@@ -1,11 +1,11 @@
 package io.tidelog.broker.fetch;
 
+import io.tidelog.broker.diagnostics.ClientCounters;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.FenceCheck;
-import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import java.util.List;
@@ -35,7 +35,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   private final FetchService service;
   private final Connection connection;
   private final DataRequestAuthorizer guard;
-  private final TrafficCounters principalCounters;
+  private final ClientCounters clientCounters;
   private final FetchRequest request;
   private final FetchSession session;
 
@@ -72,7 +72,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     this.service = service;
     this.connection = connection;
     this.guard = guard;
-    principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
+    clientCounters = service.metrics.getClientCounters(connection.getClient());
     loop = service.getLoop(connection);
     sessionIndex = loop.addSession(this);
     request = new FetchRequest(connection, guard);
@@ -239,7 +239,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   }
 
   /** If the socket has not yet accepted an earlier response, the request waits for another turn. */
-  void takeTurn() {
+  void processQueuedFetch() {
     inTurn = true;
     resumingReads = true;
     connection.resumeReads();
@@ -317,7 +317,12 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
         reportedThrottleMs,
         entries);
     if (sessionError == Errors.NONE) {
-      session.commitResponse(loop, principalCounters);
+      session.commitResponse(loop, clientCounters, coldReads);
+      service.metrics.recordFetchLatency(
+          clientCounters,
+          nowNs - request.startNs,
+          plan.getRecordBytes() > 0,
+          plan.hasColdRecords());
     }
     hasRequest = false;
     long previousResponseNs = lastResponseNs;

@@ -68,8 +68,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
     try {
       writeTopics(request, entries);
       ClientState client = request.connection.getClient();
-      hints.writeResponseTags(
-          writer, client.getListenerName(), client.hasTrait(ClientTrait.REJOINS_AFTER_RACK_CHANGE));
+      hints.writeResponseTags(writer, client.getListenerName(), client.getProfile());
       writer.endResponse(startIndex);
       if (!insertions.isEmpty()) {
         buffer.setInt(startIndex, buffer.getInt(startIndex) + insertedBytes);
@@ -167,7 +166,16 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
         writer,
         CURRENT_LEADER_TAG,
         entry.partitionId,
-        request.version >= FetchRequest.FIRST_HINT_VERSION ? entry.error : Errors.NONE);
+        entry.error != Errors.NONE && acceptsHint(request) ? entry.error : Errors.NONE);
+  }
+
+  /**
+   * A hint would give a Java consumer the leader epoch that Metadata has omitted. If its rack
+   * differs from that of earlier Metadata, the consumer also sends two fetches in one session.
+   */
+  private static boolean acceptsHint(FetchRequest request) {
+    return request.version >= FetchRequest.FIRST_HINT_VERSION
+        && !request.connection.getClient().hasTrait(ClientTrait.OMITS_UNVALIDATED_POSITIONS);
   }
 
   private void writeHotRecords(FetchRequest request, FetchEntry entry) {

@@ -2,6 +2,7 @@ package io.tidelog.broker.fetch;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.Connection;
@@ -32,19 +33,23 @@ public final class FetchService implements Log.Listener {
   final Function<Connection, Executor> getWorker;
   final TrafficMetrics metrics;
   final int maxResponseBytes;
-  final FetchEntryBudget entryBudget = new FetchEntryBudget(HeapShare.getBytes(6));
+  final FetchEntryBudget entryBudget;
   private final List<FetchLoop> loops;
   private final AtomicInteger lastSessionId = new AtomicInteger();
 
   /** {@code getWorker} returns a connection's executor for decompressing a stored batch. */
   public FetchService(
       Settings settings,
+      HeapPlan heap,
       PartitionDirectory directory,
       FenceCheck fenceCheck,
       List<NetworkLoop> networkLoops,
       Function<Connection, Executor> getWorker,
       TrafficMetrics metrics,
       Pacer pacer) {
+    entryBudget =
+        new FetchEntryBudget(
+            HeapShare.FETCH_SESSIONS.getBytes(), heap.openAccount(HeapShare.FETCH_SESSIONS));
     this.directory = directory;
     this.fenceCheck = fenceCheck;
     this.getWorker = getWorker;

@@ -1,6 +1,6 @@
 package io.tidelog.broker.fetch;
 
-import io.tidelog.broker.partition.TrafficCounters;
+import io.tidelog.broker.diagnostics.ClientCounters;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.protocol.WireReader;
@@ -8,6 +8,7 @@ import io.tidelog.history.api.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that one connection fetches. The entries outlive requests even if the client uses
@@ -100,7 +101,8 @@ final class FetchSession implements EntryTable.ChangeListener {
    * Records that the evaluated candidates were sent. Those that got records move to the end, so
    * that a size limit starves no partition.
    */
-  void commitResponse(FetchLoop loop, TrafficCounters principalCounters) {
+  void commitResponse(
+      FetchLoop loop, ClientCounters clientCounters, @Nullable ColdReadScheduler coldReads) {
     List<FetchEntry> servedEntries = loop.servedEntries;
     servedEntries.clear();
     responseNumber++;
@@ -108,7 +110,7 @@ final class FetchSession implements EntryTable.ChangeListener {
     int keptCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       FetchEntry entry = candidates.get(index);
-      markAsSent(entry, principalCounters);
+      markAsSent(entry, clientCounters, coldReads);
       if (entry.recordBytes > 0) {
         recordBytes += entry.recordBytes;
         loop.hotReader.recordFetch(entry.slot, entry.recordBytes);
@@ -127,7 +129,7 @@ final class FetchSession implements EntryTable.ChangeListener {
       candidates.removeLast();
     }
     removeUnknownEntries();
-    service.metrics.recordFetch(recordBytes, principalCounters);
+    service.metrics.recordFetch(recordBytes, clientCounters);
   }
 
   /** Removes the forgotten entries that no request has listed since the previous call. */
@@ -166,19 +168,24 @@ final class FetchSession implements EntryTable.ChangeListener {
     }
   }
 
-  private void markAsSent(FetchEntry entry, TrafficCounters principalCounters) {
+  private void markAsSent(
+      FetchEntry entry, ClientCounters clientCounters, @Nullable ColdReadScheduler coldReads) {
     entry.hasNewOffsets = false;
     if (entry.error != Errors.NONE) {
       if (entry.details != null) {
         entry.details.reachedLostRange = false;
       }
-      service.metrics.recordError(entry.error, entry.topic, principalCounters);
+      service.metrics.recordError(entry.error, entry.topic, clientCounters);
     } else if (entry.recordBytes > 0) {
       entry.topic.getCounters().recordFetch(entry.recordBytes);
       ReadResult coldResult = entry.getColdResult();
       if (coldResult != null) {
         service.metrics.recordColdBytes(entry.recordBytes);
+        boolean sentWhole = entry.recordBytes == coldResult.batches().readableBytes();
         entry.getOrCreateDetails().markAsSent(coldResult);
+        if (sentWhole && coldReads != null) {
+          coldReads.startNextRead(entry, entry.recordBytes, coldResult.nextOffset());
+        }
       }
     }
   }
@@ -192,6 +199,15 @@ final class FetchSession implements EntryTable.ChangeListener {
     candidates.clear();
     fullRequestNumber++;
     boolean allKnown = readPartitions(reader);
+    // The rack follows the forgotten topics, of which a first request has none.
+    if (fullRequestNumber == 1
+        && request.version >= FetchRequest.FIRST_READ_REPLICA_VERSION
+        && reader.readLength() == 0) {
+      service
+          .metrics
+          .getClientCounters(request.connection.getClient())
+          .setRack(reader.readNullableString());
+    }
     if (!allKnown || entries.getCount() > candidates.size()) {
       partitionsChanged = true;
       for (int index = entries.getCount() - 1; index >= 0; index--) {

@@ -19,14 +19,20 @@ import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -45,6 +51,10 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
@@ -86,6 +96,7 @@ final class CoordinatorLayouts {
     addMembershipLayouts(layouts);
     addOffsetLayouts(layouts);
     addGroupAdministrationLayouts(layouts);
+    addShareGroupLayouts(layouts);
     addTransactionLayouts(layouts);
     return layouts;
   }
@@ -218,6 +229,53 @@ final class CoordinatorLayouts {
               results.forEach(result -> response.results().add(result.value().duplicate()));
               return response;
             },
+            group -> isRefusal(group.errorCode())));
+  }
+
+  private static void addShareGroupLayouts(Map<ApiKeys, RequestLayout<?, ?, ?, ?>> layouts) {
+    layouts.put(
+        ApiKeys.SHARE_GROUP_HEARTBEAT,
+        createWithErrorCode(
+            GROUPS,
+            ShareGroupHeartbeatRequestData::groupId,
+            ShareGroupHeartbeatResponseData::errorCode));
+    layouts.put(
+        ApiKeys.ALTER_SHARE_GROUP_OFFSETS,
+        createWithErrorCode(
+            GROUPS,
+            AlterShareGroupOffsetsRequestData::groupId,
+            AlterShareGroupOffsetsResponseData::errorCode));
+    layouts.put(
+        ApiKeys.DELETE_SHARE_GROUP_OFFSETS,
+        createWithErrorCode(
+            GROUPS,
+            DeleteShareGroupOffsetsRequestData::groupId,
+            DeleteShareGroupOffsetsResponseData::errorCode));
+    layouts.put(
+        ApiKeys.SHARE_GROUP_DESCRIBE,
+        new RequestLayout<
+            ShareGroupDescribeRequestData,
+            String,
+            ShareGroupDescribeResponseData,
+            ShareGroupDescribeResponseData.DescribedGroup>(
+            data -> listItems(GROUPS, data.groupIds(), groupId -> groupId),
+            (data, items) -> data.duplicate().setGroupIds(Item.listValues(items)),
+            (_, response) -> listItems(GROUPS, response.groups(), group -> group.groupId()),
+            results -> new ShareGroupDescribeResponseData().setGroups(Item.listValues(results)),
+            group -> isRefusal(group.errorCode())));
+    layouts.put(
+        ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS,
+        new RequestLayout<
+            DescribeShareGroupOffsetsRequestData,
+            DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup,
+            DescribeShareGroupOffsetsResponseData,
+            DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseGroup>(
+            data -> listItems(GROUPS, data.groups(), group -> group.groupId()),
+            (_, items) ->
+                new DescribeShareGroupOffsetsRequestData().setGroups(Item.listValues(items)),
+            (_, response) -> listItems(GROUPS, response.groups(), group -> group.groupId()),
+            results ->
+                new DescribeShareGroupOffsetsResponseData().setGroups(Item.listValues(results)),
             group -> isRefusal(group.errorCode())));
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record PartitionRoute(int ownerId, int leaderEpoch, int firstLeaderEpoch) {
   /** Returns null if {@code view} has no such partition. */
   public static @Nullable PartitionRoute findRoute(ClusterView view, long partitionId) {
-    Partition partition = partitionId < 0 ? null : view.findPartition(partitionId);
+    Partition partition = partitionId < 0 ? null : view.findVisiblePartition(partitionId);
     return partition == null
         ? null
         : new PartitionRoute(

@@ -8,8 +8,14 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 
 /**
@@ -91,6 +97,14 @@ public final class RequestRouter implements RoutedRequest.Environment {
       return handler.handleRequest(request);
     }
     if (forwarder.getHomeSelector().needsHome(request.client(), request.context().header)) {
+      if (request.body().apiKey() == ApiKeys.SHARE_GROUP_HEARTBEAT) {
+        return CompletableFuture.completedFuture(
+            new ShareGroupHeartbeatResponseData()
+                .setErrorCode(Errors.INVALID_REQUEST.code())
+                .setErrorMessage(
+                    "A share consumer must connect to the partitions' owners, but this client has a home or uses a reader."
+                        + " Use a broker's listener whose kafka.listener.routing.map is owner."));
+      }
       LeaderEpochs.updateLeaderEpochs(getView(), request.body().data());
     } else if (mustFindOwner(request)) {
       return handler.handleRequest(request);
@@ -109,7 +123,24 @@ public final class RequestRouter implements RoutedRequest.Environment {
       case OFFSET_FOR_LEADER_EPOCH, DESCRIBE_PRODUCERS, WRITE_TXN_MARKERS -> true;
       // The coordinator releases this client from a stall by closing its connection.
       case ADD_OFFSETS_TO_TXN -> request.hasTrait(ClientTrait.WAITS_FOR_REMOVED_COORDINATOR);
-      default -> request.hasTrait(ClientTrait.KEEPS_REMOVED_LEADER) && !isActive();
+      default ->
+          request.hasTrait(ClientTrait.KEEPS_REMOVED_LEADER)
+              && !isActive()
+              && !isLeave(request.body().data());
+    };
+  }
+
+  /**
+   * A closing member does not repeat a refused leave, so its partitions would wait for its session
+   * timeout.
+   */
+  private static boolean isLeave(ApiMessage body) {
+    return switch (body) {
+      case LeaveGroupRequestData _ -> true;
+      case ConsumerGroupHeartbeatRequestData heartbeat -> heartbeat.memberEpoch() < 0;
+      case ShareGroupHeartbeatRequestData heartbeat -> heartbeat.memberEpoch() < 0;
+      case StreamsGroupHeartbeatRequestData heartbeat -> heartbeat.memberEpoch() < 0;
+      default -> false;
     };
   }
 

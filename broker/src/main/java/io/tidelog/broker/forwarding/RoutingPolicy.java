@@ -46,7 +46,7 @@ record RoutingPolicy(
   static RoutingPolicy forRequest(AbstractRequest request) {
     return switch (request.apiKey()) {
       case HEARTBEAT -> forCoordinator(Repetition.ALWAYS, HEARTBEAT_TIMEOUT_MS, false);
-      case CONSUMER_GROUP_HEARTBEAT, STREAMS_GROUP_HEARTBEAT ->
+      case CONSUMER_GROUP_HEARTBEAT, SHARE_GROUP_HEARTBEAT, STREAMS_GROUP_HEARTBEAT ->
           forCoordinator(Repetition.NEVER, DEFAULT_TIMEOUT_MS, false);
       case JOIN_GROUP, SYNC_GROUP ->
           forCoordinator(Repetition.AT_NEW_OWNER, REBALANCE_TIMEOUT_MS, false);
@@ -55,6 +55,8 @@ record RoutingPolicy(
       case OFFSET_FETCH -> forCoordinator(Repetition.ALWAYS, DEFAULT_TIMEOUT_MS, true);
       case DESCRIBE_GROUPS,
           CONSUMER_GROUP_DESCRIBE,
+          SHARE_GROUP_DESCRIBE,
+          DESCRIBE_SHARE_GROUP_OFFSETS,
           STREAMS_GROUP_DESCRIBE,
           DESCRIBE_TRANSACTIONS ->
           forCoordinator(Repetition.ALWAYS, DEFAULT_TIMEOUT_MS, false);

@@ -1,6 +1,7 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.limits.HeapAccount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,8 +70,11 @@ final class ClassicMemberLimit {
    */
   private final Map<String, Map<Object, Allocation>> allocationsByGroup = new HashMap<>();
 
+  private final HeapAccount account;
+
   /** {@code shareBytes} is one tenant's limit for large members. */
-  ClassicMemberLimit(long shareBytes) {
+  ClassicMemberLimit(long shareBytes, HeapAccount account) {
+    this.account = account;
     smallMembers = new Pool(shareBytes / 4, MAX_PARTITION_BYTES / 4);
     largeMembers = new Pool(shareBytes, MAX_PARTITION_BYTES);
   }
@@ -185,7 +189,9 @@ final class ClassicMemberLimit {
     if (pool.usedBytesByTenant.getOrDefault(tenant, 0L) + allocation.sizeBytes > pool.shareBytes
         || pool.usedBytesByPartition[allocation.partitionIndex] + allocation.sizeBytes
             > pool.maxPartitionBytes
-        || pool.totalBytes + allocation.sizeBytes > TOTAL_SHARE_COUNT * pool.shareBytes) {
+        || pool.totalBytes + allocation.sizeBytes > TOTAL_SHARE_COUNT * pool.shareBytes
+        || ((previous == null || sizeBytes > previous.sizeBytes)
+            && !account.admitsGrowth(tenant))) {
       addUsage(previous, 1);
       return null;
     }
@@ -202,6 +208,7 @@ final class ClassicMemberLimit {
       pool.usedBytesByPartition[allocation.partitionIndex] += sign * allocation.sizeBytes;
       pool.usedBytesByTenant.merge(allocation.tenant, sign * allocation.sizeBytes, Long::sum);
       pool.usedBytesByTenant.remove(allocation.tenant, 0L);
+      account.addUsage(allocation.tenant, sign * allocation.sizeBytes);
     }
   }
 

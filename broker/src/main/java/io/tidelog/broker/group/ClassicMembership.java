@@ -29,11 +29,15 @@ final class ClassicMembership {
   private static final long RECONCILIATION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final GroupService service;
-  private final ClassicMemberLimit limit = new ClassicMemberLimit(HeapShare.getBytes(8));
+  private final ClassicMemberLimit limit;
   private final AtomicLong reconciliationTimeNs = new AtomicLong(System.nanoTime());
 
   ClassicMembership(GroupService service) {
     this.service = service;
+    limit =
+        new ClassicMemberLimit(
+            HeapShare.CLASSIC_MEMBERS.getBytes(),
+            service.getHeapPlan().openAccount(HeapShare.CLASSIC_MEMBERS));
   }
 
   CompletableFuture<JoinGroupResponseData> joinGroup(KafkaRequest request) {

@@ -6,6 +6,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ShareGroupTargetAssignmentMetadataValue;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupTargetAssignmentMetadataValue;
 
 /**
@@ -36,6 +37,7 @@ final class CoordinatorTime implements Time {
     switch (record.value() == null ? null : record.value().message()) {
       case ConsumerGroupTargetAssignmentMetadataValue value -> value.setAssignmentTimestamp(0);
       case StreamsGroupTargetAssignmentMetadataValue value -> value.setAssignmentTimestamp(0);
+      case ShareGroupTargetAssignmentMetadataValue value -> value.setAssignmentTimestamp(0);
       case ConsumerGroupRegularExpressionValue value -> value.setTimestamp(0);
       case null, default -> {}
     }

@@ -1,6 +1,7 @@
 package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.ClientPatterns;
+import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
@@ -48,7 +49,10 @@ public final class GroupApis {
   }
 
   public static void registerHandlers(
-      ApiRegistry registry, GroupService service, LogAccess logAccess) {
+      ApiRegistry registry,
+      GroupService service,
+      LogAccess logAccess,
+      ControllerAccess controller) {
     var groups = new GroupApis(service, logAccess);
     registry.registerFeature("group.version", 1);
     var classic = new ClassicMembership(service);
@@ -68,7 +72,10 @@ public final class GroupApis {
     registry.registerHandler(ApiKeys.TXN_OFFSET_COMMIT, 0, 6, offsets::commitTransactionalOffsets);
     registry.registerHandler(ApiKeys.OFFSET_DELETE, 0, 0, offsets::deleteOffsets);
     registry.registerHandler(
-        ApiKeys.OFFSET_FETCH, 1, 10, new OffsetFetchHandler(service, logAccess));
+        ApiKeys.OFFSET_FETCH,
+        1,
+        10,
+        new OffsetFetchHandler(service, logAccess, new RestoredTopicCheck(controller)));
   }
 
   private CompletableFuture<HeartbeatResponseData> processHeartbeat(KafkaRequest request) {

@@ -6,6 +6,7 @@ import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicView;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.OffsetNames;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
@@ -37,6 +39,9 @@ final class GroupMetadataPublisher {
   private static final RateLimitedLogger LOG =
       new RateLimitedLogger(LoggerFactory.getLogger(GroupMetadataPublisher.class));
   private static final long DELETION_RETRY_INTERVAL_MS = 2000;
+
+  /** A reserved id. Its deletion only makes each shard move the offsets that have a wrong name. */
+  private static final Uuid PLACEHOLDER_TOPIC_ID = Uuid.ONE_UUID;
 
   private final CompletableFuture<GroupCoordinator> coordinator;
   private final Supplier<ClusterView> viewSupplier;
@@ -113,12 +118,18 @@ final class GroupMetadataPublisher {
           Map<UUID, Topic> existing = viewSupplier.get().topicsById();
           topicNamesById.forEach(
               (topicId, name) -> {
+                Topic topic = existing.get(TopicLookup.fromKafkaId(topicId));
                 if (!topicId.equals(Uuid.ZERO_UUID)
-                    && !existing.containsKey(TopicLookup.fromKafkaId(topicId))) {
-                  deletedTopicNamesById.put(topicId, name);
+                    && (topic == null || !topic.name().equals(name))) {
+                  requestReconciliation(topicId, name, topic != null);
                 }
               });
         });
+  }
+
+  private void requestReconciliation(Uuid topicId, String name, boolean exists) {
+    deletedTopicNamesById.put(
+        exists ? PLACEHOLDER_TOPIC_ID : topicId, exists ? OffsetNames.ARCHIVE_PREFIX : name);
   }
 
   /**
@@ -193,6 +204,29 @@ final class GroupMetadataPublisher {
       if (writeFailed) {
         deletedTopicNamesById.putAll(deletedNamesById);
       }
+    }
+    reconcileArchivedOffsets(previous, view);
+  }
+
+  /** Moves back or deletes the offsets of the topics whose grace period has ended. */
+  private void reconcileArchivedOffsets(ClusterView previous, ClusterView view) {
+    boolean due = false;
+    for (TopicView before : previous.topicsByNumber().values()) {
+      Topic topic = before.topic();
+      if (!topic.deleted()) {
+        continue;
+      }
+      TopicView after = view.topicsByNumber().get(topic.topicNumber());
+      boolean hasId = view.topicsById().containsKey(topic.topicId());
+      boolean ended = after == null || !after.topic().deleted();
+      // A link's new topic with the same id must not inherit the state of share groups.
+      if (ended || (hasId && !previous.topicsById().containsKey(topic.topicId()))) {
+        requestReconciliation(TopicLookup.toKafkaId(topic.topicId()), topic.name(), ended && hasId);
+        due = true;
+      }
+    }
+    if (due) {
+      deleteStaleOffsets();
     }
   }
 

@@ -12,6 +12,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group.GroupType;
 import org.apache.kafka.coordinator.group.LoadedTimersMessage;
+import org.apache.kafka.coordinator.group.ShareStateKey;
 import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.slf4j.LoggerFactory;
@@ -69,12 +70,15 @@ final class GroupRecordReplay {
   }
 
   private static GroupType getGroupType(CoordinatorRecord record) {
-    if (record.key() instanceof LoadedTimersMessage) {
+    if (record.key() instanceof LoadedTimersMessage || record.key() instanceof ShareStateKey) {
       return GroupType.UNKNOWN;
     }
     CoordinatorRecordType type = CoordinatorRecordType.fromId(record.key().apiKey());
     if (type.name().startsWith("CONSUMER_GROUP_")) {
       return GroupType.CONSUMER;
+    }
+    if (type.name().startsWith("SHARE_GROUP_")) {
+      return GroupType.SHARE;
     }
     if (type.name().startsWith("STREAMS_GROUP_")) {
       return GroupType.STREAMS;

@@ -3,6 +3,7 @@ package io.tidelog.broker.group;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
@@ -21,6 +22,9 @@ final class GroupResponses {
     return switch (result) {
       case HeartbeatResponseData heartbeat -> heartbeat.errorCode() != NONE;
       case ConsumerGroupHeartbeatResponseData heartbeat -> heartbeat.errorCode() != NONE;
+      case ShareGroupHeartbeatResponseData heartbeat -> heartbeat.errorCode() != NONE;
+      // A success has been written, and a former owner's refusal only makes its caller reload.
+      case ShareStateClient.Answer _ -> false;
       case StreamsGroupHeartbeatResult heartbeat -> heartbeat.data().errorCode() != NONE;
       case OffsetCommitResponseData commit ->
           commit.topics().stream()

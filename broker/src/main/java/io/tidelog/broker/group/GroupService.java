@@ -5,6 +5,7 @@ import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.ShardTable;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.log.api.LeaderPartition;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
@@ -30,6 +32,8 @@ import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.RebalanceListener;
+import org.apache.kafka.coordinator.group.ShareStateCoordinator;
 import org.apache.kafka.coordinator.group.SizeEstimates;
 import org.apache.kafka.coordinator.group.StateSize;
 import org.apache.kafka.server.authorizer.Authorizer;
@@ -57,6 +61,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   private final LogAccess logAccess;
   private final CoordinatorThreads threads;
+  private final HeapPlan heap;
   private final GroupStateLimit stateLimit;
   private final OffsetsLog offsetsLog;
   private final CompletableFuture<GroupCoordinator> coordinator = new CompletableFuture<>();
@@ -77,13 +82,16 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       LogAccess logAccess,
       OffsetCommitVerifier verifier,
       Optional<Plugin<Authorizer>> authorizer,
-      ClusterClock clock) {
+      RebalanceListener rebalanceListener,
+      ClusterClock clock,
+      HeapPlan heap) {
     this(
         settings,
         logAccess,
         verifier,
         clock,
-        new KafkaCoordinatorThreads(brokerId, logAccess, authorizer),
+        new KafkaCoordinatorThreads(brokerId, logAccess, authorizer, rebalanceListener),
+        heap,
         settings.getHeapCapacityBytes());
   }
 
@@ -93,7 +101,9 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       OffsetCommitVerifier verifier,
       ClusterClock clock,
       CoordinatorThreads threads,
+      HeapPlan heap,
       long heapCapacityBytes) {
+    this.heap = heap;
     this.logAccess = logAccess;
     this.threads = threads;
     Log log = logAccess.getLog();
@@ -102,6 +112,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             () -> Math.min(settings.getMaxStateBytes(), log.getMaxKeyedSizeBytes()),
             () -> log.getStateUsage().computeOffsetLimitBytes(),
             heapCapacityBytes,
+            heap::hasRoomForState,
             () ->
                 threads.awaitLogOperation(
                     () -> CompletableFuture.completedFuture(log.hasProducerCapacity())));
@@ -158,7 +169,16 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       KafkaRequest request,
       String groupId,
       Function<GroupCoordinator, CompletableFuture<T>> operation) {
-    return callShard(request, groupId, _ -> operation.apply(coordinator.join()));
+    return callShard(request.executor(), groupId, _ -> operation.apply(coordinator.join()));
+  }
+
+  /** As {@link #callCoordinator}, for the states of share groups. */
+  <T> CompletableFuture<T> callShareStates(
+      Executor executor,
+      String groupId,
+      Function<ShareStateCoordinator, CompletableFuture<T>> operation) {
+    return callShard(
+        executor, groupId, _ -> operation.apply((ShareStateCoordinator) coordinator.join()));
   }
 
   /**
@@ -197,7 +217,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       Function<GroupCoordinator, CompletableFuture<T>> operation,
       Function<GroupCoordinator, CompletableFuture<T>> operationAtLimit) {
     return callShard(
-        request,
+        request.executor(),
         groupId,
         shard -> {
           if (!hasCapacity(groupId, growth, size)) {
@@ -228,6 +248,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
         : OptionalLong.empty();
   }
 
+  HeapPlan getHeapPlan() {
+    return heap;
+  }
+
   int getMaxWriteBytes() {
     return offsetsLog.getMaxBatchSizeBytes();
   }
@@ -255,7 +279,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       List<I> shardItems = indexes.stream().map(items::get).toList();
       var _ =
           callShard(
-                  request,
+                  request.executor(),
                   getGroupId.apply(shardItems.getFirst()),
                   shard ->
                       Futures.mapInBatches(
@@ -396,7 +420,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   }
 
   private <T> CompletableFuture<T> callShard(
-      KafkaRequest request, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
+      Executor executor, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
     Function<GroupShard, CompletableFuture<T>> confirmedOperation =
         owned ->
             operation
@@ -416,7 +440,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
                     _ ->
                         logAccess.callAsCoordinator(
                             CoordinatorTopic.GROUPS, groupId, this::awaitLoading))
-                .thenComposeAsync(confirmedOperation, request.executor());
+                .thenComposeAsync(confirmedOperation, executor);
     return result.exceptionallyCompose(
         failure ->
             CompletableFuture.failedFuture(

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.RetentionMarginConfig;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
@@ -26,7 +27,7 @@ public final class GroupSettings {
   private final Map<String, String> values = new TreeMap<>();
   private final AbstractConfig parsed;
   private final GroupCoordinatorConfig coordinatorConfig;
-  private final ShareGroupConfig shareGroupConfig = ShareGroupConfig.fromProps(Map.of());
+  private final ShareGroupConfig shareGroupConfig;
 
   private final long maxStateBytes;
   private final StartOffsetMode startOffsetMode;
@@ -47,6 +48,13 @@ public final class GroupSettings {
             ControlSettings.MAX_SESSION_TIMEOUT_MS,
             ControlSettings.CONSUMER_HEARTBEAT_INTERVAL_MS,
             ControlSettings.CONSUMER_SESSION_TIMEOUT_MS,
+            ControlSettings.SHARE_HEARTBEAT_INTERVAL_MS,
+            ControlSettings.SHARE_SESSION_TIMEOUT_MS,
+            ControlSettings.SHARE_LOCK_DURATION_MS,
+            ControlSettings.SHARE_DELIVERY_LIMIT,
+            ControlSettings.SHARE_MAX_LOCK_COUNT,
+            ControlSettings.SHARE_MAX_MEMBER_COUNT,
+            ControlSettings.SHARE_MAX_SESSION_COUNT,
             ControlSettings.OFFSETS_RETENTION_MINUTES)) {
       properties.put(setting.key(), settings.getValue(setting));
     }
@@ -57,6 +65,13 @@ public final class GroupSettings {
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 100);
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
     properties.put(GroupCoordinatorConfig.STREAMS_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
+    properties.put(GroupCoordinatorConfig.SHARE_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 100);
+    properties.put(GroupCoordinatorConfig.SHARE_GROUP_MIN_SESSION_TIMEOUT_MS_CONFIG, 1000);
+    properties.put(GroupCoordinatorConfig.SHARE_GROUP_MAX_SESSION_TIMEOUT_MS_CONFIG, 1_800_000);
+    properties.put(ShareGroupConfig.SHARE_GROUP_MIN_RECORD_LOCK_DURATION_MS_CONFIG, 1000);
+    properties.put(ShareGroupConfig.SHARE_GROUP_MAX_RECORD_LOCK_DURATION_MS_CONFIG, 3_600_000);
+    properties.put(ShareGroupConfig.SHARE_GROUP_MAX_DELIVERY_COUNT_LIMIT_CONFIG, 25);
+    properties.put(ShareGroupConfig.SHARE_GROUP_MAX_PARTITION_MAX_RECORD_LOCKS_CONFIG, 10_000);
     properties.put(GroupCoordinatorConfig.OFFSETS_TOPIC_REPLICATION_FACTOR_CONFIG, (short) 1);
     // Each move restarts this timer, so it keeps its default share of a shorter retention.
     properties.put(
@@ -66,17 +81,20 @@ public final class GroupSettings {
                 / 1000,
             1000L,
             GroupCoordinatorConfig.OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT));
-    parsed = new AbstractConfig(GroupCoordinatorConfig.CONFIG_DEF, properties, false);
+    ConfigDef definitions =
+        Utils.mergeConfigs(List.of(GroupCoordinatorConfig.CONFIG_DEF, ShareGroupConfig.CONFIG_DEF));
+    parsed = new AbstractConfig(definitions, properties, false);
+    shareGroupConfig = new ShareGroupConfig(parsed);
     try {
       coordinatorConfig = new GroupCoordinatorConfig(parsed);
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException("Invalid group settings: " + e.getMessage());
     }
-    GroupCoordinatorConfig.CONFIG_DEF
+    definitions
         .configKeys()
         .forEach(
             (key, definition) -> {
-              if (key.matches("(group|offsets?)\\..*") && !key.matches("group\\.share\\..*")) {
+              if (key.matches("(group|offsets?)\\..*") && !key.endsWith(".class.name")) {
                 values.put(
                     key, ConfigDef.convertToString(parsed.values().get(key), definition.type));
               }
@@ -92,6 +110,7 @@ public final class GroupSettings {
     maxStateBytes = original.maxStateBytes;
     startOffsetMode = original.startOffsetMode;
     parsed = original.parsed;
+    shareGroupConfig = original.shareGroupConfig;
     coordinatorConfig =
         new RetentionMarginConfig(parsed, retentionMarginMs, new LocalityAssignor(viewSupplier));
   }
@@ -111,7 +130,7 @@ public final class GroupSettings {
   }
 
   public static long getDefaultStateBytes() {
-    return HeapShare.getBytes(8);
+    return HeapShare.OFFSETS.getBytes();
   }
 
   /** Returns the heap for the groups that moves and takeovers bring: half of it by default. */
@@ -132,9 +151,6 @@ public final class GroupSettings {
     return coordinatorConfig;
   }
 
-  /**
-   * Returns defaults that Kafka's validation of group configs needs; share groups are unsupported.
-   */
   public ShareGroupConfig getShareGroupConfig() {
     return shareGroupConfig;
   }

@@ -60,6 +60,7 @@ final class GroupStateLimit implements GroupBudget {
   private final LongSupplier offsetLimitBytes;
 
   private final BooleanSupplier walHasCapacity;
+  private final BooleanSupplier heapHasCapacity;
   private final long heapCapacityBytes;
   private final long maxHeapBytes;
   private final Map<Integer, LoadedShard> loadedByIndex = new ConcurrentHashMap<>();
@@ -73,7 +74,9 @@ final class GroupStateLimit implements GroupBudget {
       LongSupplier maxBrokerBytes,
       LongSupplier offsetLimitBytes,
       long heapCapacityBytes,
+      BooleanSupplier heapHasCapacity,
       BooleanSupplier walHasCapacity) {
+    this.heapHasCapacity = heapHasCapacity;
     this.walHasCapacity = walHasCapacity;
     this.offsetLimitBytes = offsetLimitBytes;
     this.maxBrokerBytes = maxBrokerBytes;
@@ -176,6 +179,8 @@ final class GroupStateLimit implements GroupBudget {
             || usage + added <= base + reserve;
     // Every restart renews the reserves, which must not add up to the whole heap.
     fits &= (double) heapBytes <= (double) heapCapacityBytes * (1 + reserve);
+    // Partitions and connections may have taken the heap. The reserves keep running groups alive.
+    fits &= reserve > 0 || heapHasCapacity.getAsBoolean();
     if (growth != Growth.MEMBERSHIP) {
       long baseBytes =
           Math.max(offsetLimitBytes.getAsLong(), reserve == 0 ? 0 : current.initialStoredBytes());

@@ -6,9 +6,7 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -36,10 +34,10 @@ import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.RebalanceListener;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
 import org.apache.kafka.server.authorizer.Authorizer;
-import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
 import org.apache.kafka.server.util.timer.TimerTask;
@@ -53,6 +51,7 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
   private final int brokerId;
   private final LogAccess logAccess;
   private final Optional<Plugin<Authorizer>> authorizer;
+  private final RebalanceListener rebalanceListener;
   private final StallDetector stallDetector = new StallDetector();
   private final ExecutorService metadataThread =
       new ScheduledThreadPoolExecutor(
@@ -61,7 +60,11 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
           new ThreadPoolExecutor.DiscardPolicy());
 
   KafkaCoordinatorThreads(
-      int brokerId, LogAccess logAccess, Optional<Plugin<Authorizer>> authorizer) {
+      int brokerId,
+      LogAccess logAccess,
+      Optional<Plugin<Authorizer>> authorizer,
+      RebalanceListener rebalanceListener) {
+    this.rebalanceListener = rebalanceListener;
     this.brokerId = brokerId;
     this.logAccess = logAccess;
     this.authorizer = authorizer;
@@ -137,8 +140,10 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
                 time,
                 budget,
                 () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()),
-                name -> TopicLookup.findTopicId(logAccess.getView(), name))
-            .createCoordinator(runtime, new UnsupportedPartitionMetadataClient());
+                name -> TopicLookup.findTopicId(logAccess.getView(), name),
+                rebalanceListener,
+                new ViewOffsetNames(() -> logAccess.getView()))
+            .createCoordinator(runtime);
     coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
     return coordinator;
   }
@@ -189,17 +194,5 @@ final class KafkaCoordinatorThreads implements CoordinatorThreads {
       }
       return event;
     }
-  }
-
-  /** The builder requires this client, which only share groups use. */
-  private static final class UnsupportedPartitionMetadataClient implements PartitionMetadataClient {
-    @Override
-    public Map<TopicPartition, CompletableFuture<OffsetResponse>> listLatestOffsets(
-        Set<TopicPartition> partitions) {
-      throw new UnsupportedOperationException("Share groups are not supported");
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -43,8 +43,10 @@ final class OffsetFetchHandler implements ApiHandler {
 
   private final GroupService service;
   private final LogAccess logAccess;
+  private final RestoredTopicCheck restorations;
 
-  OffsetFetchHandler(GroupService service, LogAccess logAccess) {
+  OffsetFetchHandler(GroupService service, LogAccess logAccess, RestoredTopicCheck restorations) {
+    this.restorations = restorations;
     this.service = service;
     this.logAccess = logAccess;
   }
@@ -212,6 +214,7 @@ final class OffsetFetchHandler implements ApiHandler {
     ClusterView view = logAccess.getView();
     List<OffsetFetchRequestTopics> resolvedTopics = new ArrayList<>();
     List<OffsetFetchResponseTopics> unknownTopics = new ArrayList<>();
+    List<String> absentNames = new ArrayList<>();
     for (OffsetFetchRequestTopics entry : group.topics()) {
       RequestedTopic topic = RequestedTopic.resolveTopic(view, byId, entry.name(), entry.topicId());
       if (topic.partitionCount() > 0) {
@@ -220,9 +223,11 @@ final class OffsetFetchHandler implements ApiHandler {
         unknownTopics.add(buildError(entry, topic.missingError()));
       } else {
         resolvedTopics.add(entry.setTopicId(ABSENT_TOPIC_ID));
+        absentNames.add(entry.name());
       }
     }
     return readOffsets(request, coordinator, group.setTopics(resolvedTopics))
+        .thenCombine(restorations.verifyAbsence(view, absentNames), (result, _) -> result)
         .thenApply(
             result ->
                 result.errorCode() == Errors.NONE.code()

@@ -33,9 +33,11 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.Deserializer;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.LoadedTimersMessage;
+import org.apache.kafka.coordinator.group.OffsetNames;
 import org.apache.kafka.coordinator.group.TopicIdRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.generated.ShareGroupStatePartitionMetadataValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
@@ -160,10 +162,19 @@ final class OffsetsLog implements PartitionWriter, CoordinatorLoader<Coordinator
       if (record.key() instanceof OffsetCommitKey key
           && record.value() != null
           && record.value().message() instanceof OffsetCommitValue value) {
-        topicNamesById.putIfAbsent(value.topicId(), key.topic());
+        topicNamesById.merge(
+            value.topicId(),
+            key.topic(),
+            (first, next) -> OffsetNames.isArchiveName(next) ? next : first);
         // Separate copies of these would be a third of an offset's heap memory.
         value.setTopicId(sharedTopicIds.computeIfAbsent(value.topicId(), topicId -> topicId));
         value.setMetadata(value.metadata().isEmpty() ? "" : value.metadata());
+      }
+      if (record.value() != null
+          && record.value().message() instanceof ShareGroupStatePartitionMetadataValue value) {
+        value
+            .initializedTopics()
+            .forEach(topic -> topicNamesById.putIfAbsent(topic.topicId(), topic.topicName()));
       }
       CoordinatorTime.clearIntervalTimestamp(record);
       groupReplay.replayRecord(stored, record);

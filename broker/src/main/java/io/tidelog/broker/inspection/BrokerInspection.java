@@ -29,9 +29,15 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.Deserializer;
+import org.apache.kafka.coordinator.group.ShareState;
+import org.apache.kafka.coordinator.group.ShareStateKey;
 import org.apache.kafka.coordinator.group.TopicIdRecordSerde;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.generated.StreamsGroupMemberMetadataKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +54,7 @@ public final class BrokerInspection {
 
   /**
    * The partitions that a broker owns, and the committed offsets of the groups that it coordinates,
-   * by group and partition id.
+   * by group and partition id. A group with consumers is listed even without an offset.
    */
   public record Offsets(
       Map<Long, OffsetRange> rangeByPartitionId, Map<String, Map<Long, Long>> committedOffsets) {}
@@ -96,7 +102,7 @@ public final class BrokerInspection {
   private static Offsets collectOffsets(int brokerId, Log log) {
     ClusterView view = log.getView();
     var offsets = new Offsets(new HashMap<>(), new HashMap<>());
-    for (TopicView topicView : view.topicsByNumber().values()) {
+    for (TopicView topicView : view.streamVisibleTopics().toList()) {
       boolean holdsGroups = topicView.topic().name().equals(Topic.CONSUMER_OFFSETS);
       for (Partition partition : topicView.partitions()) {
         if (view.getLeaderId(partition) != brokerId) {
@@ -147,17 +153,49 @@ public final class BrokerInspection {
       // The record of LoadedTimers, or one of a later release.
       return;
     }
-    if (decoded.key() instanceof OffsetCommitKey key
+    String memberGroupId = findGroupOfMember(decoded);
+    if (memberGroupId != null) {
+      offsets.committedOffsets().putIfAbsent(memberGroupId, new HashMap<>());
+    } else if (decoded.key() instanceof OffsetCommitKey key
         && decoded.value().message() instanceof OffsetCommitValue value
         && matchesCurrentTopic(view, key.topic(), value.topicId())) {
-      long partitionId = TopicLookup.findPartitionId(view, key.topic(), key.partition());
-      if (partitionId != TopicLookup.NO_PARTITION && value.offset() >= 0) {
-        offsets
-            .committedOffsets()
-            .computeIfAbsent(key.group(), _ -> new HashMap<>())
-            .put(partitionId, value.offset());
-      }
+      addPosition(
+          offsets,
+          key.group(),
+          TopicLookup.findPartitionId(view, key.topic(), key.partition()),
+          value.offset());
+    } else if (decoded.key() instanceof ShareStateKey key
+        && decoded.value().message() instanceof ShareState state) {
+      // The distance from this offset to the end is the number of unfinished records.
+      addPosition(
+          offsets,
+          key.groupId(),
+          TopicLookup.findPartitionId(view, key.topicId(), key.partitionIndex()),
+          state.startOffset() + state.completedCount());
     }
+  }
+
+  private static void addPosition(Offsets offsets, String groupId, long partitionId, long offset) {
+    if (partitionId != TopicLookup.NO_PARTITION && offset >= 0) {
+      offsets
+          .committedOffsets()
+          .computeIfAbsent(groupId, _ -> new HashMap<>())
+          .put(partitionId, offset);
+    }
+  }
+
+  /** Returns the group's id if the record shows that it has a consumer. */
+  private static @Nullable String findGroupOfMember(CoordinatorRecord record) {
+    return switch (record.key()) {
+      case ConsumerGroupMemberMetadataKey key -> key.groupId();
+      case StreamsGroupMemberMetadataKey key -> key.groupId();
+      case GroupMetadataKey key
+          when record.value().message() instanceof GroupMetadataValue value
+              && value.protocolType().equals("consumer")
+              && !value.members().isEmpty() ->
+          key.group();
+      default -> null;
+    };
   }
 
   /** As in OffsetFetch, an offset without a topic id applies to any topic of that name. */

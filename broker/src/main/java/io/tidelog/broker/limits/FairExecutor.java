@@ -49,6 +49,7 @@ public final class FairExecutor implements AutoCloseable {
   private final Executor monitoredThreads;
   private final long memoryShareBytes;
   private final long queueShareBytes;
+  private final HeapAccount account;
 
   @GuardedBy("this")
   private final Map<Object, Tenant> tenantsByKey = new HashMap<>();
@@ -70,6 +71,10 @@ public final class FairExecutor implements AutoCloseable {
   @GuardedBy("this")
   private long totalUsedBytes;
 
+  /** Whether the account has blocked a tenant since the last release. */
+  @GuardedBy("this")
+  private boolean accountRefused;
+
   /**
    * Creates an executor whose threads start on demand.
    *
@@ -77,6 +82,17 @@ public final class FairExecutor implements AutoCloseable {
    * @param queueShareBytes the size of a tenant's waiting tasks at which further ones are refused
    */
   public FairExecutor(String name, int threadCount, long memoryShareBytes, long queueShareBytes) {
+    this(name, threadCount, memoryShareBytes, queueShareBytes, HeapAccount.createUnlimited());
+  }
+
+  /** New tasks also wait while {@code account} does not admit their tenant. */
+  public FairExecutor(
+      String name,
+      int threadCount,
+      long memoryShareBytes,
+      long queueShareBytes,
+      HeapAccount account) {
+    this.account = account;
     this.memoryShareBytes = memoryShareBytes;
     this.queueShareBytes = queueShareBytes;
     // The pool's queue has at most one element for each tenant.
@@ -134,8 +150,10 @@ public final class FairExecutor implements AutoCloseable {
     totalUsedBytes -= Math.min(tenant.usedBytes, memoryShareBytes);
     tenant.usedBytes += deltaBytes;
     totalUsedBytes += Math.min(tenant.usedBytes, memoryShareBytes);
+    account.addUsage(tenantKey, deltaBytes);
     scheduleTenant(tenant);
-    if (wasExhausted && !isMemoryExhausted()) {
+    if ((wasExhausted || (accountRefused && deltaBytes < 0)) && !isMemoryExhausted()) {
+      accountRefused = false;
       for (Tenant blocked : List.copyOf(blockedTenants)) {
         scheduleTenant(blocked);
       }
@@ -214,9 +232,15 @@ public final class FairExecutor implements AutoCloseable {
 
   @GuardedBy("this")
   private boolean canStartNewTask(Tenant tenant) {
-    return !tenant.sizeBytesByNewTask.isEmpty()
-        && tenant.usedBytes < memoryShareBytes
-        && !isMemoryExhausted();
+    if (tenant.sizeBytesByNewTask.isEmpty()
+        || tenant.usedBytes >= memoryShareBytes
+        || isMemoryExhausted()) {
+      return false;
+    }
+    // A refusal implies that work of this executor holds memory, whose release repeats the check.
+    boolean admitted = account.admitsGrowth(tenant.key);
+    accountRefused |= !admitted;
+    return admitted;
   }
 
   @GuardedBy("this")

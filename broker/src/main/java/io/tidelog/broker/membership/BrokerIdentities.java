@@ -1,6 +1,7 @@
 package io.tidelog.broker.membership;
 
 import io.tidelog.broker.admin.TopicDefaultSettings;
+import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ListenerDefinition;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
@@ -29,10 +30,15 @@ public final class BrokerIdentities {
         new Address(host, kafkaPort),
         new Address(host, rpcPort),
         settings.getValue(NodeSettings.ZONE),
-        computePartitionCapacity(Runtime.getRuntime().maxMemory()),
+        computePartitionCapacity(HeapShare.getHeapBytes()),
         new BrokerConfiguration(
             ListenerDefinition.getAdvertisedAddresses(settings),
             TopicDefaultSettings.getTopicDefaults(settings)));
+  }
+
+  /** Returns the heap of {@code partitionCount} owned partitions outside a takeover. */
+  public static long estimateHeapBytes(int partitionCount) {
+    return partitionCount * HEAP_BYTES_PER_PARTITION / 2;
   }
 
   /** Returns how many partitions a broker with {@code maxHeapBytes} may own. */

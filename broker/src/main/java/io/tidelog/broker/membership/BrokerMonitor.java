@@ -5,8 +5,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.StealMeter;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerSession;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.RpcServer;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ public final class BrokerMonitor implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final TaskDelayProbe taskDelays = new TaskDelayProbe();
+  private final StealMeter stealMeter = new StealMeter();
   private final ClientPathSampler clientPaths =
       new ClientPathSampler(TcpStatistics::readStatistics);
   private final Executor logExecutor;
@@ -78,18 +82,25 @@ public final class BrokerMonitor implements AutoCloseable {
    */
   public BrokerHealth measureHealth() {
     CounterSample sample = CounterSample.takeSample(metrics);
+    int stealPercent = stealMeter.takeTimes().computeStealPercent();
     BrokerHealth health =
         previousSample == null
             ? BrokerHealth.UNMEASURED
             : sample.computeHealth(
                 previousSample,
                 taskDelays.computeMeanDelayMs(),
+                stealPercent,
                 peers.getRoundTripMsByPeerId(),
                 peers.getUnreachablePeerIds(),
                 latestPaths);
     previousSample = sample;
     hasRequests = health.requestsPerSecond() > 0;
     return health;
+  }
+
+  /** See {@link PeerPathProber#checkHalfOpenConnection}. */
+  public CompletableFuture<Boolean> checkHalfOpenConnection(Broker peer) {
+    return peers.checkHalfOpenConnection(peer);
   }
 
   /** Must precede the end of the network threads, which would refuse its tasks. Thread-safe. */

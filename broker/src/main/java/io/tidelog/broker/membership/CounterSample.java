@@ -42,6 +42,7 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
   BrokerHealth computeHealth(
       CounterSample previous,
       int taskDelayMs,
+      int stealPercent,
       Map<Integer, Integer> roundTripMsByPeerId,
       Set<Integer> unreachablePeerIds,
       ClientPathSampler.ClientPaths clientPaths) {
@@ -71,7 +72,8 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
         clientPaths.contactAgeMsByHash(),
         unreachablePeerIds,
         latency.getCount() + sumCounter(FETCH_RESPONSES, _ -> true),
-        hasLatestPutFailed() && previous.hasLatestPutFailed());
+        hasLatestPutFailed() && previous.hasLatestPutFailed(),
+        stealPercent);
   }
 
   private boolean hasLatestPutFailed() {

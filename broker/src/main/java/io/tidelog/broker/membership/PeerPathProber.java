@@ -46,6 +46,11 @@ final class PeerPathProber {
   /** A third of the margin from which the controller regards a path as slow. */
   private static final long MAX_STABLE_SPREAD_MS = 30;
 
+  /** The time in which the resets of a process that has ended arrive. */
+  private static final long RESET_DELAY_MS = 100;
+
+  private static final long HALF_OPEN_TIMEOUT_MS = 300;
+
   private record Probe(long startTimeNs, CompletableFuture<Long> roundTripMs) {}
 
   private final int brokerId;
@@ -87,6 +92,33 @@ final class PeerPathProber {
 
   Set<Integer> getUnreachablePeerIds() {
     return unreachablePeerIds;
+  }
+
+  /**
+   * Completes with whether the connection to {@code peer} is open here, but does not answer. Its
+   * host then lost that connection without closing it. Thread-safe.
+   */
+  CompletableFuture<Boolean> checkHalfOpenConnection(Broker peer) {
+    var result = new CompletableFuture<Boolean>();
+    Runnable sendEcho =
+        () -> {
+          var _ =
+              client
+                  .callMethod(peer.rpcAddress(), ECHO, brokerId, HALF_OPEN_TIMEOUT_MS)
+                  .whenComplete((_, error) -> result.complete(error != null));
+        };
+    Runnable check = () -> runIfConnected(peer, sendEcho, result);
+    scheduler.execute(
+        () -> runIfConnected(peer, () -> scheduler.scheduleMs(RESET_DELAY_MS, check), result));
+    return result;
+  }
+
+  private void runIfConnected(Broker peer, Runnable task, CompletableFuture<Boolean> result) {
+    if (client.isConnected(peer.rpcAddress())) {
+      task.run();
+    } else {
+      result.complete(false);
+    }
   }
 
   private void probePeers() {

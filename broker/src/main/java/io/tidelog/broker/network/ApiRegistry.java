@@ -3,6 +3,7 @@ package io.tidelog.broker.network;
 import static io.tidelog.common.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.AuditEvent;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class ApiRegistry {
   private @Nullable TransactionVerifier transactionVerifier;
   private @Nullable Supplier<CompletableFuture<Long>> producerIdAllocator;
   private Consumer<KafkaRequest> handshakeListener = _ -> {};
+  private Consumer<AuditEvent> auditRecorder = _ -> {};
 
   public void registerHandler(ApiKeys apiKey, int minVersion, int maxVersion, ApiHandler handler) {
     checkState(
@@ -116,5 +118,14 @@ public final class ApiRegistry {
 
   public Consumer<KafkaRequest> getHandshakeListener() {
     return handshakeListener;
+  }
+
+  /** {@code recorder} gets each refused login, on any thread. */
+  public void setAuditRecorder(Consumer<AuditEvent> recorder) {
+    auditRecorder = recorder;
+  }
+
+  public Consumer<AuditEvent> getAuditRecorder() {
+    return auditRecorder;
   }
 }

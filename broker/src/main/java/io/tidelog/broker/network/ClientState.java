@@ -64,6 +64,8 @@ public final class ClientState {
   private volatile boolean homed;
   private volatile boolean usesCoordinator;
   private volatile boolean consumer;
+  private volatile boolean describedGroup;
+  private volatile boolean producer;
   private volatile boolean bootstrapConnection;
   private volatile boolean metadataAnswered;
   private volatile boolean idleCloseRequested;
@@ -227,6 +229,13 @@ public final class ClientState {
     if (COORDINATOR_APIS.contains(apiKey)) {
       usesCoordinator = true;
     }
+    if (apiKey == ApiKeys.PRODUCE) {
+      producer = true;
+    }
+  }
+
+  public boolean isProducer() {
+    return producer;
   }
 
   /** Returns whether the connection has sent nothing but its handshake and Metadata. */
@@ -268,6 +277,17 @@ public final class ClientState {
   /** Returns false if the connection's previous deferred commit had the same producer and epoch. */
   public boolean tryDeferCommit(Object producerIdentity) {
     return !producerIdentity.equals(deferredCommit.getAndSet(producerIdentity));
+  }
+
+  public void recordGroupDescription() {
+    describedGroup = true;
+  }
+
+  /** Returns whether the connection has described a group since the previous call. */
+  public boolean takeGroupDescription() {
+    boolean described = describedGroup;
+    describedGroup = false;
+    return described;
   }
 
   public void markAsConsumer() {

@@ -1,9 +1,6 @@
 package io.tidelog.broker.network;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -25,10 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client connection: splits its bytes into requests, starts them in order and writes the
- * responses in order. A request that cannot start stays in the input, and little is read behind it
- * until it has started. A close cancels all requests but the complete Produce requests with acks=0,
- * which no client retries. Confined to the {@link NetworkLoop} that currently serves it, except
- * where a method says otherwise.
+ * responses in order. A request that cannot start stays in the input. A close cancels all requests
+ * but the complete Produce requests with acks=0, which no client retries. Confined to the {@link
+ * NetworkLoop} that currently serves it, except where a method says otherwise.
  */
 public final class Connection extends ChannelInboundHandlerAdapter {
   static final RateLimitedLogger CLIENT_LOGGER =
@@ -37,15 +33,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** A larger request is received and processed on the isolation loop. */
   public static final int MAX_INLINE_REQUEST_BYTES = 2 << 20;
 
-  /** Below this size of waiting input the socket is still read, so that arrival times are known. */
-  private static final int READ_AHEAD_BYTES = 4 << 10;
-
-  private static final int MAX_READS_PER_EVENT = 8;
-
   /** The cost of a request, beside about one nanosecond for each byte. */
   private static final int REQUEST_COST = 16_000;
-
-  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final Channel channel;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
@@ -53,6 +42,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final ClientState client;
   private final PendingResponses pendingResponses = new PendingResponses();
   private final RequestInput input;
+  private final ConnectionReader reader;
   private final ResponseOutput output;
   private final RequestProcessors processors;
   private final ConnectionTimeouts timeouts;
@@ -61,12 +51,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private final boolean encrypted;
   private volatile NetworkLoop loop;
   private WakeUpTimer timer;
-
-  /** Present once the pipeline has no other handler. */
-  private @Nullable DirectSocket socket;
-
-  /** Present once a request has had to wait. */
-  private @Nullable ArrivalTimes arrivalTimes;
 
   /** Present while the channel has closed, and requests that outlive it remain. */
   private @Nullable ClosedConnectionCharge closedCharge;
@@ -80,7 +64,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** An estimate of CPU time in nanoseconds, which halves with each {@link #checkTimeouts}. */
   private long recentCost;
 
-  private boolean reading = true;
   private boolean closed;
   private volatile boolean inactive;
 
@@ -110,6 +93,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.endpoints = endpoints;
     this.resources = resources;
     input = new RequestInput(resources.requestMemory(), channel.alloc());
+    reader = new ConnectionReader(this, input);
     output = new ResponseOutput(this, channel, resources.responseMemory());
     processors = new RequestProcessors(this, endpoints);
     timeouts = new ConnectionTimeouts(this, input, output);
@@ -198,14 +182,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
    * connection cannot defer reads, as with TLS or if it also carries other APIs.
    */
   public boolean deferReads() {
-    if (socket != null) {
-      socket.setReadsDeferred(targetLoop == null && !processors.hasMixedApis());
-    }
-    return areReadsDeferred();
+    reader.setReadsDeferred(targetLoop == null && !processors.hasMixedApis());
+    return reader.areReadsDeferred();
   }
 
   public boolean areReadsDeferred() {
-    return socket != null && socket.areReadsDeferred();
+    return reader.areReadsDeferred();
   }
 
   /**
@@ -214,15 +196,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
    */
   public void resumeReads() {
     if (isOnCurrentLoop() && areReadsDeferred()) {
-      requireNonNull(socket).setReadsDeferred(false);
-      readSocket();
+      reader.setReadsDeferred(false);
+      reader.readSocket();
     }
   }
 
   /** Starts no further request on this loop, and continues on {@code target}. */
   public void moveToLoop(NetworkLoop target) {
     targetLoop = target;
-    endDeferral();
+    reader.endDeferral();
     wakeUp();
   }
 
@@ -246,8 +228,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     return (pendingResponses.isEmpty() ? 0 : 1)
         + (output.isDraining() ? 1 : 0)
         + (client.isRefreshPending() ? 1 : 0)
-        + (socket != null && socket.fd().isOpen() ? 1 : 0)
-        + (input.hasPendingInput() ? 1 : 0)
+        + reader.prefetchState()
         + processors.prefetchState();
   }
 
@@ -267,20 +248,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (socket == null && context.pipeline().firstContext().equals(context)) {
-      socket = DirectSocket.attachConnection(this);
-    }
-    ByteBuf received = (ByteBuf) message;
-    if (!received.hasMemoryAddress()) {
-      ByteBuf original = received;
-      received = context.alloc().directBuffer(original.readableBytes()).writeBytes(original);
-      original.release();
-    }
-    try {
-      processReceived(received);
-    } finally {
-      received.release();
-    }
+    reader.acceptMessage(context, (ByteBuf) message);
   }
 
   @Override
@@ -288,13 +256,21 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     handleError(error);
   }
 
-  /** Returns the earliest time at which the request that is starting may have arrived. */
-  long getArrivalTimeNs() {
-    return arrivalTimes == null ? getTimeNs() : arrivalTimes.getNextArrivalTimeNs(getTimeNs());
+  ConnectionReader getReader() {
+    return reader;
   }
 
-  @Nullable DirectSocket getSocket() {
-    return socket;
+  /** Returns whether a quota or the latest request keeps further requests from starting. */
+  boolean isNextRequestBlocked() {
+    PendingResponse latest = pendingResponses.findLatest();
+    return paused || (latest != null && !latest.allowsPipelining());
+  }
+
+  void processReceived(ByteBuf received) {
+    activeSinceCheck = true;
+    if (!closed) {
+      processEvents(input.addReceived(received));
+    }
   }
 
   long getRecentCost() {
@@ -303,10 +279,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   boolean isMoving() {
     return targetLoop != null;
-  }
-
-  boolean isReceivingLargeRequest() {
-    return input.hasLargeInput() && reading;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
@@ -318,7 +290,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Runs about once a second. */
   void checkTimeouts(long nowNs) {
     if (!activeSinceCheck) {
-      endDeferral();
+      reader.endDeferral();
     }
     recentCost /= 2;
     processors.onPeriodicCheck(nowNs);
@@ -326,32 +298,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     timeouts.checkTimeouts(
         nowNs,
         activeSinceCheck,
-        !requestStartedSinceCheck && isReceivingLargeRequest(),
+        !requestStartedSinceCheck && reader.isReceivingLargeRequest(),
         pendingResponses.isEmpty());
     activeSinceCheck = false;
     requestStartedSinceCheck = false;
-  }
-
-  /** Reads the {@link DirectSocket}, and leaves what exceeds its share to the next pass. */
-  void readSocket() {
-    DirectSocket direct = requireNonNull(socket);
-    boolean readable = true;
-    for (int readCount = 0; readable && reading && !closed; readCount++) {
-      if (readCount == MAX_READS_PER_EVENT) {
-        direct.queueUnreadInput();
-        return;
-      }
-      ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-      try {
-        buffer = input.retainReadBuffer(loop.getSharedBuffers(), isReadLimited());
-        readable = direct.receiveBytes(buffer);
-        processReceived(buffer);
-      } catch (IOException | RuntimeException | Error e) {
-        channel.pipeline().fireExceptionCaught(e);
-      } finally {
-        buffer.release();
-      }
-    }
   }
 
   void leaveLoop() {
@@ -389,14 +339,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (loop.getEventLoop().inEventLoop()) {
       resumeNow();
     } else {
-      wakeUp();
-    }
-  }
-
-  private void endDeferral() {
-    if (socket != null && socket.areReadsDeferred()) {
-      socket.setReadsDeferred(false);
-      socket.queueUnreadInput();
       wakeUp();
     }
   }
@@ -442,16 +384,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     processors.removeProcessors();
   }
 
-  private void processReceived(ByteBuf received) {
-    activeSinceCheck = true;
-    if (arrivalTimes != null && arrivalTimes.hasSocketBacklog() && reading) {
-      arrivalTimes.recordRead(getTimeNs());
-    }
-    if (!closed) {
-      processEvents(input.addReceived(received));
-    }
-  }
-
   private void processEvents(ByteBuf source) {
     boolean startable;
     do {
@@ -466,10 +398,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     if (closedCharge != null) {
       bufferClosedInput(source, closedCharge);
     } else if (source.isReadable()) {
-      setReading(bufferInput(source, startable));
+      reader.bufferInput(source, getRequiredBytes(source), startable);
     } else {
-      input.releasePendingInput();
-      setReading(true);
+      reader.releaseInput();
     }
     if (targetLoop != null
         && isProcessing()
@@ -481,30 +412,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Keeps the bytes that no request has consumed, and returns whether more may be read. */
-  private boolean bufferInput(ByteBuf source, boolean startable) {
-    int requiredBytes = getRequiredBytes(source);
-    int waitingBytes = source.readableBytes();
-    boolean produceIsNext = RequestFrames.peekApiKey(source) == ApiKeys.PRODUCE;
-    input.setMemory(produceIsNext ? getProduceMemory() : resources.otherRequestMemory());
-    boolean readable = input.bufferUnreadBytes(source, requiredBytes, startable);
-    if (startable) {
-      if (!readable) {
-        wakeUpAt(getTimeNs() + MEMORY_RETRY_NS);
-      }
-      return readable;
-    }
-    readable |=
-        !produceIsNext
-            && Math.max(waitingBytes, requiredBytes) < READ_AHEAD_BYTES
-            && isReadLimited();
-    if (arrivalTimes == null) {
-      arrivalTimes = new ArrivalTimes();
-    }
-    arrivalTimes.recordWaitingInput(waitingBytes, readable, getTimeNs());
-    return readable;
-  }
-
   /** Ends a closed connection once it has no complete request, or cannot keep its memory. */
   private void bufferClosedInput(ByteBuf source, ClosedConnectionCharge charge) {
     int requiredBytes = getRequiredBytes(source);
@@ -514,16 +421,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       releaseResources();
     } else {
       var _ = input.bufferUnreadBytes(source, requiredBytes, false);
-    }
-  }
-
-  private void setReading(boolean readable) {
-    if (readable != reading) {
-      if (readable && arrivalTimes != null) {
-        arrivalTimes.recordResumedReading(getTimeNs());
-      }
-      reading = readable;
-      channel.config().setAutoRead(readable);
     }
   }
 
@@ -557,23 +454,20 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Consumes one complete request, unless it must start on the isolation loop. */
   private boolean tryStartRequest(ApiKeys apiKey, ByteBuf source, int sizeBytes) {
-    WireReader reader = loop.getSharedBuffers().reader;
-    reader.wrapBuffer(source, source.readerIndex() + Integer.BYTES, sizeBytes - Integer.BYTES);
+    WireReader request = loop.getSharedBuffers().reader;
+    request.wrapBuffer(source, source.readerIndex() + Integer.BYTES, sizeBytes - Integer.BYTES);
     PendingResponse response;
     try {
-      response = processors.startRequest(apiKey, reader);
+      response = processors.startRequest(apiKey, request);
     } catch (CostlyRequestException e) {
       enterIsolation();
       return false;
     }
-    if (reader.isCostly()) {
+    if (request.isCostly()) {
       enterIsolation();
     }
     source.skipBytes(sizeBytes);
-    if (arrivalTimes != null) {
-      arrivalTimes.recordStartedRequest(sizeBytes);
-    }
-    input.endGrant();
+    reader.recordStartedRequest(sizeBytes);
     pendingResponses.addResponse(response);
     requestStartedSinceCheck = true;
     recentCost += REQUEST_COST + sizeBytes;
@@ -592,19 +486,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   private int getRequiredBytes(ByteBuf source) {
     return RequestFrames.getRequiredBytes(source, endpoints, resources.maxRequestBytes());
-  }
-
-  /** Returns whether a large read could leave bytes that wait in the input without permission. */
-  private boolean isReadLimited() {
-    PendingResponse latest = pendingResponses.findLatest();
-    return paused
-        || (latest != null && !latest.allowsPipelining())
-        || getProduceMemory().isExhausted()
-        || resources.otherRequestMemory().isExhausted();
-  }
-
-  private MemoryBudget getProduceMemory() {
-    return client.isHomed() ? resources.forwardedRequestMemory() : resources.requestMemory();
   }
 
   private void enterIsolation() {

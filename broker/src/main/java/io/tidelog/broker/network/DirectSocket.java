@@ -102,14 +102,14 @@ final class DirectSocket implements EpollIoHandle, IoRegistration {
   }
 
   boolean isReceivingLargeRequest() {
-    return requireNonNull(connection).isReceivingLargeRequest();
+    return requireNonNull(connection).getReader().isReceivingLargeRequest();
   }
 
   /** Serves the socket's entry in the poller's queue. */
   void readInput() {
     queued = false;
     if (readable && !readsDeferred) {
-      requireNonNull(connection).readSocket();
+      requireNonNull(connection).getReader().readSocket();
     }
   }
 

@@ -1,6 +1,10 @@
 package io.tidelog.broker.network;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.util.NetUtil;
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.metadata.model.Actor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
@@ -69,5 +73,12 @@ public record KafkaRequest(
 
   public Object getTenant() {
     return ClientState.getTenant(context.principal, context.clientAddress);
+  }
+
+  public Actor getActor() {
+    return new Actor(
+        context.principal.toString(),
+        NetUtil.toAddressString(context.clientAddress),
+        requireNonNullElse(context.clientId(), ""));
   }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidelog.cloud.blocking.ShortTimeSlice;
 import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.Step;
@@ -33,7 +34,7 @@ public final class NetworkLoops extends MultithreadEventLoopGroup {
                 settings.getValue(ListenerSettings.NETWORK_THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors()))
             + 1,
-        new DefaultThreadFactory("network", true),
+        ShortTimeSlice.wrapFactory(new DefaultThreadFactory("network", true)),
         pacer);
     for (EventExecutor executor : this) {
       var cycleLoop = (CycleLoop) executor;

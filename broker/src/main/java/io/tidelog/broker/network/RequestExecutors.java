@@ -3,6 +3,7 @@ package io.tidelog.broker.network;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.limits.FairExecutor;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.HeapShare;
 import java.util.EnumSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.message.ListConfigResourcesRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -47,6 +50,9 @@ public final class RequestExecutors implements AutoCloseable {
           ApiKeys.LEAVE_GROUP,
           ApiKeys.CONSUMER_GROUP_HEARTBEAT,
           ApiKeys.STREAMS_GROUP_HEARTBEAT,
+          ApiKeys.SHARE_GROUP_HEARTBEAT,
+          ApiKeys.SHARE_FETCH,
+          ApiKeys.SHARE_ACKNOWLEDGE,
           ApiKeys.OFFSET_COMMIT,
           ApiKeys.OFFSET_FETCH,
           ApiKeys.INIT_PRODUCER_ID,
@@ -55,43 +61,60 @@ public final class RequestExecutors implements AutoCloseable {
           ApiKeys.TXN_OFFSET_COMMIT,
           ApiKeys.END_TXN);
 
-  private final FairExecutor clientRequests = createExecutor("kafka-handler", 32);
-  private final FairExecutor adminRequests = createExecutor("kafka-admin", 32);
-  private final FairExecutor largeRequests = createExecutor("kafka-large-request", 32);
+  private final FairExecutor clientRequests;
+  private final FairExecutor adminRequests;
+  private final FairExecutor largeRequests;
 
   // The members of a rebalancing group wait for each other, so their requests must fit at once.
-  private final FairExecutor smallRebalances = createExecutor("kafka-rebalance", 32);
-  private final FairExecutor largeRebalances = createExecutor("kafka-large-rebalance", 8);
+  private final FairExecutor smallRebalances;
+  private final FairExecutor largeRebalances;
 
   /** Runs the requests whose response follows the size of the broker's state. */
-  private final FairExecutor listings = createExecutor("kafka-listing", 32);
+  private final FairExecutor listings;
 
   // A request keeps its memory while another broker answers it. If forwarded requests waited for
   // that memory, two brokers could wait for each other.
-  private final FairExecutor forwardedRequests = createExecutor("kafka-forwarded", 64);
-  private final FairExecutor largeForwardedRequests = createExecutor("kafka-large-forwarded", 64);
-  private final FairExecutor forwardedListings = createExecutor("kafka-forwarded-listing", 64);
+  private final FairExecutor forwardedRequests;
+  private final FairExecutor largeForwardedRequests;
+  private final FairExecutor forwardedListings;
 
   /** Encodes large responses, and accounts for them until the socket has accepted them. */
-  final FairExecutor largeResponses = createExecutor("kafka-large-response", 32);
+  final FairExecutor largeResponses =
+      new FairExecutor(
+          "kafka-large-response",
+          THREAD_COUNT,
+          HeapShare.LARGE_RESPONSES.getBytes(),
+          HeapShare.QUEUED_REQUESTS.getBytes());
 
-  private final List<FairExecutor> executors =
-      List.of(
-          clientRequests,
-          adminRequests,
-          largeRequests,
-          smallRebalances,
-          largeRebalances,
-          listings,
-          forwardedRequests,
-          largeForwardedRequests,
-          forwardedListings,
-          largeResponses);
+  private final List<FairExecutor> executors;
 
   final RequestQuota quota;
   final ApiMetrics apiMetrics;
 
-  public RequestExecutors(RequestQuota quota, PrometheusRegistry metrics) {
+  public RequestExecutors(RequestQuota quota, HeapPlan heap, PrometheusRegistry metrics) {
+    clientRequests = createExecutor("kafka-handler", heap, HeapShare.CLIENT_REQUESTS);
+    adminRequests = createExecutor("kafka-admin", heap, HeapShare.ADMIN_REQUESTS);
+    largeRequests = createExecutor("kafka-large-request", heap, HeapShare.LARGE_REQUESTS);
+    smallRebalances = createExecutor("kafka-rebalance", heap, HeapShare.SMALL_REBALANCES);
+    largeRebalances = createExecutor("kafka-large-rebalance", heap, HeapShare.LARGE_REBALANCES);
+    listings = createExecutor("kafka-listing", heap, HeapShare.LISTINGS);
+    forwardedRequests = createExecutor("kafka-forwarded", heap, HeapShare.FORWARDED_REQUESTS);
+    largeForwardedRequests =
+        createExecutor("kafka-large-forwarded", heap, HeapShare.LARGE_FORWARDED_REQUESTS);
+    forwardedListings =
+        createExecutor("kafka-forwarded-listing", heap, HeapShare.FORWARDED_LISTINGS);
+    executors =
+        List.of(
+            clientRequests,
+            adminRequests,
+            largeRequests,
+            smallRebalances,
+            largeRebalances,
+            listings,
+            forwardedRequests,
+            largeForwardedRequests,
+            forwardedListings,
+            largeResponses);
     this.quota = quota;
     apiMetrics = new ApiMetrics(metrics);
     GaugeWithCallback.builder()
@@ -132,6 +155,8 @@ public final class RequestExecutors implements AutoCloseable {
       case DescribeGroupsRequestData data -> data.groups().size();
       case ConsumerGroupDescribeRequestData data -> data.groupIds().size();
       case StreamsGroupDescribeRequestData data -> data.groupIds().size();
+      case ShareGroupDescribeRequestData data -> data.groupIds().size();
+      case DescribeShareGroupOffsetsRequestData data -> data.groups().size();
       case DescribeTransactionsRequestData data -> data.transactionalIds().size();
       case DescribeConfigsRequestData data -> data.resources().size();
       case DescribeProducersRequestData data ->
@@ -159,8 +184,12 @@ public final class RequestExecutors implements AutoCloseable {
     executors.forEach(FairExecutor::close);
   }
 
-  private static FairExecutor createExecutor(String name, int heapDivisor) {
+  private static FairExecutor createExecutor(String name, HeapPlan heap, HeapShare share) {
     return new FairExecutor(
-        name, THREAD_COUNT, HeapShare.getBytes(heapDivisor), HeapShare.getBytes(16));
+        name,
+        THREAD_COUNT,
+        share.getBytes(),
+        HeapShare.QUEUED_REQUESTS.getBytes(),
+        heap.openAccount(share));
   }
 }

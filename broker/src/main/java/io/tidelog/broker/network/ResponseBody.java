@@ -1,6 +1,8 @@
 package io.tidelog.broker.network;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -21,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 public record ResponseBody(long sizeBytes, long unsharedBytes, IntFunction<ByteBuf> encoder) {
   /** librdkafka's default for receive.message.max.bytes, beyond which it reads no response. */
   private static final int MAX_SIZE_BYTES = 100_000_000;
+
+  /**
+   * Takes ownership of a body that starts with its throttle time, and whose handler has limited its
+   * size by {@link ListenerResources#responseMemory}. It waits for no further memory.
+   */
+  public static ResponseBody fromBuffer(ByteBuf body) {
+    return new ResponseBody(
+        0, 0, throttleTimeMs -> body.setInt(0, Math.max(body.getInt(0), throttleTimeMs)));
+  }
 
   /** Throws {@link InvalidRequestException} if the encoded message exceeds the size limit. */
   public static ResponseBody fromMessage(Message message, short version) {
@@ -80,14 +91,20 @@ public record ResponseBody(long sizeBytes, long unsharedBytes, IntFunction<ByteB
 
   private static ByteBuf encodeMessage(
       Message message, short version, int sizeBytes, @Nullable ObjectSerializationCache cache) {
+    ObjectSerializationCache sizes = cache == null ? new ObjectSerializationCache() : cache;
     if (cache == null) {
-      cache = new ObjectSerializationCache();
-      message.addSize(new MessageSizeAccumulator(), cache, version);
+      message.addSize(new MessageSizeAccumulator(), sizes, version);
     }
+    return writeBuffer(
+        sizeBytes, output -> message.write(new ByteBufferAccessor(output), sizes, version));
+  }
+
+  /** Returns a buffer of {@code sizeBytes}, which {@code writer} has filled. */
+  public static ByteBuf writeBuffer(int sizeBytes, Consumer<ByteBuffer> writer) {
     // The network thread would copy a heap buffer.
     ByteBuf buffer = ReservedBuffer.allocateResponse(sizeBytes);
     try {
-      message.write(new ByteBufferAccessor(buffer.nioBuffer(0, sizeBytes)), cache, version);
+      writer.accept(buffer.nioBuffer(0, sizeBytes));
       return buffer.writerIndex(sizeBytes).retain();
     } finally {
       buffer.release();

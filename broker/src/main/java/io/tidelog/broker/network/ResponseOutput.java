@@ -112,7 +112,7 @@ public final class ResponseOutput {
     if (sentBytes > LARGE_RESPONSE_BYTES) {
       limitUnsentBytes();
     }
-    DirectSocket socket = connection.getSocket();
+    DirectSocket socket = connection.getReader().getSocket();
     if (buffer != null && socket != null && lastWrite == null) {
       try {
         socket.sendBytes(buffer);

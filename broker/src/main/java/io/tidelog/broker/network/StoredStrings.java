@@ -6,6 +6,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.ShareGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ public final class StoredStrings {
           ApiKeys.JOIN_GROUP,
           ApiKeys.CONSUMER_GROUP_HEARTBEAT,
           ApiKeys.STREAMS_GROUP_HEARTBEAT,
+          ApiKeys.SHARE_GROUP_HEARTBEAT,
+          ApiKeys.ALTER_SHARE_GROUP_OFFSETS,
           ApiKeys.OFFSET_COMMIT,
           ApiKeys.TXN_OFFSET_COMMIT,
           ApiKeys.INIT_PRODUCER_ID,
@@ -51,7 +54,9 @@ public final class StoredStrings {
         verifyMemberPrefix("client.id", request.context().clientId());
         verifyMemberPrefix("group.instance.id", join.data().groupInstanceId());
       }
-      case ConsumerGroupHeartbeatRequest _, StreamsGroupHeartbeatRequest _ ->
+      case ConsumerGroupHeartbeatRequest _,
+          StreamsGroupHeartbeatRequest _,
+          ShareGroupHeartbeatRequest _ ->
           verifyMemberPrefix("client.id", request.context().clientId());
       default -> {}
     }

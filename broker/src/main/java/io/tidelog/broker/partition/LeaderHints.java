@@ -1,6 +1,8 @@
 package io.tidelog.broker.partition;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.compatibility.ClientProfile;
+import io.tidelog.broker.compatibility.RackOmission;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.Broker;
@@ -9,6 +11,7 @@ import io.tidelog.metadata.model.Partition;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the current leaders of refused partitions, and their addresses (KIP-951). Reusable. */
 public final class LeaderHints {
@@ -30,7 +33,7 @@ public final class LeaderHints {
     if ((error == Errors.NOT_LEADER_OR_FOLLOWER || error == Errors.FENCED_LEADER_EPOCH)
         && !directory.isReader()) {
       ClusterView view = directory.getLog().getView();
-      Partition partition = view.findPartition(partitionId);
+      Partition partition = view.findVisiblePartition(partitionId);
       Broker leader = partition == null ? null : view.brokers().get(view.getLeaderId(partition));
       // Without a hint the client refreshes its metadata, which it must if this broker's view is
       // stale.
@@ -55,13 +58,16 @@ public final class LeaderHints {
 
   /**
    * Writes a response's tagged fields, with the addresses of the hinted leaders, and forgets those.
-   * A Java consumer adds the racks to its metadata, where they would start a rebalance.
+   * The racks for a {@code consumer}, which is null for a producer, equal those of its Metadata.
    */
-  public void writeResponseTags(WireWriter writer, String listenerName, boolean omitsRacks) {
+  public void writeResponseTags(
+      WireWriter writer, String listenerName, @Nullable ClientProfile consumer) {
     if (leaders.isEmpty()) {
       writer.writeTaggedFieldCount(0);
       return;
     }
+    boolean omitsRacks =
+        consumer != null && RackOmission.appliesTo(consumer, directory.getLog().getView());
     var endpoints = new WireWriter();
     endpoints.wrapBuffer(Unpooled.buffer(), true);
     ClusterNodes.writeNodes(

@@ -5,18 +5,23 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.tidelog.broker.diagnostics.ClientCounters;
+import io.tidelog.broker.diagnostics.ClientTraffic;
+import io.tidelog.broker.diagnostics.Diagnostics;
+import io.tidelog.broker.diagnostics.LatencyHistogram;
 import io.tidelog.broker.network.ClientState;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /** Counts Produce and Fetch traffic. Thread-safe, except where a method says otherwise. */
 public final class TrafficMetrics {
   private static final String OTHER_PRINCIPALS = "other";
+  private static final int FETCH_SAMPLING_PERIOD = 16;
   private static final double[] LATENCY_BOUNDS_MS = {
     0.5, 1, 1.5, 2, 3, 4, 5, 6, 8, 10, 12, 15, 20, 30, 50, 100, 250, 500, 1000, 2500, 5000, 30_000
   };
@@ -26,6 +31,7 @@ public final class TrafficMetrics {
   };
 
   private final Map<String, TrafficCounters> countersByPrincipal = new ConcurrentHashMap<>();
+  private final PartitionDirectory directory;
   private final Counter errors;
   private final Counter produceRequestCount;
   private final Counter batchCount;
@@ -37,11 +43,16 @@ public final class TrafficMetrics {
   private final Map<ProduceStage, LatencyHistogram> histogramByStage =
       new EnumMap<>(ProduceStage.class);
   private final LongConsumer produceLatencyListener;
+  private final LatencyHistogram emptyFetchLatency = createFetchHistogram("empty");
+  private final LatencyHistogram hotFetchLatency = createFetchHistogram("hot");
+  private final LatencyHistogram coldFetchLatency = createFetchHistogram("cold");
+  private final ClientTraffic clients = new ClientTraffic(this::addPrincipalTraffic);
 
   public TrafficMetrics(
       PrometheusRegistry registry,
       PartitionDirectory directory,
       LongConsumer produceLatencyListener) {
+    this.directory = directory;
     this.produceLatencyListener = produceLatencyListener;
     errors =
         createBuilder(
@@ -73,7 +84,12 @@ public final class TrafficMetrics {
         new LatencyHistogram.Family(
             "tidelog_produce_latency_seconds",
             "Time from parsing a Produce request to the outcome of its WAL write",
-            List.of(produceLatency)));
+            () -> List.of(produceLatency)));
+    registry.register(
+        new LatencyHistogram.Family(
+            Diagnostics.Operation.FETCH.getMetricName(),
+            "Time from the start of a Fetch request to its response, with its wait for records, for one request in 16 and each cold one",
+            () -> List.of(emptyFetchLatency, hotFetchLatency, coldFetchLatency)));
     for (ProduceStage stage : ProduceStage.values()) {
       histogramByStage.put(
           stage, new LatencyHistogram(Labels.of("stage", stage.getLabel()), STAGE_BOUNDS_MS));
@@ -82,24 +98,19 @@ public final class TrafficMetrics {
         new LatencyHistogram.Family(
             ProduceStage.METRIC_NAME,
             "Time in each stage, for a sample of the Produce requests",
-            histogramByStage.values()));
+            histogramByStage::values));
     registry.register(
         new TrafficBreakdown("topic", () -> directory.getTopics().getCountersByName()));
-    registry.register(new TrafficBreakdown("principal", () -> countersByPrincipal));
+    registry.register(new TrafficBreakdown("principal", this::collectPrincipalCounters));
   }
 
-  /** Returns the counters of an authenticated client. Principals beyond the limit share one set. */
-  public TrafficCounters getPrincipalCounters(ClientState client) {
-    String name =
-        (client.getTenant() instanceof KafkaPrincipal principal
-                ? principal
-                : KafkaPrincipal.ANONYMOUS)
-            .toString();
-    boolean listed =
-        countersByPrincipal.size() < TrafficBreakdown.MAX_SERIES_COUNT - 1
-            || countersByPrincipal.containsKey(name);
-    return countersByPrincipal.computeIfAbsent(
-        listed ? name : OTHER_PRINCIPALS, _ -> new TrafficCounters());
+  /** Returns the counters of one connection, which only its network loop may write. */
+  public ClientCounters getClientCounters(ClientState client) {
+    return clients.getCounters(client);
+  }
+
+  public ClientTraffic getClientTraffic() {
+    return clients;
   }
 
   public void recordAppends(int requestCount, int appendedBatchCount, long sizeBytes) {
@@ -108,10 +119,30 @@ public final class TrafficMetrics {
     bytesIn.inc(sizeBytes);
   }
 
-  public void recordFetch(int sizeBytes, TrafficCounters principalCounters) {
-    principalCounters.recordFetch(sizeBytes);
+  public void recordFetch(int sizeBytes, ClientCounters clientCounters) {
+    clientCounters.recordFetch(sizeBytes);
     fetchResponseCount.inc();
     bytesOut.inc(sizeBytes);
+  }
+
+  /** Counts a topic's part of a response, for a caller without its {@link WireTopic}. */
+  public void recordTopicFetch(Uuid topicId, int sizeBytes) {
+    WireTopic topic =
+        directory
+            .getTopics()
+            .findById(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
+    if (topic != null) {
+      topic.getCounters().recordFetch(sizeBytes);
+    }
+  }
+
+  /** Follows {@link #recordFetch}. */
+  public void recordFetchLatency(
+      ClientCounters clientCounters, long latencyNs, boolean hasRecords, boolean cold) {
+    if (cold || clientCounters.getFetchCount() % FETCH_SAMPLING_PERIOD == 1) {
+      (cold ? coldFetchLatency : hasRecords ? hotFetchLatency : emptyFetchLatency)
+          .recordLatencyAtomically(latencyNs);
+    }
   }
 
   public long getFetchedBytes() {
@@ -132,10 +163,37 @@ public final class TrafficMetrics {
     requireNonNull(histogramByStage.get(stage)).recordLatencyAtomically(durationNs);
   }
 
-  public void recordError(Errors error, WireTopic topic, TrafficCounters principalCounters) {
+  public void recordError(Errors error, WireTopic topic, ClientCounters clientCounters) {
     topic.getCounters().errorCount.increment();
-    principalCounters.errorCount.increment();
+    clientCounters.recordError();
     errors.labelValues(error.name()).inc();
+  }
+
+  private Map<String, TrafficCounters> collectPrincipalCounters() {
+    clients.collectCounters();
+    return countersByPrincipal;
+  }
+
+  /** Principals beyond the limit share one set of counters. */
+  private void addPrincipalTraffic(
+      String principal,
+      long producedBytes,
+      long producedRecordCount,
+      long fetchedBytes,
+      long errorCount) {
+    boolean listed =
+        countersByPrincipal.size() < TrafficBreakdown.MAX_SERIES_COUNT - 1
+            || countersByPrincipal.containsKey(principal);
+    TrafficCounters counters =
+        countersByPrincipal.computeIfAbsent(
+            listed ? principal : OTHER_PRINCIPALS, _ -> new TrafficCounters());
+    counters.recordProduce(producedBytes, producedRecordCount);
+    counters.recordFetch(fetchedBytes);
+    counters.errorCount.add(errorCount);
+  }
+
+  private static LatencyHistogram createFetchHistogram(String source) {
+    return new LatencyHistogram(Labels.of("source", source), LATENCY_BOUNDS_MS);
   }
 
   private static Counter.Builder createBuilder(String name, String help) {

@@ -7,6 +7,7 @@ import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicView;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +107,17 @@ public final class WireTopic {
         : -1;
   }
 
+  /** Returns whether the topic has since been restored under another name and id. */
+  public boolean isRenamed(ClusterView view) {
+    TopicView current = view.topicsByNumber().get(topicNumber);
+    return topic != null && current != null && !current.topic().topicId().equals(topic.topicId());
+  }
+
   /** Returns the error for a partition of this topic that {@code view} does not have. */
   public Errors getUnknownPartitionError(ClusterView view, short version) {
-    return version >= FIRST_TOPIC_ID_VERSION && !view.topicsByNumber().containsKey(topicNumber)
+    return version >= FIRST_TOPIC_ID_VERSION
+            && (view.findVisiblePartition(PartitionIds.of(topicNumber, 0)) == null
+                || isRenamed(view))
         ? Errors.UNKNOWN_TOPIC_ID
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }

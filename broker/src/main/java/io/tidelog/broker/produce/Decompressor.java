@@ -22,7 +22,7 @@ final class Decompressor {
   private static final int SNAPPY_MAX_RATIO = 22;
 
   /** The Snappy library holds a whole chunk on the heap, and a chunk may be a whole batch. */
-  private static final long MAX_CHUNK_BYTES = Math.max(64 << 20, HeapShare.getBytes(8));
+  private static final long MAX_CHUNK_BYTES = Math.max(64 << 20, HeapShare.HEADROOM.getBytes());
 
   /** Above what a network loop can decompress from one request, so that only workers wait. */
   private static final int MAX_SMALL_CHUNK_BYTES = 4 << 20;

@@ -2,11 +2,11 @@ package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.diagnostics.ClientCounters;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.ResponseOutput;
-import io.tidelog.broker.partition.TrafficCounters;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
 import io.tidelog.log.api.AppendCommands;
@@ -42,7 +42,7 @@ final class ProduceProcessor implements RequestProcessor {
   final @Nullable RefusedPartitions refusedPartitions;
 
   private final DataRequestAuthorizer guard;
-  private final TrafficCounters principalCounters;
+  private final ClientCounters clientCounters;
   private final RetryHistory retries = new RetryHistory();
 
   /** The opposite of {@link RetryHistory#isEmpty}, whose objects are rarely in the CPU's cache. */
@@ -59,7 +59,7 @@ final class ProduceProcessor implements RequestProcessor {
     this.connection = connection;
     this.guard = guard;
     refusedPartitions = connection.getClient().isForwarded() ? new RefusedPartitions() : null;
-    principalCounters = service.metrics.getPrincipalCounters(connection.getClient());
+    clientCounters = service.metrics.getClientCounters(connection.getClient());
 
     inlineDecompressionTimeNs = connection.getTimeNs();
   }
@@ -140,7 +140,7 @@ final class ProduceProcessor implements RequestProcessor {
       requestBytes += sizeBytes;
       requestRecordCount += recordCount;
     }
-    principalCounters.recordProduce(requestBytes, requestRecordCount);
+    clientCounters.recordProduce(requestBytes, requestRecordCount);
     if (request.acks != 0) {
       service
           .getLoop(connection)
@@ -159,7 +159,7 @@ final class ProduceProcessor implements RequestProcessor {
     if (entry.baseOffset >= 0) {
       return true;
     }
-    service.metrics.recordError(entry.error, entry.topic, principalCounters);
+    service.metrics.recordError(entry.error, entry.topic, clientCounters);
     // Only a closed connection makes a client that expects no response refresh its metadata.
     if (request.acks == 0) {
       connection.closeChannel("a Produce request with acks=0 got " + entry.error);

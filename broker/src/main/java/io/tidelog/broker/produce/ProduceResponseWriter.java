@@ -46,7 +46,7 @@ final class ProduceResponseWriter {
       writer.writeTaggedFieldCount(0);
     }
     writer.getBuffer().writeInt(request.throttleMs);
-    hints.writeResponseTags(writer, listenerName, /* omitsRacks= */ false);
+    hints.writeResponseTags(writer, listenerName, /* consumer= */ null);
     writer.endResponse(startIndex);
   }
 

@@ -1,6 +1,7 @@
 package io.tidelog.broker.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.network.ApiEndpoint;
 import io.tidelog.broker.network.Connection;
@@ -34,7 +35,7 @@ public final class ProduceService {
   final PartitionDirectory directory;
   final TrafficMetrics metrics;
   final MemoryBudget memory;
-  final RecompressionBudget recompressionMemory = new RecompressionBudget(HeapShare.getBytes(8));
+  final RecompressionBudget recompressionMemory;
   private final Function<Connection, Executor> getWorker;
   private final ClusterClock clock;
   private final int maxDecompressedBytes;
@@ -46,6 +47,7 @@ public final class ProduceService {
    */
   public ProduceService(
       Settings settings,
+      HeapPlan heap,
       PartitionDirectory directory,
       List<NetworkLoop> networkLoops,
       MemoryBudget memory,
@@ -55,6 +57,9 @@ public final class ProduceService {
       TrafficMetrics metrics,
       Pacer pacer,
       ClusterClock clock) {
+    recompressionMemory =
+        new RecompressionBudget(
+            HeapShare.RECOMPRESSION.getBytes(), heap.openAccount(HeapShare.RECOMPRESSION));
     this.clock = clock;
     this.directory = directory;
     this.memory = memory;

@@ -1,5 +1,6 @@
 package io.tidelog.broker.produce;
 
+import io.tidelog.broker.limits.HeapAccount;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -8,9 +9,11 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class RecompressionBudget {
   private final long limitBytes;
+  private final HeapAccount account;
   private long usedBytes;
 
-  RecompressionBudget(long limitBytes) {
+  RecompressionBudget(long limitBytes, HeapAccount account) {
+    this.account = account;
     this.limitBytes = limitBytes;
   }
 
@@ -22,19 +25,21 @@ final class RecompressionBudget {
    */
   synchronized void chargeEntry(ProduceEntry entry, int sizeBytes) {
     releaseEntry(entry);
-    if (usedBytes > 0 && usedBytes + sizeBytes > limitBytes) {
+    if (usedBytes > 0 && (usedBytes + sizeBytes > limitBytes || !account.admitsGrowth(this))) {
       throw new BatchRejectedException(
           Errors.NOT_ENOUGH_REPLICAS,
           "Batches that were recompressed for compression.type fill their "
-              + limitBytes
+              + usedBytes
               + " bytes of memory");
     }
     usedBytes += sizeBytes;
+    account.addUsage(this, sizeBytes);
     entry.recompressionBytes = sizeBytes;
   }
 
   synchronized void releaseEntry(ProduceEntry entry) {
     usedBytes -= entry.recompressionBytes;
+    account.addUsage(this, -entry.recompressionBytes);
     entry.recompressionBytes = 0;
   }
 }

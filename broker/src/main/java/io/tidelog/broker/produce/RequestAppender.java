@@ -150,7 +150,7 @@ final class RequestAppender {
         refused == null || refused.tryAdmitBatch(entry.partitionId, operation.request.correlationId)
             ? log.findPartition(entry.partitionId)
             : null;
-    if (partition == null || partition.getStatus() != LeaderPartition.Status.ACTIVE) {
+    if (partition == null || !partition.acceptsProducerBatches()) {
       if (partition == null || nowNs - directory.getPauseDeadlineNs(partition) >= 0) {
         entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
         if (refused != null) {

@@ -130,7 +130,7 @@ final class RequestValidator {
       if (Long.compareUnsigned(producerId, topic.getMinProducerId()) < 0) {
         throw new BatchRejectedException(
             Errors.POLICY_VIOLATION,
-            "Restart the producer, with a new transactional.id if it has one: the source of the topic's link may also use producerId="
+            "Restart the producer: the source of the topic's link may also use producerId="
                 + producerId);
       }
       request.commands.setHeader(

@@ -10,8 +10,11 @@ import io.tidelog.broker.KafkaListener;
 import io.tidelog.broker.ReaderRole;
 import io.tidelog.broker.RpcOwnerClient;
 import io.tidelog.broker.RpcPeerClient;
+import io.tidelog.broker.control.LogLevelUpdater;
+import io.tidelog.broker.diagnostics.DiagnosticsService;
 import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.forwarding.RequestForwarder;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.membership.BrokerBackends;
 import io.tidelog.broker.network.ApiRegistry;
@@ -86,6 +89,7 @@ public final class ReaderNode implements Node {
   private final RequestForwarder forwarder;
   private final ControlPlane controlPlane;
   private final KafkaListener listener;
+  private final DiagnosticsService diagnostics;
   private final ReaderLoad load;
   private final ReaderSession session;
   private volatile boolean listening;
@@ -99,6 +103,8 @@ public final class ReaderNode implements Node {
   private ReaderNode(Settings settings, PrometheusRegistry metrics) {
     this.settings = settings;
     var backends = new BrokerBackends.Configured(settings);
+    HeapPlan heap = BrokerMemory.createHeapPlan(settings, metrics);
+    heap.addState(HeapShare.TAIL_CACHE::getBytes);
     security = new BrokerSecurity(settings, this::getView, metrics);
     var pacer = new Pacer(settings, System.nanoTime());
     networkLoops = new NetworkLoops(settings, pacer);
@@ -139,15 +145,17 @@ public final class ReaderNode implements Node {
             new RpcOwnerClient(settings, rpcLoop.next()),
             peers,
             history,
-            HeapShare.getBytes(4));
+            HeapShare.TAIL_CACHE.getBytes());
     log.addListener(remoteLog);
     forwarder = new RequestForwarder(settings, this::getView, rpcServer, HomeSelector.forReader());
     log.addListener(forwarder);
+    log.addListener(new LogLevelUpdater(settings));
     var apis = new ApiRegistry();
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
     controlPlane =
         new ControlPlane(
             settings,
+            heap,
             scheduler,
             clock,
             log,
@@ -163,6 +171,7 @@ public final class ReaderNode implements Node {
     listener =
         new KafkaListener(
             settings,
+            heap,
             networkLoops,
             pacer,
             clock,
@@ -196,6 +205,14 @@ public final class ReaderNode implements Node {
             this::applyUpdate,
             this::redirectConsumers);
     ReaderMetrics.registerMetrics(metrics, remoteLog, session, load);
+    diagnostics =
+        new DiagnosticsService(
+            settings,
+            listener.getClientTraffic(),
+            controlPlane.getRebalances(),
+            /* volumes= */ null,
+            rpcServer,
+            metrics);
     remoteLog.startTicks();
   }
 
@@ -242,6 +259,7 @@ public final class ReaderNode implements Node {
   @Override
   public void close() {
     controller.close();
+    diagnostics.close();
     listener.close();
     forwarder.close();
     controlPlane.close();

@@ -3,7 +3,6 @@ package io.tidelog.broker.security;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
-import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.limits.FairExecutor;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.Connection;
@@ -13,15 +12,21 @@ import io.tidelog.broker.network.RequestQuota;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.rpc.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.plain.internals.PlainSaslServer;
+import org.apache.kafka.network.Session;
+import org.apache.kafka.server.quota.QuotaType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +38,7 @@ public final class BrokerSecurity implements AutoCloseable {
 
   private final PrometheusRegistry metrics;
   private final Map<String, ChannelAuthenticator> authenticatorsByListener = new HashMap<>();
-  private final DynamicBrokerSettings dynamicSettings;
+  private final DynamicSettings dynamicSettings;
   private final AccessControl access;
   private final Credentials credentials;
   private final Quotas quotas;
@@ -56,7 +61,7 @@ public final class BrokerSecurity implements AutoCloseable {
           "kafka.tls.client.crl.file has no effect without kafka.tls.client.trust.file");
     }
     listeners.forEach(BrokerSecurity::verifySettings);
-    dynamicSettings = new DynamicBrokerSettings(settings, view);
+    dynamicSettings = DynamicSettings.forBroker(settings, view);
     access = new AccessControl(settings, view);
     credentials = new Credentials(settings, view);
     quotas = new Quotas(view, metrics);
@@ -73,7 +78,8 @@ public final class BrokerSecurity implements AutoCloseable {
   }
 
   /** Returns the connection limits and the authentication of all listeners. Call it once. */
-  public ConnectionAdmission createAdmission(EncodingHandler apiVersions) {
+  public ConnectionAdmission createAdmission(
+      EncodingHandler apiVersions, Consumer<AuditEvent> audit) {
     var shared =
         new ChannelAuthenticator.SharedResources(
             apiVersions,
@@ -83,7 +89,10 @@ public final class BrokerSecurity implements AutoCloseable {
                 .help("Client connections that completed or failed their TLS and SASL handshakes")
                 .labelNames("result")
                 .withoutExemplars()
-                .register(metrics));
+                .register(metrics),
+            audit);
+    // An alert sees the first failure only if its series existed before.
+    shared.handshakes().initLabelValues("failure");
     return new KafkaConnectionLimiter(
         dynamicSettings, quotas, authenticatorsByListener, shared, metrics);
   }
@@ -100,6 +109,21 @@ public final class BrokerSecurity implements AutoCloseable {
   /** {@code apiKey} is PRODUCE or FETCH. */
   public DataRequestAuthorizer createDataAuthorizer(Connection connection, ApiKeys apiKey) {
     return new DataRequestAuthorizer(access, quotas, connection, apiKey);
+  }
+
+  /** Returns the most bytes of one response with records: what the quota allows in its window. */
+  public int getMaxFetchBytes(RequestContext context) {
+    return quotas.getMaxBytes(
+        QuotaType.FETCH, new Session(context.principal, context.clientAddress), context.clientId());
+  }
+
+  /** Counts bytes against the client's fetch quota, and returns its throttle time in ms. */
+  public int chargeFetchQuota(RequestContext context, int sizeBytes) {
+    return quotas.chargeQuota(
+        QuotaType.FETCH,
+        new Session(context.principal, context.clientAddress),
+        context.clientId(),
+        sizeBytes);
   }
 
   /** Registers the APIs that administer ACLs, credentials and quotas. */

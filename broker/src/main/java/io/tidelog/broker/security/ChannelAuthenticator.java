@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -18,6 +19,8 @@ import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.Certificate;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -45,7 +49,10 @@ final class ChannelAuthenticator implements AutoCloseable {
 
   /** What the listeners of a broker share. */
   record SharedResources(
-      EncodingHandler apiVersions, FairExecutor handshakeThreads, Counter handshakes) {}
+      EncodingHandler apiVersions,
+      FairExecutor handshakeThreads,
+      Counter handshakes,
+      Consumer<AuditEvent> audit) {}
 
   private final SecurityProtocol protocol;
   private final boolean requiresCertificate;
@@ -98,7 +105,17 @@ final class ChannelAuthenticator implements AutoCloseable {
     }
     var session = new SaslSession(sasl, createCloseTimer(channel, client));
     if (protocol != SecurityProtocol.SSL) {
-      client.setSaslHandler(session::reauthenticateClient);
+      client.setSaslHandler(
+          request -> {
+            boolean hadFailed = session.getFailure() != null;
+            try {
+              return session.reauthenticateClient(request);
+            } finally {
+              if (!hadFailed && session.getFailure() != null) {
+                recordRefusal(shared, client, session, session.getFailure());
+              }
+            }
+          });
       channel
           .pipeline()
           .addLast(new SaslExchange(session, shared.apiVersions(), executor, client, outcome));
@@ -135,9 +152,26 @@ final class ChannelAuthenticator implements AutoCloseable {
             onAuthenticated.run();
           } else if (!outcome.isCancelled()) {
             shared.handshakes().labelValues("failure").inc();
+            recordRefusal(shared, client, session, String.valueOf(outcome.cause().getMessage()));
             closeChannel(channel, client, String.valueOf(outcome.cause().getMessage()));
           }
         });
+  }
+
+  private static void recordRefusal(
+      SharedResources shared, ClientState client, SaslSession session, String reason) {
+    String user = session.getRefusedUser();
+    shared
+        .audit()
+        .accept(
+            new AuditEvent(
+                AuditEvent.Category.REFUSED_LOGIN,
+                new Actor(
+                    user == null ? "Unknown" : "User:" + user,
+                    NetUtil.toAddressString(client.getAddress()),
+                    ""),
+                new AuditEvent.Change(
+                    "Refuse login", "listener " + client.getListenerName(), null, reason)));
   }
 
   /** Closes the channel when its certificate expires, and returns the check for a revocation. */

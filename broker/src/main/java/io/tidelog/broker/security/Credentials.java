@@ -135,6 +135,7 @@ final class Credentials {
   private final class PasswordServer implements SaslMechanism {
     private final SaslMechanism server;
     private @Nullable BooleanSupplier revocationCheck;
+    private @Nullable String claimedUser;
 
     PasswordServer(String mechanismName) {
       ScramMechanism mechanism = ScramMechanism.fromMechanismName(mechanismName);
@@ -156,12 +157,18 @@ final class Credentials {
     }
 
     @Override
+    public @Nullable String getClaimedUser() {
+      return claimedUser;
+    }
+
+    @Override
     public BooleanSupplier createRevocationCheck() {
       return requireNonNull(revocationCheck);
     }
 
     private @Nullable ScramCredential selectCredential(ScramMechanism mechanism, String user) {
       if (isDefinedBySettings(user)) {
+        claimedUser = user;
         revocationCheck = () -> false;
         return adminCredentials.computeIfAbsent(
             mechanism,
@@ -171,6 +178,7 @@ final class Credentials {
       if (selected == null) {
         return null;
       }
+      claimedUser = user;
       revocationCheck = () -> !selected.equals(findCredential(mechanism, user));
       return selected.toCredential();
     }

@@ -13,7 +13,6 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.network.Session;
-import org.apache.kafka.server.quota.ClientQuotaManager;
 import org.apache.kafka.server.quota.QuotaType;
 import org.jspecify.annotations.Nullable;
 
@@ -133,12 +132,8 @@ public final class DataRequestAuthorizer {
 
   /** Returns the most bytes of one response: what the quota allows in its whole window. */
   public int getMaxResponseBytes() {
-    ClientQuotaManager manager = quotas.findManager(quotaType);
-    return manager == null
-        ? Integer.MAX_VALUE
-        : (int)
-            manager.maxValueInQuotaWindow(
-                session, quotas.limitClientId(quotaType, requireNonNull(context).clientId()));
+    return quotas.getMaxBytes(
+        quotaType, requireNonNull(session), requireNonNull(context).clientId());
   }
 
   /**

@@ -33,7 +33,7 @@ final class HandshakeExecutor implements Executor {
         "kafka-handshake",
         Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
         Long.MAX_VALUE,
-        HeapShare.getBytes(4));
+        HeapShare.QUEUED_HANDSHAKES.getBytes());
   }
 
   @Override

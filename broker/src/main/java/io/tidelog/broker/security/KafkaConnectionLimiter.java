@@ -6,12 +6,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.metadata.model.DynamicSettings;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,7 +32,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   private static final long MAX_ADDRESS_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BROKER_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
 
-  private final DynamicBrokerSettings settings;
+  private final DynamicSettings settings;
   private final Quotas quotas;
   private final Map<String, ChannelAuthenticator> authenticatorsByListener;
   private final ChannelAuthenticator.SharedResources authenticationResources;
@@ -44,7 +44,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   private final int defaultMaxCount = computeDefaultMaxCount();
 
   KafkaConnectionLimiter(
-      DynamicBrokerSettings settings,
+      DynamicSettings settings,
       Quotas quotas,
       Map<String, ChannelAuthenticator> authenticatorsByListener,
       ChannelAuthenticator.SharedResources authenticationResources,
@@ -119,7 +119,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   }
 
   /** Ignores a dynamic limit of 0 without overrides, since no client could connect to undo it. */
-  static int getMaxCount(DynamicBrokerSettings settings, InetAddress address) {
+  static int getMaxCount(DynamicSettings settings, InetAddress address) {
     Map<InetAddress, Integer> overrides =
         settings.getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES);
     int maxCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS);
@@ -175,7 +175,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
 
   /** At the limit, closes the oldest large handshake of the address that has the most. */
   private void addLargeHandshake(Channel channel, InetAddress address) {
-    int maxCount = (int) HeapShare.getBytes(HEAP_BYTES_PER_LARGE_HANDSHAKE);
+    int maxCount = (int) (HeapShare.getHeapBytes() / HEAP_BYTES_PER_LARGE_HANDSHAKE);
     Channel excess = largeHandshakes.addConnection(address, channel, maxCount, Integer.MAX_VALUE);
     channel.closeFuture().addListener(_ -> largeHandshakes.removeConnection(address, channel));
     if (excess != null) {
@@ -200,7 +200,7 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
             .getMaxFileDescriptorCount();
     return (int)
         Math.min(
-            HeapShare.getBytes(HEAP_BYTES_PER_CONNECTION),
+            HeapShare.getHeapBytes() / HEAP_BYTES_PER_CONNECTION,
             fileCount - Math.min(fileCount / 2, MAX_RESERVED_FILE_COUNT));
   }
 }

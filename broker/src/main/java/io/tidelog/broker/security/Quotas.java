@@ -63,7 +63,7 @@ final class Quotas implements AutoCloseable {
 
   // A manager keeps sensors for an hour for each client id to which a default quota applies.
   private static final int MAX_CLIENT_ID_LENGTH = 256;
-  private static final long MAX_METRIC_COUNT = HeapShare.getBytes(64 << 10);
+  private static final long MAX_METRIC_COUNT = HeapShare.getHeapBytes() / (64 << 10);
 
   private record State(
       ClientQuotasImage image,
@@ -117,6 +117,14 @@ final class Quotas implements AutoCloseable {
       throttleSeconds.labelValues(type.toString()).inc(throttleMs / 1000.0);
     }
     return throttleMs;
+  }
+
+  /** Returns what the client's quota allows in its whole window. */
+  int getMaxBytes(QuotaType type, Session session, String clientId) {
+    ClientQuotaManager manager = findManager(type);
+    return manager == null
+        ? Integer.MAX_VALUE
+        : (int) manager.maxValueInQuotaWindow(session, limitClientId(type, clientId));
   }
 
   int chargeThreadTime(RequestContext context, long durationNs) {

@@ -15,6 +15,14 @@ interface SaslMechanism {
   /** Returns the user's name once the client has proved it. */
   @Nullable String getAuthenticatedUser();
 
+  /**
+   * Returns the user that the client has named, if that user exists. Any other name may be a
+   * password in the wrong field.
+   */
+  default @Nullable String getClaimedUser() {
+    return null;
+  }
+
   /** Returns the wall time at which the authenticated user's credential expires. */
   default long getExpirationTimeMs() {
     return Long.MAX_VALUE;

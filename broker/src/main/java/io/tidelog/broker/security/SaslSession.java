@@ -51,6 +51,7 @@ final class SaslSession {
   private @Nullable KafkaPrincipal principal;
   private boolean rawTokens;
   private @Nullable String failure;
+  private volatile @Nullable String refusedUser;
   private long lifetimeMs;
   private volatile BooleanSupplier revocationCheck = () -> false;
 
@@ -74,6 +75,11 @@ final class SaslSession {
   /** Returns why the connection must be closed after the latest response. */
   @Nullable String getFailure() {
     return failure;
+  }
+
+  /** Returns the existing user whose credentials were refused, if any. Thread-safe. */
+  @Nullable String getRefusedUser() {
+    return refusedUser;
   }
 
   @Nullable KafkaPrincipal getPrincipal() {
@@ -136,6 +142,7 @@ final class SaslSession {
     } catch (SaslException | InvalidKeyException | RuntimeException | StackOverflowError e) {
       // Kafka parses tokens with recursive patterns, and its exceptions may quote the token.
       failure = "its SASL credentials are invalid";
+      refusedUser = server == null ? null : server.getClaimedUser();
       throw new SaslAuthenticationException("Authentication failed: invalid user name or password");
     }
   }

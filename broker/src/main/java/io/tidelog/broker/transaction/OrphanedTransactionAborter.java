@@ -34,7 +34,7 @@ final class OrphanedTransactionAborter implements Log.Listener {
 
   private final Supplier<ClusterView> views;
   private final Scheduler scheduler;
-  private final MarkerWriter markerWriter;
+  private final TransactionMarkerWriter markerWriter;
   private final BiFunction<Broker, ProducerQuery, CompletableFuture<ProducerQueryResponse>>
       transport;
 
@@ -44,7 +44,7 @@ final class OrphanedTransactionAborter implements Log.Listener {
   OrphanedTransactionAborter(
       Supplier<ClusterView> views,
       Scheduler scheduler,
-      MarkerWriter markerWriter,
+      TransactionMarkerWriter markerWriter,
       BiFunction<Broker, ProducerQuery, CompletableFuture<ProducerQueryResponse>> transport) {
     this.views = views;
     this.scheduler = scheduler;

@@ -59,7 +59,7 @@ final class TransactionAdminHandlers {
   private static final int CONCURRENT_TOPIC_COUNT = 16;
 
   private final TransactionCoordinator coordinator;
-  private final MarkerWriter markerWriter;
+  private final TransactionMarkerWriter markerWriter;
   private final LogAccess logAccess;
   private final LongSupplier wallClockMs;
   private final Executor executor;
@@ -69,7 +69,7 @@ final class TransactionAdminHandlers {
 
   TransactionAdminHandlers(
       TransactionCoordinator coordinator,
-      MarkerWriter markerWriter,
+      TransactionMarkerWriter markerWriter,
       LogAccess logAccess,
       LongSupplier wallClockMs,
       Executor executor,

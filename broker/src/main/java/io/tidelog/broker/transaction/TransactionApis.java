@@ -25,6 +25,7 @@ public final class TransactionApis {
       Settings settings,
       LogAccess logAccess,
       Scheduler scheduler,
+      Executor loadExecutor,
       ClusterClock clock,
       ControllerAccess controller,
       RpcServer rpcServer,
@@ -39,7 +40,14 @@ public final class TransactionApis {
             settings.getValue(NodeSettings.NODE_ID), rpcServer, rpcClient, pendingCalls);
     service =
         new TransactionService(
-            settings, logAccess, scheduler, clock, controller, transport, offsetsWriter);
+            settings,
+            logAccess,
+            scheduler,
+            loadExecutor,
+            clock,
+            controller,
+            transport,
+            offsetsWriter);
   }
 
   public OffsetCommitVerifier getOffsetCommitVerifier() {

@@ -18,6 +18,7 @@ import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionLosses;
+import io.tidelog.metadata.model.ProducerIdRanges;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionCoordinator {
   private static final int ALLOCATION_TIMEOUT_MS = 5000;
-
-  /** An id takes about twice its stored size in heap, so the ids get an eighth of the heap. */
-  private static final int ID_HEAP_DIVISOR = 16;
 
   private static final long MIN_BROKER_ID_BYTES = 50 << 20;
 
@@ -53,9 +52,10 @@ final class TransactionCoordinator {
       Settings settings,
       LogAccess logAccess,
       Scheduler scheduler,
+      Executor loadExecutor,
       ClusterClock clock,
       ControllerAccess controller,
-      MarkerSender markerSender) {
+      TransactionMarkerSender markerSender) {
     this.logAccess = logAccess;
     maxTimeoutMs = settings.getValue(ControlSettings.MAX_TRANSACTION_TIMEOUT_MS);
     producerIds =
@@ -78,12 +78,13 @@ final class TransactionCoordinator {
         new TransactionShard.Context(
             logAccess,
             scheduler,
+            loadExecutor,
             clock,
             rules,
             producerIds,
             markerSender,
             settings.getValue(ControlSettings.TRANSACTIONAL_ID_EXPIRATION_MS),
-            Math.max(MIN_BROKER_ID_BYTES, HeapShare.getBytes(ID_HEAP_DIVISOR)),
+            Math.max(MIN_BROKER_ID_BYTES, HeapShare.TRANSACTIONAL_IDS.getBytes()),
             settings.getValue(ControlSettings.TRANSACTION_STATE_MAX_BYTES));
     shards =
         new ShardTable<>(
@@ -127,13 +128,26 @@ final class TransactionCoordinator {
                     transactionalId,
                     current -> {
                       TransactionTransitions.checkTimeout(current, timeoutMs, maxTimeoutMs);
-                      return rules.initializeProducer(current, expected, timeoutMs);
+                      return current != null
+                              && expected.equals(ProducerIdentity.NONE)
+                              && shouldReplaceProducerId(current.producer().id())
+                          ? rules.replaceProducerId(current, timeoutMs)
+                          : rules.initializeProducer(current, expected, timeoutMs);
                     }))
         .thenCompose(
             record ->
                 record.state().isPrepared()
                     ? initializeProducer(transactionalId, expected, timeoutMs)
                     : CompletableFuture.completedFuture(record.producer()));
+  }
+
+  /** Returns whether a linked topic refuses {@code producerId}, and the pool has a usable one. */
+  private boolean shouldReplaceProducerId(long producerId) {
+    return ProducerIdRanges.isShared(producerId)
+        && !producerIds.isEmpty()
+        && !producerIds.hasSharedIds()
+        && logAccess.getView().topicsByName().values().stream()
+            .anyMatch(topic -> topic.link() != null && producerId < topic.link().minProducerId());
   }
 
   /**
@@ -252,7 +266,7 @@ final class TransactionCoordinator {
   CompletableFuture<List<Map.Entry<String, TransactionRecord>>> listTransactions() {
     return logAccess.callOnLogThread(
         () -> {
-          List<TransactionShard> owned = shards.getShards();
+          List<TransactionShard> owned = listLoadedShards();
           return logAccess.confirmCompleteListing(
               shards,
               owned,
@@ -266,7 +280,7 @@ final class TransactionCoordinator {
   CompletableFuture<ProducerQueryResponse> findActiveProducers(ProducerQuery query) {
     return logAccess.callOnLogThread(
         () -> {
-          List<TransactionShard> owned = shards.getShards();
+          List<TransactionShard> owned = listLoadedShards();
           Set<Long> activeIds = new HashSet<>();
           owned.forEach(shard -> activeIds.addAll(shard.getTable().getActiveProducerIds()));
           return logAccess.confirmListing(
@@ -295,6 +309,16 @@ final class TransactionCoordinator {
         : logAccess.callAsCoordinator(
             CoordinatorTopic.TRANSACTIONS,
             transactionalId,
-            partition -> operation.apply(shards.getShard(partition)));
+            partition -> {
+              TransactionShard shard = shards.getShard(partition);
+              return shard.isLoaded()
+                  ? operation.apply(shard)
+                  : shard.awaitLoad().thenCompose(_ -> callShard(transactionalId, operation));
+            });
+  }
+
+  /** A listing that lacks a shard counts as incomplete, as it does while the shard is moving. */
+  private List<TransactionShard> listLoadedShards() {
+    return shards.getShards().stream().filter(TransactionShard::isLoaded).toList();
   }
 }

@@ -7,10 +7,11 @@ import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker;
+import java.util.concurrent.Executor;
 
 /** One broker's part in transactions, as a coordinator and as an owner. It does no I/O itself. */
 final class TransactionService {
-  final MarkerWriter markerWriter;
+  final TransactionMarkerWriter markerWriter;
   final TransactionCoordinator coordinator;
   final PartitionVerifier verifier;
   final StalledOffsetCommits stalledCommits;
@@ -20,18 +21,20 @@ final class TransactionService {
       Settings settings,
       LogAccess logAccess,
       Scheduler scheduler,
+      Executor loadExecutor,
       ClusterClock clock,
       ControllerAccess controller,
       TransactionRpc.Transport transport,
       OffsetsMarkerWriter offsetsWriter) {
-    markerWriter = new MarkerWriter(logAccess, clock::getTimeMs, offsetsWriter);
+    markerWriter = new TransactionMarkerWriter(logAccess, clock::getTimeMs, offsetsWriter);
     var markerSender =
-        new MarkerSender(
+        new TransactionMarkerSender(
             logAccess::getView,
             scheduler,
             transport.bindMethod(TransactionRpc.WRITE_MARKER, markerWriter::writeMarkers));
     coordinator =
-        new TransactionCoordinator(settings, logAccess, scheduler, clock, controller, markerSender);
+        new TransactionCoordinator(
+            settings, logAccess, scheduler, loadExecutor, clock, controller, markerSender);
     stalledCommits =
         new StalledOffsetCommits(
             partitionId -> {

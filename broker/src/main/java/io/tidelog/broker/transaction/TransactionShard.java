@@ -8,6 +8,7 @@ import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.ShardTable;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
+import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.StateUsage;
 import java.util.ArrayList;
@@ -15,7 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.protocol.Errors;
@@ -49,10 +52,11 @@ final class TransactionShard implements ShardTable.Shard {
   record Context(
       LogAccess logAccess,
       Scheduler scheduler,
+      Executor loadExecutor,
       ClusterClock clock,
       TransactionTransitions rules,
       ProducerIdPool producerIds,
-      MarkerSender markerSender,
+      TransactionMarkerSender markerSender,
       long idExpirationMs,
       long maxBrokerIdBytes,
       long maxStateBytes) {}
@@ -76,6 +80,7 @@ final class TransactionShard implements ShardTable.Shard {
   /** The connection that may end each ongoing transaction without a retry. */
   private final Map<String, String> connectionIdsById = new LinkedHashMap<>();
 
+  private final CompletableFuture<Void> loadCompletion = new CompletableFuture<>();
   private Scheduler.@Nullable Timer expiryTimer;
   private long nextWarningTimeNs;
 
@@ -86,13 +91,26 @@ final class TransactionShard implements ShardTable.Shard {
     scheduler = context.scheduler();
     nextWarningTimeNs = scheduler.getTimeNs();
     table = new TransactionTable(partition, logAccess, context.clock()::getTimeMs);
-    // Loaded records are confirmed, so a prepared transaction continues at once.
-    Map<String, TransactionRecord> loaded = new LinkedHashMap<>(table.getRecords());
-    scheduler.execute(
-        () -> {
-          loaded.forEach((id, record) -> advanceTransaction(id, record, getRemainingMs(record)));
-          expireIds();
+    Supplier<List<KeyedRecord>> storedRecords = partition.copyKeyedRecords();
+    // Decoding a full shard takes up to 0.8 s, which would delay every append of the broker.
+    scheduler.onCompletion(
+        CompletableFuture.runAsync(
+            () -> table.loadRecords(storedRecords.get()), context.loadExecutor()),
+        _ -> finishLoad(),
+        failure -> {
+          throw new IllegalStateException(
+              "Cannot load the transactions of partitionId=" + partition.getPartitionId(), failure);
         });
+  }
+
+  /** Until this is true, no other method may use the table. */
+  boolean isLoaded() {
+    return loadCompletion.isDone();
+  }
+
+  /** Completes on the log's scheduler once the shard is loaded, even if it has been closed. */
+  CompletableFuture<Void> awaitLoad() {
+    return loadCompletion;
   }
 
   @Override
@@ -159,6 +177,15 @@ final class TransactionShard implements ShardTable.Shard {
           }
           List.copyOf(completionWaitersById.keySet()).forEach(this::releaseWaiters);
         });
+  }
+
+  /** Loaded records are confirmed, so a prepared transaction continues at once. */
+  private void finishLoad() {
+    table
+        .copyActiveRecords()
+        .forEach((id, record) -> advanceTransaction(id, record, getRemainingMs(record)));
+    expireIds();
+    loadCompletion.complete(null);
   }
 
   private CompletableFuture<TransactionRecord> repeatAfter(

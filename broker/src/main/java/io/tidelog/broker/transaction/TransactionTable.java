@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,7 @@ final class TransactionTable {
   private final LongSupplier wallClockMs;
   // In the order of their updates.
   private final Map<String, TransactionRecord> recordsById = new LinkedHashMap<>();
-  private final Map<String, Long> activeProducerIdsById = new HashMap<>();
+  private final Map<String, Long> activeProducerIdsById = new LinkedHashMap<>();
   private long idBytes;
   private long partitionBytes;
 
@@ -44,7 +43,11 @@ final class TransactionTable {
     this.partition = partition;
     this.logAccess = logAccess;
     this.wallClockMs = wallClockMs;
-    for (KeyedRecord record : partition.getKeyedRecords()) {
+  }
+
+  /** Decodes the stored records. Runs on any thread, before the table is used. */
+  void loadRecords(List<KeyedRecord> storedRecords) {
+    for (KeyedRecord record : storedRecords) {
       applyRecord(
           new String(record.key(), StandardCharsets.UTF_8),
           TransactionRecord.decodeValue(requireNonNull(record.value())));
@@ -57,6 +60,15 @@ final class TransactionTable {
 
   Map<String, TransactionRecord> getRecords() {
     return Collections.unmodifiableMap(recordsById);
+  }
+
+  /** Returns the records of the ongoing and prepared transactions. */
+  Map<String, TransactionRecord> copyActiveRecords() {
+    Map<String, TransactionRecord> activeRecords = new LinkedHashMap<>();
+    for (String id : activeProducerIdsById.keySet()) {
+      activeRecords.put(id, requireNonNull(recordsById.get(id)));
+    }
+    return activeRecords;
   }
 
   /** Returns the producer ids of the ongoing and prepared transactions. */

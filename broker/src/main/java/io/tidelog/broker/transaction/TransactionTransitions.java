@@ -68,6 +68,20 @@ final class TransactionTransitions {
         timeoutMs);
   }
 
+  /**
+   * Handles InitProducerId of a new instance like {@link #initializeProducer}, but with another
+   * producer id, which {@code producerIds} must have available.
+   */
+  TransactionRecord replaceProducerId(TransactionRecord current, int timeoutMs) {
+    return current.state() == State.ONGOING
+        ? prepareWithNewEpoch(current, false, ProducerIdentity.NONE)
+        : buildEmpty(
+            new ProducerIdentity(producerIds.getAsLong(), (short) 0),
+            ProducerIdentity.NONE,
+            current.marker(),
+            timeoutMs);
+  }
+
   /** A running producer that requests a new epoch keeps its timeout after the limit was lowered. */
   static void checkTimeout(@Nullable TransactionRecord current, int timeoutMs, long maxTimeoutMs) {
     if (timeoutMs > maxTimeoutMs && (current == null || current.timeoutMs() != timeoutMs)) {

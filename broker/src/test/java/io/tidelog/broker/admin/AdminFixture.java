@@ -26,18 +26,25 @@ import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 
 /** One broker's administrative handlers, whose calls to the controller a test delivers singly. */
 final class AdminFixture implements ControllerClient, AutoCloseable {
@@ -139,7 +146,20 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
             .handler()
             .handleRequest(
                 new KafkaRequest(
-                    null, body, scheduler, null, arrivalTimeNs, () -> connectionClosed))
+                    new RequestContext(
+                        new RequestHeader(key, version, "test", 0),
+                        "connection",
+                        InetAddress.getLoopbackAddress(),
+                        KafkaPrincipal.ANONYMOUS,
+                        ListenerName.normalised("PLAINTEXT"),
+                        SecurityProtocol.PLAINTEXT,
+                        ClientInformation.EMPTY,
+                        false),
+                    body,
+                    scheduler,
+                    null,
+                    arrivalTimeNs,
+                    () -> connectionClosed))
             .thenApply(
                 response ->
                     AbstractResponse.parseResponse(

@@ -235,7 +235,7 @@ class StaleAdminRequestTest {
   private static LeaderPartition createPartition(long logStartOffset) {
     Map<String, Object> valuesByMethod =
         Map.of(
-            "getStatus",
+            "getMarkerStatus",
             LeaderPartition.Status.ACTIVE,
             "getHighWatermark",
             10L,

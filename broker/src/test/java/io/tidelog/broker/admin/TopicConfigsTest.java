@@ -15,7 +15,7 @@ class TopicConfigsTest {
   /** A new Kafka release may add a setting, which would otherwise be accepted and ignored. */
   @Test
   void documentsEveryAcceptedSetting() throws IOException {
-    String page = Files.readString(Path.of("..", "docs", "compatibility.md"));
+    String page = Files.readString(Path.of("..", "docs", "reference", "compatibility.md"));
     String section = page.split("## Topic settings", -1)[1].split("\n## ", -1)[0];
     List<String> patterns =
         Pattern.compile("`([a-z.*]+)`")

@@ -120,7 +120,7 @@ class TopicMetadataCacheTest {
 
   private static TopicMetadataCache createReaderCache(int lane) {
     return new TopicMetadataCache(
-        new TopicMetadataCache.Format((short) 13, false, Broker.NO_BROKER, false, lane));
+        new TopicMetadataCache.Format((short) 13, false, false, Broker.NO_BROKER, false, lane));
   }
 
   private static TopicMetadataCache createCache(short version) {

@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,11 +14,17 @@ import io.tidelog.metadata.model.TopicView;
 import io.tidelog.metadata.model.Wal;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnresponsiveBrokerDetectorTest {
   private static final Topic TOPIC = new Topic(1, new UUID(1, 1), "topic", 1, Map.of());
@@ -26,6 +33,27 @@ class UnresponsiveBrokerDetectorTest {
   void affectsProducersThatMayStillTakeTheFailedBrokerForALeader() throws IOException {
     assertTrue(affectsProducersAfterMove(1));
     assertFalse(affectsProducersAfterMove(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesTheClientsOfARefusingHostOnlyIfItsConnectionsAreHalfOpen(boolean halfOpen)
+      throws IOException {
+    // A bound socket that does not listen refuses connections.
+    try (var socket = new Socket()) {
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      var address = new Address("127.0.0.1", socket.getLocalPort());
+      var broker = new Broker(1, 1, "host", address, address, Broker.Phase.ACTIVE);
+      var released = new AtomicBoolean();
+      var detector =
+          new UnresponsiveBrokerDetector(
+              0, createView(1, broker, 1), Runnable::run, _ -> released.set(true));
+      detector.setHalfOpenCheck(_ -> CompletableFuture.completedFuture(halfOpen));
+
+      detector.awaitProbes(createView(2, broker.withPhase(Broker.Phase.FENCED), 0)).join();
+
+      assertEquals(halfOpen, released.get());
+    }
   }
 
   /** Moves the partition from {@code sourceId} to broker 0, and then fences broker 1. */

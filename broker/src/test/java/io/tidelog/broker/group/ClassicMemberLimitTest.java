@@ -3,13 +3,15 @@ package io.tidelog.broker.group;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.tidelog.broker.limits.HeapAccount;
 import java.util.List;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.junit.jupiter.api.Test;
 
 class ClassicMemberLimitTest {
-  private final ClassicMemberLimit limit = new ClassicMemberLimit(1 << 30);
+  private final ClassicMemberLimit limit =
+      new ClassicMemberLimit(1 << 30, HeapAccount.createUnlimited());
 
   @Test
   void limitsTheLargeMembersOfOnePartitionAcrossTenants() {

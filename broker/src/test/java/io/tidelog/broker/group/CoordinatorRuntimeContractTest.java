@@ -38,7 +38,7 @@ class CoordinatorRuntimeContractTest {
 
   @AutoClose
   private final KafkaCoordinatorThreads threads =
-      new KafkaCoordinatorThreads(0, null, Optional.empty());
+      new KafkaCoordinatorThreads(0, null, Optional.empty(), (_, _) -> {});
 
   @AutoClose("shutdown")
   private final GroupCoordinator coordinator =

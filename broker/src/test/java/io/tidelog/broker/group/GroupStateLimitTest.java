@@ -21,6 +21,7 @@ class GroupStateLimitTest {
   private static final long RING_BYTES = 16 << 20;
   private static final long GROUP_BYTES = 1 << 20;
 
+  private boolean heapHasCapacity = true;
   private boolean walHasCapacity = true;
   private ReadablePartition.Status status = ReadablePartition.Status.ACTIVE;
 
@@ -36,6 +37,16 @@ class GroupStateLimitTest {
   void admitsMembersAndSmallCommitsAfterATakeoverHasFilledTheRing() {
     GroupStateLimit limit = createLimit(createUsage(RING_BYTES / 3 - GROUP_BYTES));
 
+    assertTrue(limit.hasCapacity(GROUP_ID, Growth.OFFSETS, new StateSize(1_000, 0)));
+    assertTrue(limit.hasCapacity(GROUP_ID, Growth.MEMBERSHIP, new StateSize(100_000, 0)));
+  }
+
+  @Test
+  void admitsOnlyMembersAndSmallCommitsWhileStateFillsTheHeap() {
+    heapHasCapacity = false;
+    GroupStateLimit limit = createLimit(createUsage(0));
+
+    assertFalse(limit.hasCapacity(GROUP_ID, Growth.OFFSETS, new StateSize(100_000, 0)));
     assertTrue(limit.hasCapacity(GROUP_ID, Growth.OFFSETS, new StateSize(1_000, 0)));
     assertTrue(limit.hasCapacity(GROUP_ID, Growth.MEMBERSHIP, new StateSize(100_000, 0)));
   }
@@ -82,7 +93,11 @@ class GroupStateLimitTest {
                 0));
     var limit =
         new GroupStateLimit(
-            () -> RING_BYTES / 6, usage::computeOffsetLimitBytes, 1L << 30, () -> walHasCapacity);
+            () -> RING_BYTES / 6,
+            usage::computeOffsetLimitBytes,
+            1L << 30,
+            () -> heapHasCapacity,
+            () -> walHasCapacity);
     var shard = new GroupShard(partition, createStub(GroupCoordinator.class, Map.of()));
     shard.getLoading().complete(null);
     limit.setShards(List.of(shard));

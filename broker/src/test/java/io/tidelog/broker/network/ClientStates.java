@@ -2,6 +2,7 @@ package io.tidelog.broker.network;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
@@ -32,5 +33,16 @@ public final class ClientStates {
   /** Returns whether a periodic check closes the idle connection. */
   public static boolean shouldClose(ClientState client) {
     return client.shouldCloseWhenIdle();
+  }
+
+  public static ClientState createClientAt(String ipAddress, String clientId) {
+    var client =
+        new ClientState(new InetSocketAddress(InetAddress.ofLiteral(ipAddress), 1), "DEFAULT");
+    client.recordHeader(new RequestHeader(ApiKeys.PRODUCE, (short) 9, clientId, 0));
+    return client;
+  }
+
+  public static void closeClient(ClientState client) {
+    client.closure.complete(null);
   }
 }

@@ -263,7 +263,7 @@ class ConnectionMemoryTest {
     @Override
     public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
       startedCount++;
-      arrivalTimeNs = connection.getArrivalTimeNs();
+      arrivalTimeNs = connection.getReader().getArrivalTimeNs();
       if (throttleMs > 0) {
         connection.pauseRequests(throttleMs);
       }

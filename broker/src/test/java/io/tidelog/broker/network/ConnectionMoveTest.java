@@ -137,7 +137,7 @@ class ConnectionMoveTest {
     @Override
     public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
       reader.checkElementCount(correlationId % 101 == 0 ? 10_000 : 1);
-      directRequestCount.addAndGet(connection.getSocket() == null ? 0 : 1);
+      directRequestCount.addAndGet(connection.getReader().getSocket() == null ? 0 : 1);
       if (reader.getSizeBytes() > Connection.MAX_INLINE_REQUEST_BYTES || correlationId % 101 == 0) {
         assertEquals(loops.getLoops().getLast(), connection.getLoop());
       }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.limits.HeapAccount;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopics;
 import io.tidelog.common.ClusterClock;
@@ -54,7 +55,10 @@ class RequestValidatorTest {
     var limitBytes = new AtomicInteger(Integer.MAX_VALUE);
     var validator =
         new RequestValidator(
-            createLog(limitBytes), new FixedClock(0, 0), 1 << 20, new RecompressionBudget(0));
+            createLog(limitBytes),
+            new FixedClock(0, 0),
+            1 << 20,
+            new RecompressionBudget(0, HeapAccount.createUnlimited()));
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1000]));
     assertEquals(Errors.NONE, validateBatch(validator, batch));
@@ -79,7 +83,7 @@ class RequestValidatorTest {
             createLog(new AtomicInteger(Integer.MAX_VALUE)),
             new FixedClock(10_000, 10_000_000),
             1 << 20,
-            new RecompressionBudget(0));
+            new RecompressionBudget(0, HeapAccount.createUnlimited()));
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[1]));
 
@@ -91,7 +95,7 @@ class RequestValidatorTest {
     WireTopic topic =
         WireTopics.createTopic(
             new Topic(2, new UUID(2, 2), "plain", 1, Map.of("compression.type", "uncompressed")));
-    var budget = new RecompressionBudget(100_000);
+    var budget = new RecompressionBudget(100_000, HeapAccount.createUnlimited());
     var validator =
         new RequestValidator(
             createLog(new AtomicInteger(Integer.MAX_VALUE)), new FixedClock(0, 0), 1 << 20, budget);

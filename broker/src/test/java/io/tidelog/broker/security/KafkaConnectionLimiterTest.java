@@ -3,9 +3,9 @@ package io.tidelog.broker.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tidelog.broker.control.DynamicBrokerSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import java.net.InetAddress;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +32,6 @@ class KafkaConnectionLimiterTest {
     assertEquals(
         expected,
         KafkaConnectionLimiter.getMaxCount(
-            new DynamicBrokerSettings(settings, () -> view), InetAddress.ofLiteral("127.0.0.1")));
+            DynamicSettings.forBroker(settings, () -> view), InetAddress.ofLiteral("127.0.0.1")));
   }
 }

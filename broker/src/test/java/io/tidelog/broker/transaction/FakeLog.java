@@ -15,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A log with one ACTIVE partition, whose commits the test confirms. Stores no records. */
 final class FakeLog implements Log {
@@ -143,8 +144,8 @@ final class FakeLog implements Log {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "getPartitionId" -> 0L;
-                  case "getStatus" -> LeaderPartition.Status.ACTIVE;
-                  case "getKeyedRecords" -> loadedRecords;
+                  case "getStatus", "getMarkerStatus" -> LeaderPartition.Status.ACTIVE;
+                  case "copyKeyedRecords" -> (Supplier<List<KeyedRecord>>) () -> loadedRecords;
                   case "appendBatch" -> {
                     ((AppendResult) arguments[3])
                         .setOutcome(AppendResult.Status.APPENDED, 0, pendingCommitSequence);

@@ -3,6 +3,7 @@ package io.tidelog.broker.transaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.transaction.TransactionRecord.State;
@@ -11,8 +12,10 @@ import io.tidelog.common.ManualScheduler;
 import io.tidelog.log.api.KeyedRecord;
 import io.tidelog.log.api.StateUsage;
 import io.tidelog.metadata.model.PartitionIds;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
@@ -228,7 +231,27 @@ class TransactionShardTest {
     return pool;
   }
 
+  @Test
+  void decodesRecordsOnlyOnTheLoadExecutor() {
+    List<Runnable> loadTasks = new ArrayList<>();
+    createShard(rules.addPartitions(empty, PRODUCER, PARTITION_IDS), loadTasks::add);
+    tasks.runFor(400);
+    assertFalse(shard.isLoaded());
+    assertEquals(List.of(), listIds());
+
+    loadTasks.forEach(Runnable::run);
+    tasks.runFor(0);
+
+    assertTrue(shard.isLoaded());
+    assertAbortedAfter(TIMEOUT_MS - 400);
+  }
+
   private void loadShard(TransactionRecord record) {
+    createShard(record, tasks);
+    tasks.runFor(0);
+  }
+
+  private void createShard(TransactionRecord record, Executor loadExecutor) {
     log =
         new FakeLog(
             List.of(
@@ -240,14 +263,14 @@ class TransactionShardTest {
             new TransactionShard.Context(
                 new LogAccess(log, tasks),
                 tasks,
+                loadExecutor,
                 clock,
                 rules,
                 createProducerIdPool(),
-                new MarkerSender(log::getView, tasks, /* transport= */ null),
+                new TransactionMarkerSender(log::getView, tasks, /* transport= */ null),
                 EXPIRATION_MS,
                 MAX_BROKER_ID_BYTES,
                 MAX_STATE_BYTES));
-    tasks.runFor(0);
   }
 
   private void beginTransaction() {

@@ -45,6 +45,22 @@ class TransactionTransitionsTest {
   }
 
   @Test
+  void abortsAndFencesTheOldInstanceWhenItReplacesTheProducerId() {
+    TransactionRecord aborting = rules.replaceProducerId(ongoing, 1000);
+    assertEquals(rules.initializeProducer(ongoing, ProducerIdentity.NONE, 1000), aborting);
+    assertEquals(State.PREPARE_ABORT, aborting.state());
+
+    TransactionRecord replaced = rules.replaceProducerId(empty, 1000);
+    assertEquals(new ProducerIdentity(FIRST.id() + 1, (short) 0), replaced.producer());
+    assertError(
+        Errors.INVALID_PRODUCER_ID_MAPPING,
+        () -> rules.addPartitions(replaced, FIRST, List.of(3L)));
+    assertError(
+        Errors.INVALID_PRODUCER_ID_MAPPING, () -> rules.endWithNewEpoch(replaced, FIRST, true));
+    assertError(Errors.PRODUCER_FENCED, () -> rules.initializeProducer(replaced, FIRST, 1000));
+  }
+
+  @Test
   void refusesACommitOnlyAfterALossInAPartitionThatHadJoined() {
     lossCounts.put(7L, 1);
     TransactionRecord extended = rules.addPartitions(ongoing, FIRST, List.of(3L, 5L, 5L));

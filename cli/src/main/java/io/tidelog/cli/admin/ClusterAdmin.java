@@ -3,9 +3,13 @@ package io.tidelog.cli.admin;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoopGroup;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.controller.client.RpcControllerClient;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -27,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +46,9 @@ import java.util.function.Predicate;
  * OperationExceptions.
  */
 public final class ClusterAdmin implements AutoCloseable {
+  public static final Actor COMMAND_LINE_USER =
+      Actor.forCommandLine(System.getProperty("user.name"));
+
   private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofSeconds(30);
 
   private final EventLoopGroup group = Transport.createGroup("admin", 1);
@@ -81,14 +89,29 @@ public final class ClusterAdmin implements AutoCloseable {
   @CanIgnoreReturnValue
   public CommandResult submitCommand(
       Command command, Duration retryTimeout, Runnable retryCheck, Consumer<String> progress) {
+    return submitCommand(command, COMMAND_LINE_USER, retryTimeout, retryCheck, progress);
+  }
+
+  /** As {@link #submitCommand(Command)}, on behalf of {@code actor}. */
+  @CanIgnoreReturnValue
+  public CommandResult submitCommand(Command command, Actor actor) {
+    return submitCommand(command, actor, Duration.ZERO, () -> {}, _ -> {});
+  }
+
+  private CommandResult submitCommand(
+      Command command,
+      Actor actor,
+      Duration retryTimeout,
+      Runnable retryCheck,
+      Consumer<String> progress) {
     CommandResult result =
         CommandRetries.retryCommand(
             () ->
                 awaitResult(
                     command instanceof ConditionalCommand conditional
                             && conditional.precondition().equals(Precondition.NONE)
-                        ? ConditionalSubmission.submitCommand(client, conditional)
-                        : client.submitCommand(command)),
+                        ? ConditionalSubmission.submitCommand(client, conditional, actor)
+                        : client.submitCommand(command, actor)),
             retryTimeout,
             retryCheck,
             progress);
@@ -108,6 +131,16 @@ public final class ClusterAdmin implements AutoCloseable {
         view.applyUpdate(
             runQuery(new ClusterQuery.GetUpdate(view.version(), /* omitsAcls= */ true)));
     return view;
+  }
+
+  /** Returns the latest events that contain {@code text}, the newest first. */
+  public List<AuditEvent> listAuditEvents(
+      Set<AuditEvent.Category> categories, String text, int maxCount) {
+    if (ActiveFeatureLevel.getLevel(fetchView().entries()) < FeatureLevel.AUDIT_LOG) {
+      throw new OperationException(
+          "The audit log starts with `tidelog finish-upgrade`. Until then, the controller leader's log has the changes.");
+    }
+    return runQuery(new ClusterQuery.ListAuditEvents(categories, text, maxCount)).events();
   }
 
   /** Returns the partitions that have a tail in the WAL. */
@@ -245,6 +278,12 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Assigns a partition to a broker, and returns its id at once. */
   @CanIgnoreReturnValue
   public long requestMove(String topicName, int partitionIndex, int brokerId) {
+    return requestMove(topicName, partitionIndex, brokerId, COMMAND_LINE_USER);
+  }
+
+  /** As {@link #requestMove(String, int, int)}, on behalf of {@code actor}. */
+  @CanIgnoreReturnValue
+  public long requestMove(String topicName, int partitionIndex, int brokerId, Actor actor) {
     if (brokerId < 0) {
       throw new OperationException("The cluster has no broker " + brokerId + ".");
     }
@@ -258,7 +297,7 @@ public final class ClusterAdmin implements AutoCloseable {
               .formatted(topicName, topic.partitionCount() - 1, partitionIndex));
     }
     long partitionId = PartitionIds.of(topic.topicNumber(), partitionIndex);
-    submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, brokerId)));
+    submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, brokerId)), actor);
     return partitionId;
   }
 

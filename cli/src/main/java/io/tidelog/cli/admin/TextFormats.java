@@ -1,5 +1,13 @@
 package io.tidelog.cli.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tidelog.metadata.model.AuditEvent;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +31,12 @@ public final class TextFormats {
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\t]]");
 
+  /** Loads Jackson only when it is used. */
+  private static final class JsonOutput {
+    static final JsonMapper MAPPER =
+        JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+  }
+
   private TextFormats() {}
 
   /**
@@ -39,8 +53,41 @@ public final class TextFormats {
     return formatCause(String.valueOf(error.getMessage()));
   }
 
-  static String formatCause(String message) {
+  public static String formatCause(String message) {
     return INTERNAL_DETAILS.matcher(message).replaceAll("").replaceAll("timeoutMs=(\\d+)", "$1 ms");
+  }
+
+  public static String formatByteRate(double bytesPerSecond) {
+    return bytesPerSecond < 1e6
+        ? String.format(Locale.ROOT, "%.1f kB/s", bytesPerSecond / 1e3)
+        : String.format(Locale.ROOT, "%.1f MB/s", bytesPerSecond / 1e6);
+  }
+
+  /** Returns one line of ASCII, so that a client's text cannot control a terminal. */
+  public static String formatJson(Object value) throws JsonProcessingException {
+    return JsonOutput.MAPPER.writeValueAsString(value);
+  }
+
+  public static String formatTime(long timeMs) {
+    return Instant.ofEpochMilli(timeMs).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  public static String formatEvent(AuditEvent event) {
+    return "%s, %s: %s, by %s at %s, %s"
+        .formatted(
+            event.change().action(),
+            event.change().resource(),
+            formatValues(event.change()),
+            event.actor().principal(),
+            event.actor().address(),
+            formatTime(event.timeMs()));
+  }
+
+  /** Returns the old and the new value of {@code change}, as far as it has them. */
+  public static String formatValues(AuditEvent.Change change) {
+    return change.oldValue() == null
+        ? requireNonNullElse(change.newValue(), "")
+        : change.oldValue() + " -> " + requireNonNullElse(change.newValue(), "none");
   }
 
   public static String formatBytes(long sizeBytes) {
@@ -52,9 +99,13 @@ public final class TextFormats {
         Locale.ROOT, "%.1f %s", sizeBytes / Math.pow(1024, exponent), BYTE_UNITS.get(exponent - 1));
   }
 
-  /** Returns a row for {@link #formatTable}, with a dash for each null value. */
+  /**
+   * Returns a row for {@link #formatTable}, without control characters, and with a dash for null.
+   */
   public static List<String> formatRow(@Nullable Object... values) {
-    return Arrays.stream(values).map(value -> Objects.toString(value, "-")).toList();
+    return Arrays.stream(values)
+        .map(value -> escapeControls(Objects.toString(value, "-")))
+        .toList();
   }
 
   /** Aligns {@code rows}, which have equal lengths, in columns. */

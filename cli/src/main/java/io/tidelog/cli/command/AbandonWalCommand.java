@@ -188,7 +188,7 @@ public final class AbandonWalCommand implements Runnable {
   static boolean hasExpiredLoss(Partition partition, Tail tail) {
     return tail.endOffset() == Tail.OPEN_END
         && tail.startOffset() >= Wal.LOST_OFFSET_COUNT
-        && partition.logStartOffset() >= tail.startOffset()
+        && partition.getRetainedStartOffset() >= tail.startOffset()
         && partition.lostRanges().stream()
             .noneMatch(range -> range.leaderEpoch() == tail.leaderEpoch());
   }

@@ -2,6 +2,7 @@ package io.tidelog.cli.command;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.config.OptionChecks;
@@ -11,12 +12,13 @@ import io.tidelog.cli.status.StatusReport;
 import io.tidelog.cli.status.VolumeServiceSummary;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.ObjectUsage;
+import io.tidelog.metadata.model.AuditEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -47,12 +49,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws JsonProcessingException {
     OptionChecks.checkRange("--wait", waitSeconds, 0, Integer.MAX_VALUE);
-    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
-    StatusReport report = collectStatus();
-    while (!report.problems().isEmpty() && System.nanoTime() - deadlineNs < 0) {
-      Polling.sleepFor(Duration.ofSeconds(1));
-      report = collectStatus();
-    }
+    StatusReport report =
+        waitForHealthyReport(this::collectStatus, Duration.ofSeconds(waitSeconds));
     if (json) {
       System.out.println(
           new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report));
@@ -60,6 +58,24 @@ public final class StatusCommand implements Callable<Integer> {
       printText(report);
     }
     return check && !report.problems().isEmpty() ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  /** Returns the first report without problems, or the last one. A missing leader is a problem. */
+  static StatusReport waitForHealthyReport(Supplier<StatusReport> collector, Duration timeout) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        StatusReport report = collector.get();
+        if (report.problems().isEmpty() || System.nanoTime() - deadlineNs >= 0) {
+          return report;
+        }
+      } catch (OperationException e) {
+        if (System.nanoTime() - deadlineNs >= 0) {
+          throw e;
+        }
+      }
+      Polling.sleepFor(Duration.ofSeconds(1));
+    }
   }
 
   private StatusReport collectStatus() {
@@ -118,6 +134,11 @@ public final class StatusCommand implements Callable<Integer> {
           usage.getCount(),
           usage.costUsd());
     }
+    AuditEvent change = report.lastChange();
+    if (change != null) {
+      System.out.println(
+          "Last change   " + TextFormats.escapeControls(TextFormats.formatEvent(change)));
+    }
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("ROLE", "ID", "PID", "STATE", "ADDRESS", "PARTITIONS", "UNUPLOADED"));
     for (StatusReport.NodeStatus node : report.nodes()) {
@@ -142,6 +163,7 @@ public final class StatusCommand implements Callable<Integer> {
       report.cluster().notices().forEach(notice -> System.out.println("\n" + notice));
     }
     report.problems().forEach(problem -> System.out.println("\n" + problem.formatText()));
+    report.findings().forEach(finding -> System.out.println("\n" + finding.formatText()));
     report.warnings().forEach(System.err::println);
   }
 }

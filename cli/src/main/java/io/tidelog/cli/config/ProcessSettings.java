@@ -10,19 +10,27 @@ public final class ProcessSettings {
   public static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.log.io.tidelog";
 
   private static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
-  public static final Setting<Integer> HTTP_PORT =
-      Setting.ofInt(
-          "http.port",
-          9094,
-          1,
-          65535,
-          "The port of /metrics and /health, and of a controller's console.");
   public static final Setting<String> LOG_LEVEL =
       Setting.of(
           "log.level",
           "info",
-          "The lowest level that is logged to standard error: error, warn, info, debug or trace.",
+          "The lowest level that is logged: error, warn, info, debug or trace.",
           ProcessSettings::parseLogLevel);
+  public static final Setting<String> LOG_FILE =
+      Setting.of(
+          "log.file",
+          "",
+          "The file to which a node appends its log instead of to standard error. A local cluster uses each node's node.log.",
+          text -> text);
+
+  public static final Setting<Long> LOG_FILE_MAX_BYTES =
+      Setting.ofLong(
+          "log.file.max.bytes",
+          64L << 20,
+          64L << 10,
+          1L << 40,
+          "The size at which log.file is rotated. The four previous files are kept, with the suffixes .1 to .4.");
+
   public static final Setting<Long> SHUTDOWN_TIMEOUT_MS =
       Setting.ofLong(
           "shutdown.timeout.ms",

@@ -3,6 +3,7 @@ package io.tidelog.cli.config;
 import io.tidelog.broker.BrokerMemory;
 import io.tidelog.broker.admin.TopicDefaultSettings;
 import io.tidelog.broker.control.ControlSettings;
+import io.tidelog.broker.diagnostics.ZoneTraffic;
 import io.tidelog.broker.membership.MembershipSettings;
 import io.tidelog.broker.network.ListenerAddressSettings;
 import io.tidelog.broker.network.ListenerSettings;
@@ -17,6 +18,7 @@ import io.tidelog.cloud.s3.ObjectServiceSettings;
 import io.tidelog.cloud.service.VolumeModelSettings;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.LogLevels;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
@@ -25,6 +27,7 @@ import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.history.context.HistorySettings;
 import io.tidelog.log.LogSettings;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.rpc.RpcSettings;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -61,6 +64,7 @@ public final class SettingsCatalog {
               List.of(
                   NodeSettings.class,
                   ProcessSettings.class,
+                  LogLevels.class,
                   RpcSettings.class,
                   HttpSettings.class)),
           new Section(
@@ -78,14 +82,17 @@ public final class SettingsCatalog {
                   BrokerMemory.class,
                   ListenerSettings.class,
                   ListenerAddressSettings.class,
-                  MembershipSettings.class)),
+                  MembershipSettings.class,
+                  ZoneTraffic.class)),
           new Section("Broker: WAL and hot cache", List.of(LogSettings.class)),
           new Section("Broker: topics, groups and transactions", List.of(ControlSettings.class)),
           new Section("Broker: topic defaults", List.of(TopicDefaultSettings.class)),
           new Section("Broker: TLS, SASL and ACLs", List.of(SecuritySettings.class)),
           new Section("Broker: objects", List.of(HistorySettings.class)),
           new Section("Reader", List.of(ReaderSettings.class)),
-          new Section("Controller", List.of(ControllerSettings.class, SupervisorSettings.class)),
+          new Section(
+              "Controller",
+              List.of(ControllerSettings.class, SupervisorSettings.class, ClusterSettings.class)),
           new Section("Volume service", List.of(VolumeModelSettings.class)),
           new Section("Object service", List.of(ObjectServiceSettings.class)));
 

@@ -1,16 +1,24 @@
 package io.tidelog.cli.config;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+
 import io.tidelog.common.settings.Setting;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
-/** Generates docs/configuration.md from the catalog. */
+/** Generates docs/reference/configuration.md from the catalog. */
 @Command(name = "settings", description = "Prints the reference of all settings, as Markdown.")
 public final class SettingsReference implements Runnable {
   private static final String INTRODUCTION =
       """
       # Configuration
 
-      This page is generated from the code: `./tidelog settings > docs/configuration.md`.
+      This page is generated from the code: `./tidelog settings > docs/reference/configuration.md`.
 
       A node reads each setting from the first of these sources that has it:
 
@@ -39,6 +47,36 @@ public final class SettingsReference implements Runnable {
       `--set 'broker-2/launch.prefix=taskset -c 4-5'`.
       """;
 
+  private static final List<String> COMMON_KEYS =
+      List.of(
+          "node.id",
+          "node.zone",
+          "bind.host",
+          "advertised.host",
+          "data.directory",
+          "controller.addresses",
+          "cluster.secret",
+          "rpc.tls.certificate.file",
+          "rpc.tls.key.file",
+          "rpc.tls.trust.file",
+          "object.endpoints",
+          "object.bucket",
+          "object.access.key",
+          "object.secret.key",
+          "volume.backend",
+          "volume.service.addresses",
+          "volume.emulation.enabled",
+          "wal.replicas",
+          "wal.capacity.bytes",
+          "memory.bytes",
+          "kafka.tls.certificate.file",
+          "kafka.tls.key.file",
+          "kafka.sasl.mechanisms",
+          "kafka.admin.password",
+          "http.read.token",
+          "autoscale.min.brokers",
+          "autoscale.max.brokers");
+
   @Override
   public void run() {
     System.out.print(renderMarkdown());
@@ -46,21 +84,33 @@ public final class SettingsReference implements Runnable {
 
   public static String renderMarkdown() {
     var markdown = new StringBuilder(INTRODUCTION);
+    appendTable(
+        markdown,
+        "Settings that most clusters need",
+        COMMON_KEYS.stream().map(key -> requireNonNull(SettingsCatalog.findSetting(key), key)));
     for (SettingsCatalog.Section section : SettingsCatalog.SECTIONS) {
-      markdown
-          .append("\n## ")
-          .append(section.title())
-          .append("\n\n| Key | Default | Description |\n|---|---|---|\n");
-      for (Setting<?> setting : section.listSettings()) {
-        markdown.append(
-            "| `%s` | %s | %s |\n"
-                .formatted(
-                    setting.key(),
-                    describeDefault(setting),
-                    setting.description().replace("|", "\\|").replace("<", "&lt;")));
-      }
+      appendTable(
+          markdown,
+          section.title(),
+          section.listSettings().stream().filter(setting -> !COMMON_KEYS.contains(setting.key())));
     }
     return markdown.toString();
+  }
+
+  /** Settings with the same default and description share a row. */
+  private static void appendTable(
+      StringBuilder markdown, String title, Stream<? extends Setting<?>> settings) {
+    markdown.append("\n## %s\n\n| Key | Default | Description |\n|---|---|---|\n".formatted(title));
+    settings
+        .collect(
+            groupingBy(
+                setting ->
+                    describeDefault(setting)
+                        + " | "
+                        + setting.description().replace("|", "\\|").replace("<", "&lt;"),
+                LinkedHashMap::new,
+                mapping(setting -> "`" + setting.key() + "`", joining(", "))))
+        .forEach((cells, keys) -> markdown.append("| %s | %s |\n".formatted(keys, cells)));
   }
 
   private static String describeDefault(Setting<?> setting) {

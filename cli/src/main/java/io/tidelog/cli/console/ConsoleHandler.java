@@ -3,9 +3,12 @@ package io.tidelog.cli.console;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tidelog.broker.security.AccessControl;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.diagnosis.Diagnosis;
 import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.http.AccessPolicy;
 import io.tidelog.cli.http.HttpEndpoint;
@@ -14,12 +17,16 @@ import io.tidelog.cli.http.WebHandler;
 import io.tidelog.cli.http.WebRequest;
 import io.tidelog.cli.http.WebResponse;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Serves the console's page and its JSON API. Thread-safe. */
@@ -28,6 +35,7 @@ public final class ConsoleHandler implements WebHandler {
   private static final String LAG_PATH = "/metrics/lag";
   private static final int MAX_BODY_SIZE_BYTES = 4096;
   private static final int MAX_LAG_SERIES_COUNT = 10_000;
+  private static final int MAX_AUDIT_EVENT_COUNT = 500;
   private static final Map<String, String> CONTENT_TYPE_BY_EXTENSION =
       Map.of(
           "html",
@@ -56,6 +64,12 @@ public final class ConsoleHandler implements WebHandler {
   private final OffsetSampler offsetSampler;
   private final LatestRecords latestRecords;
 
+  @GuardedBy("this")
+  private Diagnosis diagnosis = Diagnosis.EMPTY;
+
+  @GuardedBy("this")
+  private long diagnosisExpiryNs = System.nanoTime();
+
   public ConsoleHandler(Settings settings, ConsoleBackend backend) {
     accessPolicy = new AccessPolicy(settings);
     this.backend = backend;
@@ -73,6 +87,21 @@ public final class ConsoleHandler implements WebHandler {
 
   @Override
   public WebResponse handleRequest(WebRequest request) throws IOException {
+    try {
+      return routeRequest(request);
+    } catch (HttpException e) {
+      if (e.getStatus() == 401 && accessPolicy.hasWrongToken(request)) {
+        backend.recordAuditEvent(
+            new AuditEvent(
+                AuditEvent.Category.REFUSED_LOGIN,
+                new Actor("Unknown", request.remoteHost(), ""),
+                new AuditEvent.Change("Refuse login", "console", null, "its token is wrong")));
+      }
+      throw e;
+    }
+  }
+
+  private WebResponse routeRequest(WebRequest request) throws IOException {
     String path = request.path();
     if (path.equals(PROBLEMS_PATH)) {
       accessPolicy.requireReader(request);
@@ -101,6 +130,14 @@ public final class ConsoleHandler implements WebHandler {
     }
     return switch (request.method() + " " + request.path()) {
       case "GET /api/overview" -> overviewSampler.getOverview();
+      case "GET /api/audit" ->
+          backend.listAuditEvents(
+              Set.of(
+                  AuditEvent.Category.valueOf(
+                      request.getParameter("category", "CHANGE|AUTOMATIC|REFUSED_LOGIN"))),
+              request.getParameter("text", "(?s).*"),
+              MAX_AUDIT_EVENT_COUNT);
+      case "GET /api/diagnosis" -> getDiagnosis();
       case "GET /api/offsets" -> offsetSampler.getSummary();
       case "GET /api/topic" -> offsetSampler.describeTopic(request.getParameter("name", ".+"));
       case "GET /api/group" -> offsetSampler.describeGroup(request.getParameter("name", "(?s).*"));
@@ -128,16 +165,29 @@ public final class ConsoleHandler implements WebHandler {
       }
       case "POST /api/drain" -> {
         DrainRequest drain = readBody(request, DrainRequest.class);
-        backend.requestDrain(drain.brokerId());
+        backend.requestDrain(drain.brokerId(), createActor(request));
         yield drain;
       }
       case "POST /api/move" -> {
         MoveRequest move = readBody(request, MoveRequest.class);
-        backend.requestMove(move.topic(), move.partition(), move.brokerId());
+        backend.requestMove(move.topic(), move.partition(), move.brokerId(), createActor(request));
         yield move;
       }
       default -> throw new HttpException(404, "The API has no such method and path.");
     };
+  }
+
+  /** Several pages share one sample. */
+  private synchronized Diagnosis getDiagnosis() {
+    if (System.nanoTime() - diagnosisExpiryNs >= 0) {
+      diagnosis = backend.takeDiagnosis();
+      diagnosisExpiryNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+    }
+    return diagnosis;
+  }
+
+  private static Actor createActor(WebRequest request) {
+    return new Actor(AccessControl.CONSOLE_PRINCIPAL.toString(), request.remoteHost(), "");
   }
 
   private static int parseInteger(WebRequest request, String parameterName) {

@@ -136,7 +136,7 @@ final class OffsetSampler {
       committedOffsets.putAll(offsets.committedOffsets());
     }
     List<TopicRow> topics =
-        view.topicsByNumber().values().stream()
+        view.streamVisibleTopics()
             .map(topic -> summarizeTopic(topic, previousRanges, intervalMs))
             .toList();
     boolean hasAllGroups =
@@ -154,7 +154,7 @@ final class OffsetSampler {
     refreshEndTimeMs = clock.millis();
   }
 
-  /** Replaces {@link #topicLags}, and returns a row for each group that has committed offsets. */
+  /** Replaces {@link #topicLags}, and returns a row for each group. */
   private List<GroupRow> refreshLags() {
     topicLags.clear();
     Map<Integer, TopicLagCalculator> calculators = new HashMap<>();
@@ -215,6 +215,9 @@ final class OffsetSampler {
 
   /** Adds up {@code rows}, which has one row for each topic of the group. */
   private static GroupRow summarizeGroup(String groupId, List<GroupRow> rows) {
+    if (rows.isEmpty()) {
+      return new GroupRow(groupId, 0, null, null);
+    }
     int partitionCount = rows.stream().mapToInt(row -> requireNonNull(row.partitionCount())).sum();
     long lag = 0;
     long maxLag = 0;

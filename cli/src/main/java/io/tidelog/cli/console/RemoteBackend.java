@@ -5,17 +5,23 @@ import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.diagnosis.Diagnosis;
 import io.tidelog.cli.health.HealthSample;
 import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.AuditRecorder;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 
 /** Reaches the controller leader and the brokers over RPC. It lives as long as its process. */
@@ -25,15 +31,22 @@ public final class RemoteBackend implements ConsoleBackend {
 
   private final ClusterAdmin admin;
   private final HealthSampler sampler;
+  private final AuditRecorder auditRecorder;
 
   public RemoteBackend(Settings settings) {
     admin = new ClusterAdmin(settings, CONTROLLER_TIMEOUT);
     sampler = new HealthSampler(settings, CONTROLLER_TIMEOUT);
+    auditRecorder = new AuditRecorder(admin.getClient());
   }
 
   @Override
   public HealthSample sampleHealth() {
     return sampler.takeSample();
+  }
+
+  @Override
+  public Diagnosis takeDiagnosis() {
+    return sampler.takeDiagnosis();
   }
 
   @Override
@@ -74,12 +87,23 @@ public final class RemoteBackend implements ConsoleBackend {
   }
 
   @Override
-  public void requestDrain(int brokerId) {
-    admin.requestDrain(List.of(brokerId));
+  public List<AuditEvent> listAuditEvents(
+      Set<AuditEvent.Category> categories, String text, int maxCount) {
+    return admin.listAuditEvents(categories, text, maxCount);
   }
 
   @Override
-  public void requestMove(String topicName, int partitionIndex, int brokerId) {
-    admin.requestMove(topicName, partitionIndex, brokerId);
+  public void recordAuditEvent(AuditEvent event) {
+    auditRecorder.recordEvent(event);
+  }
+
+  @Override
+  public void requestDrain(int brokerId, Actor actor) {
+    admin.submitCommand(new OperatorCommand.DrainBrokers(List.of(brokerId)), actor);
+  }
+
+  @Override
+  public void requestMove(String topicName, int partitionIndex, int brokerId, Actor actor) {
+    admin.requestMove(topicName, partitionIndex, brokerId, actor);
   }
 }

@@ -28,9 +28,18 @@ public record HealthSample(
    * A controller, a volume service or the object store.
    *
    * @param state a short description, such as "leader"
+   * @param consoleUrl of a controller that serves
    */
   public record ServiceStatus(
-      String name, String address, String state, @Nullable Problem problem) {}
+      String name,
+      String address,
+      String state,
+      @Nullable Problem problem,
+      @Nullable String consoleUrl) {
+    public ServiceStatus(String name, String address, String state, @Nullable Problem problem) {
+      this(name, address, state, problem, null);
+    }
+  }
 
   /** What the broker that manages a link reports of it. */
   public record LinkSummary(String name, long lagRecords, long strandedRecords, long alertCount) {}

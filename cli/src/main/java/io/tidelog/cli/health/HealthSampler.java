@@ -1,16 +1,26 @@
 package io.tidelog.cli.health;
 
 import io.netty.channel.EventLoopGroup;
+import io.tidelog.broker.diagnostics.Diagnostics;
+import io.tidelog.broker.diagnostics.DiagnosticsService;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.diagnosis.Diagnosis;
+import io.tidelog.cli.diagnosis.Finding;
 import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.Transport;
@@ -20,8 +30,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Asks every node and the storage for a {@link HealthSample}. Thread-safe; calls block. */
 public final class HealthSampler implements AutoCloseable {
@@ -58,7 +71,7 @@ public final class HealthSampler implements AutoCloseable {
       }
 
       for (String cause : admin.runQuery(new HistoryQuery.ListJobProblems()).problems()) {
-        problems.add(Problem.of(Kind.MAINTENANCE_FAILING, cause));
+        problems.add(Problem.of(Kind.MAINTENANCE_FAILING, TextFormats.formatCause(cause)));
       }
       // This query is last, because a cluster without metrics means that no broker answered.
       cluster = admin.describeCluster();
@@ -83,6 +96,69 @@ public final class HealthSampler implements AutoCloseable {
         services.stream().map(CompletableFuture::join).toList(),
         metrics,
         scrapeTimesNs);
+  }
+
+  /** Asks every broker and reader. Throws OperationException if no controller leader answers. */
+  public Diagnosis takeDiagnosis() {
+    return takeDiagnosis(admin.describeCluster(), _ -> true);
+  }
+
+  /** As {@link #takeDiagnosis()}, without waiting again for a broker that {@code sample} lacks. */
+  public Diagnosis takeDiagnosis(HealthSample sample) {
+    ClusterStatus cluster = sample.cluster();
+    return cluster == null
+        ? Diagnosis.EMPTY
+        : takeDiagnosis(
+            cluster, broker -> sample.metricsByBrokerId().containsKey(broker.brokerId()));
+  }
+
+  /** Returns the latest changes that contain {@code text}, or none if the log cannot be read. */
+  public List<AuditEvent> listChanges(String text, int maxCount) {
+    try {
+      return admin
+          .runQuery(
+              new ClusterQuery.ListAuditEvents(Set.of(AuditEvent.Category.CHANGE), text, maxCount))
+          .events();
+    } catch (OperationException e) {
+      // A leader of release 0.3.0 rejects the query.
+      return List.of();
+    }
+  }
+
+  private Diagnosis takeDiagnosis(ClusterStatus cluster, Predicate<Broker> isAsked) {
+    List<Broker> nodes =
+        new ArrayList<>(
+            cluster.brokers().stream()
+                .map(ClusterStatus.BrokerStatus::broker)
+                .filter(Broker::isRunning)
+                .filter(isAsked)
+                .toList());
+    listReaders().forEach(reader -> nodes.add(reader.toBroker()));
+    Map<Integer, Diagnostics> answers = new TreeMap<>();
+    callBrokers(nodes, DiagnosticsService.GET_DIAGNOSTICS)
+        .forEach((nodeId, response) -> answers.put(nodeId, response.body()));
+    return Diagnosis.combineNodes(
+            answers,
+            nodes.stream()
+                .map(Broker::brokerId)
+                .filter(nodeId -> !answers.containsKey(nodeId))
+                .toList(),
+            cluster.volumeServices() == null
+                ? VolumeServiceList.EMPTY
+                : cluster.volumeServices().list())
+        .addFindings(probes.listSlowStores())
+        .addFindings(
+            Finding.describeRetentionChanges(
+                listChanges("set retention", 3), System.currentTimeMillis()));
+  }
+
+  private List<Reader> listReaders() {
+    try {
+      return admin.runQuery(new ReaderQuery.ListReaders()).readers();
+    } catch (OperationException e) {
+      // A leader of release 0.3.0 has no readers.
+      return List.of();
+    }
   }
 
   /** Returns the responses of the running {@code brokers} that answer in time, by broker id. */

@@ -36,13 +36,13 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     NO_BROKER(Severity.CRITICAL, "Start a broker, and read its log if it gets no WAL."),
     WAL_CORRUPT(
         Severity.CRITICAL,
-        "The broker's log names the WAL. Run `tidelog inspect-wal EPOCH --verify`; see docs/failover.md."),
+        "The broker's log names the WAL. Run `tidelog inspect-wal EPOCH --verify`; see docs/internals/failover.md."),
     WAL_UNREACHABLE(
         Severity.CRITICAL,
-        "Start those volume services. If a disk is permanently lost, run `tidelog declare-lost SERVICE_INDEX`. If too few replicas remain, `tidelog abandon-wal EPOCH` reopens the partitions without the WAL's records; see docs/failover.md."),
+        "Start those volume services. If a disk is permanently lost, run `tidelog declare-lost SERVICE_INDEX`. If too few replicas remain, `tidelog abandon-wal EPOCH` reopens the partitions without the WAL's records; see docs/internals/failover.md."),
     HISTORY_UNREADABLE(
         Severity.CRITICAL,
-        "Consumers stop there. `tidelog history verify --read-data` names the offsets; see docs/history.md."),
+        "Consumers stop there. `tidelog history verify --read-data` names the offsets; see docs/internals/history.md."),
     PARTITIONS_UNAVAILABLE(
         Severity.CRITICAL,
         "A takeover needs a running broker and the WAL's volumes. Resolve the problems above, or read the controller leader's log."),
@@ -60,7 +60,7 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
         "Stop no other volume service. The controller replaces these WALs once enough volume services work."),
     VOLUME_DISK_PROBLEM(
         Severity.WARNING,
-        "Nothing is lost while the other replicas work. Free or add space, or replace a failing disk; see docs/volume-service.md."),
+        "Nothing is lost while the other replicas work. Free or add space, or replace a failing disk; see docs/guides/volume-service.md."),
     CONTROLLER_UNAVAILABLE(
         Severity.WARNING, "Start it or read its log, and stop no other controller meanwhile."),
     BROKER_UNRESPONSIVE(
@@ -68,11 +68,14 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     NODE_NOT_READY(
         Severity.WARNING,
         "`tidelog up --detach` starts stopped nodes. Read node.log of any other."),
-    FLEET_DEGRADED(Severity.WARNING, "See docs/failover.md and docs/scaling.md."),
+    FLEET_DEGRADED(Severity.WARNING, "See docs/internals/failover.md and docs/guides/scaling.md."),
     LINK_ALERT(
-        Severity.WARNING, "`tidelog link status NAME` has the alerts; see docs/migration.md."),
+        Severity.WARNING,
+        "`tidelog link status NAME` has the alerts; see docs/guides/migration.md."),
     CLOCK_SKEW(Severity.WARNING, "Check the time synchronization of the hosts."),
-    MAINTENANCE_FAILING(Severity.WARNING, "The brokers' logs have the error; see docs/history.md.");
+    MAINTENANCE_FAILING(
+        Severity.WARNING,
+        "The controller leader's log has the error of a backup, and the brokers' logs that of another job; see docs/internals/history.md.");
 
     private final Severity severity;
     private final String action;
@@ -89,6 +92,10 @@ public record Problem(Kind kind, Severity severity, String cause, String action)
     public String getAction() {
       return action;
     }
+  }
+
+  public Problem withAction(String newAction) {
+    return new Problem(kind, severity, cause, newAction);
   }
 
   public String formatText() {

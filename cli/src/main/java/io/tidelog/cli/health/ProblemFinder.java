@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProblemFinder {
   private static final double WAL_WARNING_FRACTION = 0.75;
 
+  /** A little less than producers may use: the rest is reserved for the coordinators. */
+  private static final double WAL_FULL_FRACTION = 0.9;
+
   /** A healthy object store fails single requests. */
   private static final int MIN_CONSECUTIVE_PUT_FAILURE_COUNT = 3;
 
@@ -47,10 +50,23 @@ public final class ProblemFinder {
       finder.checkReplicas(sample.cluster());
       finder.checkDisks(sample.cluster().volumeServices());
     }
+    finder.explainMissingLeader();
     sample.listLinks().stream()
         .filter(link -> link.alertCount() > 0)
         .forEach(finder::addLinkProblem);
     return finder.problems.stream().sorted(Comparator.comparing(Problem::kind)).toList();
+  }
+
+  /** Running controllers elect a leader that cannot serve if the volumes of their mirror fail. */
+  private void explainMissingLeader() {
+    if (problems.stream().anyMatch(problem -> problem.kind() == Kind.VOLUME_SERVICE_UNAVAILABLE)) {
+      problems.replaceAll(
+          problem ->
+              problem.kind() == Kind.NO_CONTROLLER_LEADER
+                  ? problem.withAction(
+                      "Nothing is taken over or uploaded. A leader needs the volumes of its mirror, so restore the volume services first. `tidelog quorum status` shows each controller.")
+                  : problem);
+    }
   }
 
   private void addLinkProblem(HealthSample.LinkSummary link) {
@@ -180,13 +196,24 @@ public final class ProblemFinder {
     checkBrokers(
         cluster,
         Kind.WAL_NEARLY_FULL,
+        "Writes are blocked, because the WAL is full on",
+        this::isWalFull);
+    checkBrokers(
+        cluster,
+        Kind.WAL_NEARLY_FULL,
         "The WAL is more than " + Math.round(100 * WAL_WARNING_FRACTION) + "% full on",
-        broker -> {
-          double capacityBytes = getMetric(broker, "tidelog_log_wal_capacity_bytes");
-          return capacityBytes > 0
-              && getMetric(broker, "tidelog_log_wal_used_bytes")
-                  > WAL_WARNING_FRACTION * capacityBytes;
-        });
+        broker -> exceedsWalFraction(broker, WAL_WARNING_FRACTION) && !isWalFull(broker));
+  }
+
+  private boolean isWalFull(BrokerStatus broker) {
+    return exceedsWalFraction(broker, WAL_FULL_FRACTION)
+        && getMetric(broker, "tidelog_log_events_total", "event=\"wal_full\"") > 0;
+  }
+
+  private boolean exceedsWalFraction(BrokerStatus broker, double fraction) {
+    double capacityBytes = getMetric(broker, "tidelog_log_wal_capacity_bytes");
+    return capacityBytes > 0
+        && getMetric(broker, "tidelog_log_wal_used_bytes") > fraction * capacityBytes;
   }
 
   private void checkBrokers(

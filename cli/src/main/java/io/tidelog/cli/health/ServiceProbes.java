@@ -2,6 +2,8 @@ package io.tidelog.cli.health;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.config.HttpSettings;
+import io.tidelog.cli.diagnosis.Finding;
 import io.tidelog.cli.health.HealthSample.ServiceStatus;
 import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cloud.object.ObjectStore;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +62,14 @@ final class ServiceProbes implements AutoCloseable {
   private Map<VolumeService, CachedProbe<ServiceStatus>> volumeProbes = Map.of();
 
   private final List<ObjectStore> stores = new ArrayList<>();
+  private final Map<URI, Finding> slowStores = new ConcurrentHashMap<>();
   private final RpcClient client;
 
   ServiceProbes(Settings settings, RpcClient client) {
     this.client = client;
     List<Address> controllers = settings.getValue(ControllerClientSettings.CONTROLLER_ADDRESSES);
     for (int id = 0; id < controllers.size(); id++) {
-      addControllerProbe("Controller " + id, controllers.get(id));
+      addControllerProbe(settings, "Controller " + id, controllers.get(id));
     }
     configuredServices = VolumeSettings.listServices(settings);
     var _ = updateVolumeServices(VolumeServiceList.EMPTY);
@@ -111,12 +116,17 @@ final class ServiceProbes implements AutoCloseable {
     return !volumeProbes.keySet().equals(previous.keySet());
   }
 
+  /** Describes the object endpoints whose latest successful probe was slow. */
+  List<Finding> listSlowStores() {
+    return List.copyOf(slowStores.values());
+  }
+
   @Override
   public void close() {
     stores.forEach(ObjectStore::close);
   }
 
-  private void addControllerProbe(String name, Address address) {
+  private void addControllerProbe(Settings settings, String name, Address address) {
     controllerProbes.add(
         createProbe(
             name,
@@ -132,7 +142,13 @@ final class ServiceProbes implements AutoCloseable {
                                 name,
                                 address.toString(),
                                 describeRole(status),
-                                findMirrorProblem(status)))));
+                                findMirrorProblem(status),
+                                status.httpPort() == 0
+                                    ? null
+                                    : HttpSettings.formatUrl(
+                                        settings,
+                                        new Address(address.host(), status.httpPort()),
+                                        "/")))));
   }
 
   private static @Nullable Problem findMirrorProblem(MemberStatus status) {
@@ -210,13 +226,37 @@ final class ServiceProbes implements AutoCloseable {
             endpoint,
             Kind.OBJECT_STORE_UNAVAILABLE,
             OBJECT_STORE_INTERVAL,
-            () ->
-                store
-                    .listObjects(PROBE_PREFIX, null)
-                    // A healthy store fails single requests.
-                    .exceptionallyCompose(_ -> store.listObjects(PROBE_PREFIX, null))
-                    .thenApply(
-                        _ -> new ServiceStatus(name, endpoint.toString(), "available", null))));
+            () -> {
+              return timeListing(store)
+                  // A healthy store fails or delays single requests, and the first one connects.
+                  .exceptionally(_ -> Long.MAX_VALUE)
+                  .thenCompose(
+                      firstMs ->
+                          firstMs > Finding.SLOW_OBJECT_REQUEST_MS
+                              ? timeListing(store)
+                              : CompletableFuture.completedFuture(firstMs))
+                  .thenApply(
+                      durationMs -> {
+                        if (durationMs > Finding.SLOW_OBJECT_REQUEST_MS) {
+                          slowStores.put(
+                              endpoint,
+                              Finding.of(
+                                  Finding.Kind.SLOW_OBJECT_STORE,
+                                  "The object store at %s is slow: an empty listing took %d ms."
+                                      .formatted(endpoint, durationMs)));
+                        } else {
+                          slowStores.remove(endpoint);
+                        }
+                        return new ServiceStatus(name, endpoint.toString(), "available", null);
+                      });
+            }));
+  }
+
+  private static CompletableFuture<Long> timeListing(ObjectStore store) {
+    long startNs = System.nanoTime();
+    return store
+        .listObjects(PROBE_PREFIX, null)
+        .thenApply(_ -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
   }
 
   private static CachedProbe<ServiceStatus> createProbe(

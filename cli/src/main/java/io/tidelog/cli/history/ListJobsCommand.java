@@ -26,7 +26,9 @@ final class ListJobsCommand implements Runnable {
       if (retries) {
         var _ =
             HistoryCommands.awaitResult(
-                admin.getClient().submitCommand(new HistoryCommand.RetryJobs()));
+                admin
+                    .getClient()
+                    .submitCommand(new HistoryCommand.RetryJobs(), ClusterAdmin.COMMAND_LINE_USER));
         System.out.println("Jobs that will run again: " + problems.size() + ".");
       } else {
         HistoryCommands.reportProblems(problems, problems.size());

@@ -66,6 +66,13 @@ public final class AccessPolicy {
     }
   }
 
+  /** Returns whether the request has a token that is neither of the two. */
+  public boolean hasWrongToken(WebRequest request) {
+    return !isAnonymous(request)
+        && !hasToken(request, readToken)
+        && !hasToken(request, operatorToken);
+  }
+
   private static boolean isAnonymous(WebRequest request) {
     return getHeader(request, "Authorization").matches("(Bearer)?");
   }

@@ -15,7 +15,6 @@ import io.prometheus.metrics.model.registry.MetricNameFilter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidelog.cli.config.HttpSettings;
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
@@ -92,8 +91,8 @@ public final class HttpEndpoint implements AutoCloseable {
                 .option(ChannelOption.AUTO_READ, false)
                 .childHandler(initializer),
             settings.getValue(NodeSettings.BIND_HOST),
-            settings.getValue(ProcessSettings.HTTP_PORT),
-            ProcessSettings.HTTP_PORT.key());
+            settings.getValue(NodeSettings.HTTP_PORT),
+            NodeSettings.HTTP_PORT.key());
   }
 
   /** Serves {@code path}. The handler of "/" also serves every path that has none. */

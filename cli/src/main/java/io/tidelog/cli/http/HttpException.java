@@ -10,7 +10,7 @@ public final class HttpException extends RuntimeException {
     this.status = status;
   }
 
-  int getStatus() {
+  public int getStatus() {
     return status;
   }
 }

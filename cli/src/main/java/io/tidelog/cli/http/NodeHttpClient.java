@@ -1,15 +1,10 @@
 package io.tidelog.cli.http;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.tidelog.cli.config.HttpSettings;
 import io.tidelog.common.Address;
-import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcSettings;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -17,8 +12,8 @@ import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLSocketFactory;
 
 /** Reads the health and metrics endpoints of the node with {@code settings} at {@code address}. */
 public record NodeHttpClient(Settings settings, Address address) {
@@ -46,21 +41,6 @@ public record NodeHttpClient(Settings settings, Address address) {
     return MetricSamples.parseSamples(fetchText(HttpEndpoint.METRICS_PATH));
   }
 
-  private SSLSocketFactory createSocketFactory() {
-    try {
-      var context =
-          (JdkSslContext)
-              SslContextBuilder.forClient()
-                  .sslProvider(SslProvider.JDK)
-                  .trustManager(new File(settings.getValue(RpcSettings.TLS_TRUST_FILE)))
-                  .build();
-      return context.context().getSocketFactory();
-    } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigurationException(
-          "http.tls.enabled=true needs a valid rpc.tls.trust.file: " + e.getMessage());
-    }
-  }
-
   @CanIgnoreReturnValue
   private String fetchText(String path) throws IOException {
     var connection =
@@ -69,7 +49,11 @@ public record NodeHttpClient(Settings settings, Address address) {
                 .toURL()
                 .openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
-      https.setSSLSocketFactory(createSocketFactory());
+      https.setSSLSocketFactory(
+          TrustFiles.createContext(
+                  Path.of(settings.getValue(RpcSettings.TLS_TRUST_FILE)),
+                  "With http.tls.enabled=true, rpc.tls.trust.file")
+              .getSocketFactory());
     }
     connection.setRequestProperty(
         "Authorization", "Bearer " + settings.getValue(HttpSettings.READ_TOKEN));

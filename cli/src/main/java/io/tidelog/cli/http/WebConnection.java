@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tidelog.rpc.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +59,7 @@ final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     restartTimer(context, RESPONSE_TIMEOUT_SECONDS);
     try {
       dispatcher
-          .apply(parseRequest(message))
+          .apply(parseRequest(message, Transport.getRemoteHost(context.channel())))
           .thenAccept(response -> sendResponse(context, response));
     } catch (IllegalArgumentException e) {
       sendResponse(context, WebResponse.ofText(400, "The request is malformed or too large."));
@@ -70,7 +71,7 @@ final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     context.close();
   }
 
-  private static WebRequest parseRequest(FullHttpRequest message) {
+  private static WebRequest parseRequest(FullHttpRequest message, String remoteHost) {
     if (message.decoderResult().isFailure()) {
       throw new IllegalArgumentException(message.decoderResult().cause());
     }
@@ -80,7 +81,8 @@ final class WebConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
         uri.path(),
         uri.parameters(),
         message.headers(),
-        ByteBufUtil.getBytes(message.content()));
+        ByteBufUtil.getBytes(message.content()),
+        remoteHost);
   }
 
   private void sendResponse(ChannelHandlerContext context, WebResponse response) {

@@ -10,7 +10,8 @@ public record WebRequest(
     String path,
     Map<String, List<String>> parameters,
     HttpHeaders headers,
-    byte[] body) {
+    byte[] body,
+    String remoteHost) {
 
   /** Returns the query parameter {@code name}, or throws unless it matches {@code pattern}. */
   public String getParameter(String name, String pattern) {

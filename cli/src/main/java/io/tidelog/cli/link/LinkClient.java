@@ -13,13 +13,16 @@ import io.tidelog.link.control.LinkException;
 import io.tidelog.link.control.LinkManager;
 import io.tidelog.link.control.LinkRequest;
 import io.tidelog.link.control.LinkResponse;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +59,24 @@ final class LinkClient implements AutoCloseable {
    * Repeats {@code request} until it is done, and passes each reason to wait to {@code progress}.
    */
   LinkResponse sendRequest(LinkRequest request, Duration timeout, Consumer<String> progress) {
+    if (!(request instanceof LinkRequest.Describe)) {
+      // The link's manager submits the resulting commands in its own name.
+      var change =
+          new AuditEvent.Change(
+              "Request link operation",
+              "link " + request.name(),
+              null,
+              request.getClass().getSimpleName());
+      var _ =
+          admin
+              .getClient()
+              .submitCommand(
+                  new AuditCommand.RecordEvents(
+                      List.of(
+                          new AuditEvent(
+                              AuditEvent.Category.CHANGE, ClusterAdmin.COMMAND_LINE_USER, change))),
+                  ClusterAdmin.COMMAND_LINE_USER);
+    }
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     var reporter = new ProgressReporter(progress);
     while (true) {

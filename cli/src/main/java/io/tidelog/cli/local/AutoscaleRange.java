@@ -2,7 +2,7 @@ package io.tidelog.cli.local;
 
 import io.tidelog.cli.config.Role;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.controller.supervisor.SupervisorSettings;
+import io.tidelog.metadata.model.ClusterSettings;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -53,9 +53,9 @@ public record AutoscaleRange(int minBrokerCount, int maxBrokerCount) {
   /** Returns the settings that give these limits to the controller. */
   public Map<String, String> toSettings() {
     return Map.of(
-        SupervisorSettings.AUTOSCALE_MIN_BROKERS.key(),
+        ClusterSettings.AUTOSCALE_MIN_BROKERS.key(),
         String.valueOf(minBrokerCount),
-        SupervisorSettings.AUTOSCALE_MAX_BROKERS.key(),
+        ClusterSettings.AUTOSCALE_MAX_BROKERS.key(),
         String.valueOf(maxBrokerCount));
   }
 }

@@ -83,6 +83,10 @@ public final class JvmOptions {
       options.add("-XX:NewSize=" + initialMib / 2 + "m");
     }
     options.add("-Xmx" + heapMib + "m");
+    // Netty would keep two idle chunks of up to 8 MiB for each core, whatever memory.bytes is.
+    options.add(
+        "-Dio.netty.allocator.chunkReuseQueueCapacity="
+            + Math.max(4, (memory.getDirectBytes() / 16) >> 23));
     options.add("-XX:MaxDirectMemorySize=" + memory.getDirectBytes());
     return options;
   }

@@ -8,10 +8,10 @@ import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.admin.ProgressReporter;
 import io.tidelog.cli.config.HttpSettings;
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsCatalog;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.RpcSettings;
@@ -147,7 +147,7 @@ public final class LocalCluster {
             .findFirst()
             .orElse(controllers.getFirst());
     return HttpSettings.formatUrl(
-        controller.getSettings(), controller.getAddress(ProcessSettings.HTTP_PORT), "/");
+        controller.getSettings(), controller.getAddress(NodeSettings.HTTP_PORT), "/");
   }
 
   /**

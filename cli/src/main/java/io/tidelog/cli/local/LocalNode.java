@@ -186,7 +186,7 @@ public final class LocalNode {
 
   /** Returns whether the process runs but has not opened its HTTP port, which it does last. */
   boolean isInitializing() {
-    Address address = getAddress(ProcessSettings.HTTP_PORT);
+    Address address = getAddress(NodeSettings.HTTP_PORT);
     try (var _ = new Socket(address.host(), address.port())) {
       return false;
     } catch (IOException e) {
@@ -207,7 +207,7 @@ public final class LocalNode {
   }
 
   public NodeHttpClient createHttpClient() {
-    return new NodeHttpClient(getSettings(), getAddress(ProcessSettings.HTTP_PORT));
+    return new NodeHttpClient(getSettings(), getAddress(NodeSettings.HTTP_PORT));
   }
 
   private Map<String, String> getEntries() {

@@ -2,7 +2,6 @@ package io.tidelog.cli.local;
 
 import io.tidelog.broker.BrokerMemory;
 import io.tidelog.broker.network.ListenerSettings;
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cloud.object.ObjectStoreSettings;
 import io.tidelog.cloud.s3.ObjectServiceSettings;
@@ -12,6 +11,7 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.supervisor.SupervisorSettings;
+import io.tidelog.metadata.model.ClusterSettings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +66,7 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
     if (node.role() == Role.CONTROLLER
         && !definition
             .settings()
-            .getOrDefault(SupervisorSettings.AUTOSCALE_MAX_BROKERS.key(), "0")
+            .getOrDefault(ClusterSettings.AUTOSCALE_MAX_BROKERS.key(), "0")
             .equals("0")) {
       // The provisioner inherits the controller's working directory, nodes/ROLE-ID.
       entries.put(
@@ -106,7 +106,7 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
               case CONTROLLER, VOLUME_SERVICE -> Map.<String, Integer>of();
             });
     portByKey.put(NodeSettings.RPC_PORT.key(), ports.getRpcPort(node));
-    portByKey.put(ProcessSettings.HTTP_PORT.key(), ports.getHttpPort(node));
+    portByKey.put(NodeSettings.HTTP_PORT.key(), ports.getHttpPort(node));
     return portByKey;
   }
 

@@ -41,7 +41,9 @@ final class NodeLauncher {
             JvmOptions.listOptions(role, settings),
             role.toString(),
             "--config",
-            settingsFile.toString()));
+            settingsFile.toString(),
+            "--set",
+            ProcessSettings.LOG_FILE.key() + "=" + logFile.toAbsolutePath()));
     var builder =
         new ProcessBuilder(command)
             .directory(directory.toFile())

@@ -5,6 +5,7 @@ import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsOptions;
 import io.tidelog.cli.local.JvmOptions;
 import io.tidelog.common.settings.Settings;
+import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +32,13 @@ public final class NodeCommand implements Runnable {
       JvmOptions.listOptions(role, settings).forEach(System.out::println);
       return;
     }
-    System.setErr(new EscapingLogStream(System.err));
+    String logFile = settings.getValue(ProcessSettings.LOG_FILE);
+    System.setErr(
+        new EscapingLogStream(
+            logFile.isEmpty()
+                ? System.err
+                : RotatingLogFile.openFile(
+                    Path.of(logFile), settings.getValue(ProcessSettings.LOG_FILE_MAX_BYTES))));
     System.setProperty(
         ProcessSettings.LOG_LEVEL_PROPERTY, settings.getValue(ProcessSettings.LOG_LEVEL));
     new NodeProcess(role, settings).runUntilRetired();

@@ -89,7 +89,7 @@ final class NodeProcess {
         role,
         nodeId,
         ProcessHandle.current().pid(),
-        settings.getValue(ProcessSettings.HTTP_PORT));
+        settings.getValue(NodeSettings.HTTP_PORT));
     return node;
   }
 

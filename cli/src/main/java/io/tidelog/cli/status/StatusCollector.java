@@ -4,8 +4,8 @@ import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.diagnosis.Finding;
 import io.tidelog.cli.health.HealthSample;
 import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.cli.health.Problem;
@@ -21,6 +21,7 @@ import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.protocol.ReaderQuery;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one status report. Its requests run in parallel, so nodes that hang cost one timeout in
@@ -48,6 +50,9 @@ public final class StatusCollector {
       new ReaderQuery.Readers(List.of(), false, 0, Set.of());
 
   private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
+
+  private List<Finding> findings = List.of();
+  private @Nullable AuditEvent lastChange;
 
   private StatusCollector() {}
 
@@ -65,7 +70,7 @@ public final class StatusCollector {
     List<Problem> problems = new ArrayList<>();
     Optional<HealthSample> health = Optional.empty();
     if (localNodes.stream().anyMatch(LocalNode::isRunning)) {
-      HealthSample sample = takeSample(settings, LOCAL_TIMEOUT);
+      HealthSample sample = collector.takeSample(settings, LOCAL_TIMEOUT);
       problems.addAll(ProblemFinder.findProblems(sample, true));
       health = Optional.of(sample);
       if (sample.cluster() == null) {
@@ -96,7 +101,9 @@ public final class StatusCollector {
             health.map(HealthSample::cluster).map(ClusterStatus::volumeServices).orElse(null)),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
-        problems);
+        problems,
+        collector.findings,
+        collector.lastChange);
   }
 
   /**
@@ -107,7 +114,7 @@ public final class StatusCollector {
     var usageFuture = collector.fetchUsage(includeUsage, settings);
     var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
     var readersFuture = startRequest(() -> listReaders(settings, REMOTE_TIMEOUT));
-    HealthSample sample = takeSample(settings, REMOTE_TIMEOUT);
+    HealthSample sample = collector.takeSample(settings, REMOTE_TIMEOUT);
     List<Problem> problems = ProblemFinder.findProblems(sample, false);
     ClusterStatus status = sample.cluster();
     if (status == null) {
@@ -159,7 +166,9 @@ public final class StatusCollector {
         VolumeServiceSummary.listServices(status.volumeServices()),
         usageFuture.join().orElse(null),
         List.copyOf(collector.warnings),
-        problems);
+        problems,
+        collector.findings,
+        collector.lastChange);
   }
 
   /** Returns the state of a broker as the controller sees it. */
@@ -249,7 +258,7 @@ public final class StatusCollector {
         pid,
         state,
         node.getAddress(portSetting).toString(),
-        node.getAddress(ProcessSettings.HTTP_PORT).toString(),
+        node.getAddress(NodeSettings.HTTP_PORT).toString(),
         registrations
             .map(brokers -> brokers.stream().mapToInt(BrokerStatus::partitionCount).sum())
             .orElse(null),
@@ -264,9 +273,14 @@ public final class StatusCollector {
     return cluster.getNodes(role).stream().anyMatch(LocalNode::isRunning);
   }
 
-  private static HealthSample takeSample(Settings settings, Duration leaderTimeout) {
+  private HealthSample takeSample(Settings settings, Duration leaderTimeout) {
     try (var sampler = new HealthSampler(settings, leaderTimeout)) {
-      return sampler.takeSample();
+      HealthSample sample = sampler.takeSample();
+      if (sample.cluster() != null) {
+        findings = sampler.takeDiagnosis(sample).findings();
+        lastChange = sampler.listChanges("", 1).stream().findFirst().orElse(null);
+      }
+      return sample;
     }
   }
 

@@ -2,8 +2,10 @@ package io.tidelog.cli.status;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.diagnosis.Finding;
 import io.tidelog.cli.health.Problem;
 import io.tidelog.cloud.s3.ObjectUsage;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
@@ -36,7 +38,9 @@ public record StatusReport(
     List<VolumeServiceSummary> volumeServices,
     @Nullable ObjectUsage objectStore,
     List<String> warnings,
-    List<Problem> problems) {
+    List<Problem> problems,
+    List<Finding> findings,
+    @Nullable AuditEvent lastChange) {
   /** What a node is doing. */
   public enum State {
     RUNNING,

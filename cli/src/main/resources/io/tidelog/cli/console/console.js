@@ -3,7 +3,8 @@
 import {confirmDrain, initializeSession} from './actions.js';
 import {drawFleet, drawLineChart, drawTimeline, EVENT_LABELS} from './charts.js';
 import {setRunningBrokers, showGroup, showTopic} from './details.js';
-import {createBadge, createBar, createElement, getElement} from './dom.js';
+import {startDiagnosis} from './diagnosis.js';
+import {createBadge, createBar, createElement, getElement, renderBanners} from './dom.js';
 import * as format from './format.js';
 import {Poller} from './poller.js';
 import {createActionColumn, createNumberColumn, Table} from './table.js';
@@ -15,8 +16,10 @@ const WAL_WARNING_FRACTION = 0.75;
 
 let offsets = {topics: [], groups: []};
 let events = [];
+let consoleUrls = [];
 
 const countDrains = brokerId => events.filter(event => event.type === 'DRAIN' && event.brokerId === brokerId).length;
+const createLink = url => createElement('a', {href: url}, url);
 const getLoad = broker => broker.bytesInPerSecond + broker.bytesOutPerSecond;
 
 const serviceTable = new Table(getElement('services'), {
@@ -26,6 +29,7 @@ const serviceTable = new Table(getElement('services'), {
     {title: 'Service', field: 'name'},
     {title: 'State', field: 'state', format: (state, {problem}) => createBadge(state, problem ? 'red' : 'green')},
     {title: 'Address', field: 'address', className: 'muted'},
+    {title: 'Console', field: 'consoleUrl', format: url => (url ? createLink(url) : '')},
   ],
 });
 
@@ -92,11 +96,11 @@ const groupTable = new Table(getElement('groups'), {
   getKey: group => group.name,
   sortField: 'lag',
   descending: true,
-  emptyText: 'No broker reports a group with committed offsets.',
+  emptyText: 'No broker reports a group with consumers or committed offsets.',
   columns: [
     {title: 'Group', field: 'name', className: 'name'},
     createNumberColumn('Partitions', 'partitionCount'),
-    createNumberColumn('Total lag', 'lag'),
+    createNumberColumn('Total lag', 'lag', (lag, {partitionCount}) => (partitionCount === 0 ? 'no commit' : format.formatInteger(lag))),
     createNumberColumn('Largest lag', 'maxLag'),
     createActionColumn({label: 'Open', onClick: ({name}) => showGroup(name)}),
   ],
@@ -111,11 +115,9 @@ function renderProblems({problems, services, totals}) {
   if (problems.length > 0) renderHealth(format.formatCount(problems.length, 'problem'), getColor(problems[0]));
   else if (totals.movingPartitionCount > 0) renderHealth(`moving ${format.formatCount(totals.movingPartitionCount, 'partition')}`, 'blue');
   else renderHealth('healthy', 'green');
-  const list = createElement('ul', {id: 'problems', ariaLabel: 'Problems'}, ...problems.map(problem =>
-    createElement('li', {className: `banner ${getColor(problem)}`},
-      createElement('strong', {}, problem.cause), ' ', createElement('span', {}, problem.action))));
-  if (!list.isEqualNode(getElement('problems'))) getElement('problems').replaceWith(list);
+  renderBanners('problems', 'Problems', problems, getColor);
   serviceTable.setItems(services);
+  consoleUrls = [...new Set([...consoleUrls, ...services.map(({consoleUrl}) => consoleUrl).filter(Boolean)])];
   getElement('services').parentElement.classList.add('current');
 }
 
@@ -155,13 +157,12 @@ function renderOverview(overview) {
 }
 
 function renderOffsets() {
-  const filterByName = (items, inputId) =>
-    items.filter(({name}) => name.toLowerCase().includes(getElement(inputId).value.trim().toLowerCase()));
-  topicTable.setItems(filterByName(offsets.topics, 'topic-filter'));
-  groupTable.setItems(filterByName(offsets.groups, 'group-filter'));
+  topicTable.setMatchingItems(offsets.topics, 'name', getElement('topic-filter').value);
+  groupTable.setMatchingItems(offsets.groups, 'name', getElement('group-filter').value);
 }
 
 initializeSession();
+startDiagnosis();
 for (const [inputId, table] of [['topic-filter', topicTable], ['group-filter', groupTable]]) {
   getElement(inputId).oninput = () => {
     table.resetPosition();
@@ -176,6 +177,8 @@ new Poller({
   banner: getElement('connection-error'),
   onStale: ({hasCurrentProblems}) => {
     if (hasCurrentProblems) return;
+    const otherUrls = consoleUrls.filter(url => new URL(url).host !== location.host);
+    if (otherUrls.length > 0) getElement('connection-error').append(' Other consoles:', ...otherUrls.flatMap(url => [' ', createLink(url)]));
     renderHealth('no data', 'red');
     getElement('problems').replaceChildren();
     getElement('services').parentElement.classList.remove('current');

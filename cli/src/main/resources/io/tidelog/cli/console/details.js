@@ -55,7 +55,7 @@ const topicLagTable = new Table(getElement('group-topics'), {
   getKey: row => row.topic,
   sortField: 'lag',
   descending: true,
-  emptyText: 'No topic.',
+  emptyText: 'No topic with a committed offset.',
   columns: [
     {title: 'Topic', field: 'topic', className: 'name'},
     createNumberColumn('Partitions', 'partitionCount'),
@@ -105,7 +105,7 @@ function renderLag() {
     partitionCount: topicRows.length,
     lag: topicRows.some(({lag}) => lag == null) ? null : topicRows.reduce((sum, {lag}) => sum + lag, 0),
   })));
-  partitionLagTable.setItems(rows);
+  partitionLagTable.setMatchingItems(lagRows, 'topic', filter);
 }
 
 const openRecords = createDialog('records', [recordTable], records => recordTable.setItems(records));

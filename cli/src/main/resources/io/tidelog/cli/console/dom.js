@@ -23,3 +23,11 @@ export function createBar(text, fraction, className) {
   bar.style.setProperty('--fill', `${Math.round(100 * (fraction || 0))}%`);
   return createElement('span', {}, text, bar);
 }
+
+/** Replaces the list `id` with a banner for each item's `cause` and `action`, unless it is unchanged. */
+export function renderBanners(id, ariaLabel, items, getColor) {
+  const list = createElement('ul', {id, ariaLabel}, ...items.map(item =>
+    createElement('li', {className: `banner ${getColor(item)}`},
+      createElement('strong', {}, item.cause), ' ', createElement('span', {}, item.action))));
+  if (!list.isEqualNode(getElement(id))) getElement(id).replaceWith(list);
+}

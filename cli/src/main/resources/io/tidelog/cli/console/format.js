@@ -19,6 +19,7 @@ export const formatBytes = allowNull(value => formatScaled(value, 1024, [' B', '
 export const formatByteRate = allowNull(value => formatScaled(Math.round(value), 1000, [' B/s', ' kB/s', ' MB/s', ' GB/s']));
 export const formatPercent = allowNull(value => `${Math.floor(value * 1000) / 10}%`);
 export const formatTime = timeMs => timeFormat.format(timeMs);
+export const formatDateTime = timeMs => `${new Date(timeMs).toLocaleDateString('sv')} ${formatTime(timeMs)}`;
 export const formatTimestamp = timeMs => (timeMs < 0 ? MISSING : new Date(timeMs).toJSON() ?? String(timeMs));
 export const formatBrokerId = id => (id < 0 ? MISSING : String(id));
 export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? '' : 's'}`;

@@ -26,11 +26,13 @@ export class Table {
   #note = createElement('p', {className: 'note'});
   #rowsByKey = new Map();
   #items = [];
+  #emptyText;
   #pageIndex = 0;
   #noteText = createElement('span');
   #pageButtons = [['Previous', -1], ['Next', 1]].map(([label, step]) => createElement('button', {onclick: () => {
     this.#pageIndex += step;
     this.setItems(this.#items);
+    this.#body.closest('.scroller').scrollTop = 0;
   }}, label));
 
   /** `options` has `columns`, `getKey(item)`, `emptyText`, `sortField` and `descending`. */
@@ -56,10 +58,18 @@ export class Table {
     this.#body.closest('.scroller').scrollTop = 0;
   }
 
-  setItems(items) {
-    const {columns, getKey, sortField, descending, emptyText} = this.#options;
+  /** Shows the items whose `field` contains `text` in any case. */
+  setMatchingItems(items, field, text) {
+    const matches = items.filter(item => item[field].toLowerCase().includes(text.trim().toLowerCase()));
+    this.setItems(matches, items.length > 0 ? 'No match.' : undefined);
+  }
+
+  setItems(items, emptyText = this.#options.emptyText) {
+    const {columns, getKey, sortField, descending} = this.#options;
+    const focusedElement = document.activeElement;
     const compare = (left, right) => (left < right ? -1 : Number(left > right));
     this.#items = items;
+    this.#emptyText = emptyText;
     const lastPageIndex = Math.max(0, Math.ceil(items.length / PAGE_ROW_COUNT) - 1);
     this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
     const firstIndex = this.#pageIndex * PAGE_ROW_COUNT;
@@ -72,6 +82,8 @@ export class Table {
       if (this.#body.children[index] !== row) this.#body.insertBefore(row, this.#body.children[index] ?? null);
     });
     while (this.#body.children.length > rows.length) this.#body.lastChild.remove();
+    // Moving a row takes the focus from its button.
+    if (this.#body.contains(focusedElement) && document.activeElement !== focusedElement) focusedElement.focus({preventScroll: true});
     columns.forEach(({field}, index) => {
       this.#headers[index].ariaSort = field === sortField ? (descending ? 'descending' : 'ascending') : null;
     });
@@ -86,14 +98,15 @@ export class Table {
     this.#options.descending = field !== this.#options.sortField || !this.#options.descending;
     this.#options.sortField = field;
     this.resetPosition();
-    this.setItems(this.#items);
+    this.setItems(this.#items, this.#emptyText);
   }
 
   #updateRow(item) {
     const {columns, getKey} = this.#options;
     const row = this.#rowsByKey.get(getKey(item)) ?? createElement('tr', {}, ...columns.map(() => createElement('td')));
-    columns.forEach(({field, className = '', format = String}, index) => {
+    columns.forEach(({title, field, className = '', format = String}, index) => {
       const cell = createElement('td', {className}, format(item[field], item));
+      if (title) cell.dataset.title = title;
       if (className === 'name') cell.title = item[field];
       if (!cell.isEqualNode(row.children[index])) row.children[index].replaceWith(cell);
     });

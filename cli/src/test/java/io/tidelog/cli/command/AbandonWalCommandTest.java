@@ -52,6 +52,6 @@ class AbandonWalCommandTest {
 
   private static boolean hasExpiredLoss(Tail tail, long logStartOffset, List<LostRange> ranges) {
     return AbandonWalCommand.hasExpiredLoss(
-        new Partition(1, 3, 1, null, logStartOffset, List.of(tail), ranges), tail);
+        new Partition(1, 3, 1, null, logStartOffset, List.of(tail), ranges, 0), tail);
   }
 }

@@ -46,7 +46,7 @@ class SettingsCatalogTest {
   void theReferenceIsCurrent() throws IOException {
     assertEquals(
         SettingsReference.renderMarkdown(),
-        Files.readString(Path.of("../docs/configuration.md")),
-        "Run ./tidelog settings > docs/configuration.md");
+        Files.readString(Path.of("../docs/reference/configuration.md")),
+        "Run ./tidelog settings > docs/reference/configuration.md");
   }
 }

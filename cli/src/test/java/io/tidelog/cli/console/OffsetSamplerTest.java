@@ -9,7 +9,10 @@ import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.inspection.BrokerInspection.Offsets;
 import io.tidelog.cli.console.OffsetSampler.GroupRow;
 import io.tidelog.cli.console.OffsetSampler.LagRow;
+import io.tidelog.cli.diagnosis.Diagnosis;
 import io.tidelog.cli.health.HealthSample;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
@@ -155,6 +158,11 @@ class OffsetSamplerTest {
 
   private final class FakeBackend implements ConsoleBackend {
     @Override
+    public Diagnosis takeDiagnosis() {
+      return Diagnosis.EMPTY;
+    }
+
+    @Override
     public ClusterView fetchView() {
       return ClusterView.EMPTY.applyUpdate(
           new ClusterUpdate(
@@ -199,12 +207,23 @@ class OffsetSamplerTest {
     }
 
     @Override
-    public void requestDrain(int brokerId) {
+    public List<AuditEvent> listAuditEvents(
+        Set<AuditEvent.Category> categories, String text, int maxCount) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public void requestMove(String topicName, int partitionIndex, int brokerId) {
+    public void recordAuditEvent(AuditEvent event) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void requestDrain(int brokerId, Actor actor) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void requestMove(String topicName, int partitionIndex, int brokerId, Actor actor) {
       throw new UnsupportedOperationException();
     }
   }

@@ -1,6 +1,7 @@
 package io.tidelog.cli.health;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cli.http.MetricSamples;
@@ -76,6 +77,42 @@ class ProblemFinderTest {
     // A newly elected leader has no report of the backlog.
     assertEquals(List.of(Kind.UPLOADS_FAILING), listKinds(findProblems(0, metrics + "1000\n")));
     assertEquals(List.of(), findProblems(1000, metrics + "0\n"));
+  }
+
+  @Test
+  void saysThatWritesAreBlockedOnceTheWalHasRefusedThem() {
+    String metrics = "tidelog_log_wal_capacity_bytes 1000\ntidelog_log_wal_used_bytes 947\n";
+
+    assertEquals(
+        "The WAL is more than 75% full on broker 0.", findProblems(0, metrics).getFirst().cause());
+    assertEquals(
+        List.of(
+            Problem.of(
+                Kind.WAL_NEARLY_FULL, "Writes are blocked, because the WAL is full on broker 0")),
+        findProblems(0, metrics + "tidelog_log_events_total{event=\"wal_full\"} 9\n"));
+  }
+
+  @Test
+  void doesNotAdviseStartingTheControllersWhileTheirVolumeServiceIsDown() {
+    var service =
+        new HealthSample.ServiceStatus(
+            "Volume service 0",
+            "a:9093",
+            "unavailable",
+            Problem.of(Kind.VOLUME_SERVICE_UNAVAILABLE, "It is down"));
+    var sample =
+        new HealthSample(
+            null,
+            List.of(Problem.of(Kind.NO_CONTROLLER_LEADER, "No answer")),
+            List.of(service),
+            Map.of(),
+            Map.of());
+
+    assertTrue(
+        ProblemFinder.findProblems(sample, true)
+            .getLast()
+            .action()
+            .contains("restore the volume services first"));
   }
 
   @Test

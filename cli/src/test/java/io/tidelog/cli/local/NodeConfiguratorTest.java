@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsCatalog;
 import io.tidelog.common.settings.ConfigurationException;
@@ -26,11 +27,14 @@ class NodeConfiguratorTest {
     var configurator = new NodeConfigurator(DIRECTORY, definition);
     List<Integer> ports =
         definition.listNodes().stream()
-            .flatMap(node -> configurator.getDefaultPorts(node).values().stream())
-            .filter(port -> port != 9092 && port != 9093)
+            .flatMap(node -> configurator.getDefaultPorts(node).entrySet().stream())
+            .filter(entry -> !entry.getKey().equals(ListenerSettings.BOOTSTRAP_PORT.key()))
+            .map(Map.Entry::getValue)
             .toList();
+    assertEquals(9092, configurator.getBootstrapAddress(Role.BROKER).port());
+    assertEquals(9093, configurator.getBootstrapAddress(Role.READER).port());
     assertEquals(ports.size(), Set.copyOf(ports).size());
-    assertTrue(ports.stream().allMatch(port -> port > 9092 && port <= 9092 + 999), ports::toString);
+    assertTrue(ports.stream().allMatch(port -> port > 9093 && port <= 9092 + 999), ports::toString);
   }
 
   @Test

@@ -9,6 +9,13 @@ public final class NodeSettings {
           0,
           Integer.MAX_VALUE,
           "The id of this node, unique within its role. A broker's id is its Kafka node id.");
+  public static final Setting<Integer> HTTP_PORT =
+      Setting.ofInt(
+          "http.port",
+          9094,
+          1,
+          65535,
+          "The port of /metrics and /health, and of a controller's console.");
   public static final Setting<String> ZONE =
       Setting.of(
           "node.zone",

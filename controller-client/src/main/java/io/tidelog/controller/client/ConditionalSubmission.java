@@ -1,5 +1,6 @@
 package io.tidelog.controller.client;
 
+import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ConditionalCommand;
@@ -12,9 +13,11 @@ import java.util.function.Consumer;
 public final class ConditionalSubmission {
   private final ControllerClient client;
   private final ConditionalCommand command;
+  private final Actor actor;
   private final CompletableFuture<CommandResult> outcome = new CompletableFuture<>();
 
-  private ConditionalSubmission(ControllerClient client, ConditionalCommand command) {
+  private ConditionalSubmission(ControllerClient client, ConditionalCommand command, Actor actor) {
+    this.actor = actor;
     this.client = client;
     this.command = command;
   }
@@ -25,7 +28,15 @@ public final class ConditionalSubmission {
    */
   public static CompletableFuture<CommandResult> submitCommand(
       ControllerClient client, ConditionalCommand command) {
-    var submission = new ConditionalSubmission(client, command);
+    return submitCommand(client, command, Actor.NODE);
+  }
+
+  /**
+   * As {@link #submitCommand(ControllerClient, ConditionalCommand)}, on behalf of {@code actor}.
+   */
+  public static CompletableFuture<CommandResult> submitCommand(
+      ControllerClient client, ConditionalCommand command, Actor actor) {
+    var submission = new ConditionalSubmission(client, command, actor);
     submission.startAttempt();
     return submission.outcome;
   }
@@ -36,7 +47,7 @@ public final class ConditionalSubmission {
         status ->
             awaitCall(
                 client.submitCommand(
-                    command.withPrecondition(new Precondition(status.version(), 0))),
+                    command.withPrecondition(new Precondition(status.version(), 0)), actor),
                 this::handleResult));
   }
 

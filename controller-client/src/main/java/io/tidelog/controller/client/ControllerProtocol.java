@@ -1,6 +1,7 @@
 package io.tidelog.controller.client;
 
 import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
@@ -27,6 +28,11 @@ public final class ControllerProtocol {
 
   public static final RpcMethod<Command, CommandResult> SUBMIT =
       new RpcMethod<>("controller.submit.v1", Command.class, CommandResult.class);
+
+  /** As {@link #SUBMIT}, with the actor for the audit log. Release 0.3.0 lacks it. */
+  public static final RpcMethod<Submission, CommandResult> SUBMIT_AS =
+      new RpcMethod<>("controller.submitAs.v1", Submission.class, CommandResult.class);
+
   public static final RpcMethod<QueryRequest, QueryResponse> QUERY =
       new RpcMethod<>("controller.query.v1", QueryRequest.class, QueryResponse.class);
   public static final RpcMethod<Heartbeat, Void> HEARTBEAT =
@@ -63,6 +69,9 @@ public final class ControllerProtocol {
       return new LeaderTerm(term, clusterId, supportedRelease, addresses);
     }
   }
+
+  /** A command, and who has requested it. */
+  public record Submission(Command command, Actor actor) {}
 
   /** An encoded {@link Query}. */
   public record QueryRequest(byte[] query) {}

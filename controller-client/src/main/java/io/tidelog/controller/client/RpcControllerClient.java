@@ -4,6 +4,7 @@ import static io.tidelog.controller.client.ControllerProtocol.NOT_LEADER;
 
 import io.netty.channel.EventLoop;
 import io.tidelog.common.Address;
+import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.CodecException;
 import io.tidelog.common.codec.RecordCodec;
@@ -13,7 +14,9 @@ import io.tidelog.controller.client.ControllerProtocol.Heartbeat;
 import io.tidelog.controller.client.ControllerProtocol.QueryRequest;
 import io.tidelog.controller.client.ControllerProtocol.QueryResponse;
 import io.tidelog.controller.client.ControllerProtocol.UpdatePoll;
+import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.Query;
@@ -21,6 +24,7 @@ import io.tidelog.rpc.EventLoopScheduler;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.RpcMethod;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -101,6 +105,23 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
     return callLeader(ControllerProtocol.SUBMIT, command, result -> result);
   }
 
+  @Override
+  public CompletableFuture<CommandResult> submitCommand(Command command, Actor actor) {
+    var submission = new ControllerProtocol.Submission(command, actor);
+    return startCall(
+        new Call<CommandResult, CommandResult>(
+            address ->
+                rpcClient
+                    .callMethod(address, ControllerProtocol.SUBMIT_AS, submission, CALL_TIMEOUT_MS)
+                    .exceptionallyCompose(
+                        error ->
+                            RpcException.isUnknownMethod(Completions.unwrapFailure(error))
+                                ? submitWithoutActor(address, command)
+                                : CompletableFuture.failedFuture(error)),
+            Function.identity(),
+            false));
+  }
+
   /** Fails with IllegalArgumentException if the leader rejects the query's arguments. */
   @Override
   public <R> CompletableFuture<R> runQuery(Query<R> query) {
@@ -153,6 +174,13 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
           rpcClient.close();
           List.copyOf(calls).forEach(call -> call.result.cancel(false));
         });
+  }
+
+  /** Serves a leader of release 0.3.0, which has no audit log. */
+  private CompletableFuture<CommandResult> submitWithoutActor(Address address, Command command) {
+    return command instanceof AuditCommand
+        ? CompletableFuture.failedFuture(new IOException("The leader has no audit log yet"))
+        : rpcClient.callMethod(address, ControllerProtocol.SUBMIT, command, CALL_TIMEOUT_MS);
   }
 
   private static <R> R decodeResult(Query<R> query, QueryResponse response) {

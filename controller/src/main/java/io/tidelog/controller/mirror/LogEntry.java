@@ -9,6 +9,7 @@ import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Stored;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.io.ByteArrayInputStream;
@@ -117,7 +118,7 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
   }
 
   private static int getActivatedLevel(Command command) {
-    if (command instanceof TopicCommand.UpdateEntries update) {
+    if (AuditCommand.unwrapCommand(command) instanceof TopicCommand.UpdateEntries update) {
       byte[] value = update.updates().get(ActiveFeatureLevel.ENTRY_KEY);
       // A shorter value fails the command in every release.
       if (value != null && value.length >= Integer.BYTES) {
@@ -129,8 +130,8 @@ record LogEntry(long leaderTerm, long proposalId, long confirmedIndex, Action ac
 
   @Nullable Command findCommand() {
     return switch (action) {
-      case ApplyCommand(Command command) -> command;
-      case ActivateFeatureLevel(_, Command command) -> command;
+      case ApplyCommand(Command command) -> AuditCommand.unwrapCommand(command);
+      case ActivateFeatureLevel(_, Command command) -> AuditCommand.unwrapCommand(command);
       case ApplyDeflatedCommand deflated -> deflated.inflateCommand();
       default -> null;
     };

@@ -62,6 +62,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
   private final RaftOptions options;
   private final RaftTransport transport;
   private final Peers peers;
+  private final int httpPort;
   private final RecoveryBarrier barrier;
   private final RaftStateMachine stateMachine;
   private final RaftServer server;
@@ -86,6 +87,7 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
       RpcServer rpcServer,
       ReplicatedState state,
       Runnable leaderTermListener) {
+    httpPort = settings.getValue(NodeSettings.HTTP_PORT);
     this.state = state;
     this.options = options;
     peers = Peers.fromSettings(settings, eventLoop);
@@ -230,7 +232,8 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
         caughtUp,
         state.getMirrorStatus(),
         monitor.isLogVerified() ? List.of() : monitor.getForeignPeers().listForeignPeerIds(),
-        peers.addresses().size());
+        peers.addresses().size(),
+        httpPort);
   }
 
   /** Lets this member vote without the reports of the peers that are down. */

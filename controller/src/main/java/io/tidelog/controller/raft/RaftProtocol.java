@@ -57,6 +57,7 @@ public final class RaftProtocol {
    * @param caughtUp whether it has applied the log up to the term of a current leader that serves
    * @param foreignPeerIds the controllers whose data directory has another cluster id than its own
    * @param memberCount the number of controllers, or 0 from an earlier release
+   * @param httpPort that of its console, or 0 from an earlier release
    */
   public record MemberStatus(
       int nodeId,
@@ -67,7 +68,8 @@ public final class RaftProtocol {
       boolean caughtUp,
       MirrorStatus mirror,
       List<Integer> foreignPeerIds,
-      int memberCount) {}
+      int memberCount,
+      int httpPort) {}
 
   private RaftProtocol() {}
 }

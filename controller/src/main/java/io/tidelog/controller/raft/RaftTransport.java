@@ -147,7 +147,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-    return new FollowerAppender(division, leaderState, follower, this, networkScheduler);
+    return new RaftFollowerAppender(division, leaderState, follower, this, networkScheduler);
   }
 
   @Override

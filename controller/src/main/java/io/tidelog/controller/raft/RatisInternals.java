@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Every use of Ratis's private state and file layout. The only other class that depends on its
- * implementation is {@link FollowerAppender}, a subclass. RatisInternalsTest checks both against
- * the Ratis version in use.
+ * implementation is {@link RaftFollowerAppender}, a subclass. RatisInternalsTest checks both
+ * against the Ratis version in use.
  */
 final class RatisInternals {
   /** Closing any descriptor of this file releases the process's lock on the data directory. */

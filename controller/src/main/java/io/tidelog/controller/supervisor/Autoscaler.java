@@ -8,16 +8,17 @@ import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Computes the broker count that the load needs, and calls the provisioner while the fleet has
- * another size. The count rises at once, and falls in steps toward the highest demand of the last
- * delay. Accepted traffic understates the demand during a fault, so the count does not fall then. A
- * large fleet always has some impaired brokers, which only count as further demand. It never falls
- * below a broker that has coordinators or is the home of a client. Confined to the supervisor's
- * scheduler.
+ * another size. The count rises at once, ahead of a steady rise of the traffic, and falls in steps
+ * toward the highest demand of the last delay. Accepted traffic understates the demand during a
+ * fault, so the count does not fall then. A large fleet always has some impaired brokers, which
+ * only count as further demand. It never falls below a broker that has coordinators or is the home
+ * of a client. Confined to the supervisor's scheduler.
  */
 final class Autoscaler {
   private static final Logger LOG = LoggerFactory.getLogger(Autoscaler.class);
@@ -48,12 +49,13 @@ final class Autoscaler {
   private final CapacityEstimator capacities;
   private final HomePlanner homes;
   private final Provisioner provisioner;
-  private final int minBrokerCount;
-  private final int maxBrokerCount;
+
   private final long downDelayMs;
 
   /** A sliding-window maximum: the counts decrease from the first entry to the last. */
   private final Deque<Demand> recentDemands = new ArrayDeque<>();
+
+  private final DemandForecast forecast = new DemandForecast();
 
   private int desiredBrokerCount;
   private long nextCallTimeMs;
@@ -76,8 +78,7 @@ final class Autoscaler {
     this.loads = loads;
     this.provisioner = provisioner;
     Settings settings = context.settings;
-    minBrokerCount = settings.getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS);
-    maxBrokerCount = settings.getValue(SupervisorSettings.AUTOSCALE_MAX_BROKERS);
+
     downDelayMs = settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     // A new leader has no load reports, so desiredBrokerCount starts at the current size.
     desiredBrokerCount = clampBrokerCount(context.getFleet().getActiveBrokers().size());
@@ -102,15 +103,21 @@ final class Autoscaler {
                     retained.getLast().brokerId()));
   }
 
+  /** Must be called once a second. */
   void reconcileBrokerCount() {
     long nowMs = context.getTimeMs();
     double demand =
         Math.max(
             loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude(),
-            capacities.computeBrokerDemand());
+            Math.max(
+                capacities.computeBrokerDemand(), forecast.updateForecast(computeLatestDemand())));
     int coordinatorBrokerCount = homes.getCoordinatorBrokerCount();
     FleetTable fleet = context.getFleet();
     List<Broker> brokers = fleet.getActiveBrokers();
+    // A lowered maximum withdraws any growth at once, and the fleet then shrinks in the usual
+    // steps.
+    desiredBrokerCount =
+        Math.min(desiredBrokerCount, Math.max(context.getMaxBrokerCount(), brokers.size()));
     double lostCapacity = brokers.stream().mapToDouble(this::computeLostCapacity).sum();
     int demandWithHeadroom =
         clampBrokerCount(
@@ -154,6 +161,18 @@ final class Autoscaler {
             allowNextCall.run();
           });
     }
+  }
+
+  /** Returns the broker count that the traffic of the latest reports needs. */
+  private double computeLatestDemand() {
+    return context.getFleet().getBrokers().stream()
+        .filter(Broker::isRunning)
+        .map(loads::findReport)
+        .filter(Objects::nonNull)
+        .map(LoadTracker.Report::load)
+        .reduce(Load::addLoad)
+        .map(total -> total.divideByUnit(loads.getBrokerCapacity()).computeMaxRate())
+        .orElse(0.0);
   }
 
   /** Returns how many uploads have failed since the previous call. */
@@ -222,6 +241,7 @@ final class Autoscaler {
   }
 
   private int clampBrokerCount(double brokerCount) {
-    return Math.clamp((long) Math.ceil(brokerCount), minBrokerCount, maxBrokerCount);
+    return Math.clamp(
+        (long) Math.ceil(brokerCount), context.getMinBrokerCount(), context.getMaxBrokerCount());
   }
 }

@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.CoordinatorCapacity;
@@ -76,13 +77,13 @@ final class Balancer {
   private final LeaderContext context;
   private final FailureDetector detector;
   private final LoadTracker loads;
-  private final AttemptMonitor attempts;
+  private final HandoffAttemptMonitor attempts;
   private final MoveQueue queue;
   private final CapacityEstimator capacities;
   private final ImbalanceDetector imbalances;
   private final HomePlanner homes;
   private final FleetSlowdown slowdown;
-  private final boolean enabled;
+
   private Map<Long, Double> knownWeightsByWalEpoch = Map.of();
   private @Nullable BalancePlanner runningPlanner;
 
@@ -118,7 +119,7 @@ final class Balancer {
       LeaderContext context,
       FailureDetector detector,
       LoadTracker loads,
-      AttemptMonitor attempts,
+      HandoffAttemptMonitor attempts,
       MoveQueue queue,
       CapacityEstimator capacities,
       HomePlanner homes,
@@ -135,7 +136,6 @@ final class Balancer {
     balancingStartMs =
         context.getTimeMs()
             + (context.getPartitions().getPartitionCount() == 0 ? 0 : MEASUREMENT_MS);
-    enabled = context.settings.getValue(SupervisorSettings.BALANCER_ENABLED);
   }
 
   void reconcileLoad() {
@@ -150,7 +150,9 @@ final class Balancer {
             draining.isEmpty()
                 ? attempts::hasTargetFailedRepeatedly
                 : attempts::hasTargetFailedRecently);
-    boolean balancing = enabled && nowMs >= balancingStartMs;
+    boolean balancing =
+        context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
+            && nowMs >= balancingStartMs;
     ImbalanceDetector.Imbalance imbalance =
         balancing ? imbalances.updateImbalance(capacities.createTargets(workingWals)) : null;
     List<Wal> readyWals = targetWals.stream().filter(this::isReady).toList();

@@ -61,7 +61,7 @@ final class DegradationDetector {
   /** {@code wal} is the broker's OPEN WAL, and {@code utilization} its smoothed load. */
   record Sample(Broker broker, @Nullable Wal wal, LoadTracker.Report report, double utilization) {
     /** Returns whether the broker is being refilled after clients could not reach it. */
-    boolean isOnTrial() {
+    boolean isRefilling() {
       return broker.degradation() != null && broker.degradation().cause() == Cause.CLIENT_NETWORK;
     }
   }
@@ -227,7 +227,7 @@ final class DegradationDetector {
       return clientPaths.findSymptom(sample, distanceMs);
     }
     long endTimeMs = sample.report().timeMs();
-    long durationMs = sample.isOnTrial() ? MissingTrafficDetector.TRIAL_TIMEOUT_MS : 0;
+    long durationMs = sample.isRefilling() ? MissingTrafficDetector.TRIAL_TIMEOUT_MS : 0;
     return new Symptom(Cause.CLIENT_NETWORK, endTimeMs - durationMs, endTimeMs, false);
   }
 

@@ -104,6 +104,7 @@ final class DegradationManager {
   private final DegradationDetector detector;
   private final FleetSlowdown slowdown;
   private final SlowWalPolicy slowWals;
+  private final StealTracker stealTimes;
   private final long stallHandlingStartMs;
   private final long confirmationMs;
   private final Map<Integer, Timers> timersByBrokerId = new HashMap<>();
@@ -117,7 +118,9 @@ final class DegradationManager {
       FleetSlowdown slowdown,
       DegradationDetector detector,
       TakeoverPlanner takeovers,
-      SlowWalPolicy slowWals) {
+      SlowWalPolicy slowWals,
+      StealTracker stealTimes) {
+    this.stealTimes = stealTimes;
     this.context = context;
     this.failures = failures;
     this.takeovers = takeovers;
@@ -133,7 +136,8 @@ final class DegradationManager {
     Wal wal = requireNonNull(context.getFleet().findWal(walEpoch));
     slowWals.recordReplacement(wal);
     Broker writer = context.getFleet().getHolder(wal);
-    context.scheduleMs(0, () -> setWeight(writer, Cause.SLOW_VOLUME, MIN_WEIGHT_PERCENT));
+    context.scheduleMs(
+        0, () -> setWeight(writer, Cause.SLOW_VOLUME, getTrialWeightPercent(writer)));
   }
 
   /** Records a writer's report of a stall, which it repeats every second while the stall lasts. */
@@ -153,6 +157,7 @@ final class DegradationManager {
     long nowMs = context.getTimeMs();
     slowdown.updateObservations();
     detector.updateSymptoms();
+    stealTimes.updateEstimates();
     timersByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
     for (Broker broker : context.getFleet().getBrokers()) {
       if (context.isPending(new BrokerKey(broker.brokerId()))) {
@@ -175,10 +180,40 @@ final class DegradationManager {
           reduceLoad(broker, symptom, timers);
         }
       }
+      if (broker.isRunning() && !context.isPending(new BrokerKey(broker.brokerId()))) {
+        applyStealLimit(broker, timers);
+      }
       if (broker.isRunning() && broker.degradation() != null) {
         restoreLoad(broker, broker.degradation(), timers);
       }
     }
+  }
+
+  /** Lowers the weight to its limit, or as far as the fleet's limit allows. */
+  private void applyStealLimit(Broker broker, Timers timers) {
+    for (int weightPercent = stealTimes.getWeightLimitPercent(broker);
+        weightPercent < getWeightPercent(broker);
+        weightPercent *= 2) {
+      if (isReductionWithinLimit(broker, weightPercent)) {
+        timers.nextReductionMs = context.getTimeMs() + STEP_INTERVAL_MS;
+        timers.recordFailedIncrease(context.getTimeMs());
+        timers.refillIntervalMs =
+            Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
+        Degradation previous = broker.degradation();
+        setWeight(broker, previous == null ? Cause.SLOW_REQUESTS : previous.cause(), weightPercent);
+        return;
+      }
+      shortageEndMs = context.getTimeMs() + STEP_INTERVAL_MS;
+    }
+  }
+
+  private static int getWeightPercent(Broker broker) {
+    return broker.degradation() == null ? 100 : broker.degradation().weightPercent();
+  }
+
+  /** Returns the weight of a broker that starts again with a new WAL. */
+  private int getTrialWeightPercent(Broker broker) {
+    return Math.min(MIN_WEIGHT_PERCENT, stealTimes.getWeightLimitPercent(broker));
   }
 
   private void compareStall(long walEpoch, long reportTimeMs) {
@@ -256,10 +291,13 @@ final class DegradationManager {
     // A volume that was fast until the last increase is saturated, and so would a new one be.
     if (cause == Cause.SLOW_VOLUME
         && increaseAgeMs > SATURATION_DELAY_MS
+        && !stealTimes.isStealTimeHigh(broker)
         && slowWals.replaceSlowWal(wal)) {
       return;
     }
-    int weightPercent = Math.max(MIN_WEIGHT_PERCENT, (int) (50 * broker.getWeight()));
+    int previousPercent = getWeightPercent(broker);
+    int weightPercent =
+        Math.max(Math.min(MIN_WEIGHT_PERCENT, previousPercent), previousPercent / 2);
     boolean awaitsMoves =
         broker.degradation() != null
             && nowMs - MAX_SHEDDING_MS < timers.nextReductionMs
@@ -373,13 +411,19 @@ final class DegradationManager {
     if (broker.isEvacuated()) {
       if (nowMs - timers.stepStartMs >= Math.max(STEP_INTERVAL_MS, timers.evacuationMs)
           || isCapacityMissing()) {
-        setWeight(broker, degradation.cause(), MIN_WEIGHT_PERCENT);
+        setWeight(broker, degradation.cause(), getTrialWeightPercent(broker));
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
     } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers)) {
-      timers.increaseTimeMs = nowMs;
-      setWeight(broker, degradation.cause(), Math.min(100, 2 * degradation.weightPercent()));
+      int weightPercent =
+          Math.min(
+              stealTimes.getRefillLimitPercent(broker),
+              Math.max(MIN_WEIGHT_PERCENT, 2 * degradation.weightPercent()));
+      if (weightPercent > 1.5 * degradation.weightPercent() || weightPercent == 100) {
+        timers.increaseTimeMs = nowMs;
+        setWeight(broker, degradation.cause(), weightPercent);
+      }
     }
   }
 
@@ -414,10 +458,11 @@ final class DegradationManager {
     if (!Objects.equals(degradation, broker.degradation())) {
       LOG.atLevel(weightPercent < 100 * broker.getWeight() ? Level.WARN : Level.INFO)
           .log(
-              "Setting weightPercent={} for brokerId={} with cause={}",
+              "Setting weightPercent={} for brokerId={} with cause={} and stealLimitPercent={}",
               weightPercent,
               broker.brokerId(),
-              cause);
+              cause,
+              stealTimes.getWeightLimitPercent(broker));
       context.submitCommand(
           new BrokerKey(broker.brokerId()),
           new SupervisorCommand.SetDegradation(

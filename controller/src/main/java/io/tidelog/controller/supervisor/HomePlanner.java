@@ -38,7 +38,7 @@ final class HomePlanner {
   private final LeaderContext context;
   private final LoadTracker loads;
   private final HomePins pins;
-  private final int minBrokerCount;
+
   private final long requestCapacity;
   private final long downDelayMs;
   private Map<Integer, Double> utilizationByBrokerId = Map.of();
@@ -50,7 +50,7 @@ final class HomePlanner {
     this.context = context;
     this.loads = loads;
     pins = new HomePins(context, loads);
-    minBrokerCount = context.settings.getValue(SupervisorSettings.AUTOSCALE_MIN_BROKERS);
+
     requestCapacity = context.settings.getValue(SupervisorSettings.AUTOSCALE_REQUESTS);
     downDelayMs = context.settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     homeCount = context.getHomes().brokerIds().size();
@@ -94,7 +94,7 @@ final class HomePlanner {
   int getCoordinatorBrokerCount() {
     double demand =
         new CoordinatorCapacity(context.getFleet(), context.getPartitions()).computeBrokerDemand();
-    return Math.max(minBrokerCount, (int) Math.ceil(STATE_HEADROOM * demand));
+    return Math.max(context.getMinBrokerCount(), (int) Math.ceil(STATE_HEADROOM * demand));
   }
 
   List<Integer> listCoordinatorBrokerIds() {
@@ -142,7 +142,7 @@ final class HomePlanner {
       homeCount = Math.min(homeCount, countWithHeadroom);
       nextShrinkTimeMs = nowMs + downDelayMs;
     }
-    homeCount = Math.max(homeCount, Math.max(minBrokerCount, (int) Math.ceil(demand)));
+    homeCount = Math.max(homeCount, Math.max(context.getMinBrokerCount(), (int) Math.ceil(demand)));
   }
 
   private void updateUtilizations() {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterSettings;
+import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -37,6 +39,7 @@ final class LeaderContext {
   private static final int BROKERS_PER_RECONCILIATION_MS = 30;
 
   final Settings settings;
+  final DynamicSettings dynamicSettings;
   final SupervisorMetrics metrics;
   private final Scheduler scheduler;
   private final ClusterState state;
@@ -59,11 +62,30 @@ final class LeaderContext {
       Runnable beforeTask) {
     this.beforeTask = beforeTask;
     this.settings = settings;
+    dynamicSettings = DynamicSettings.forController(settings, state::getEntries);
     this.metrics = metrics;
     this.scheduler = scheduler;
     this.state = state;
     this.submitter = submitter;
     this.reconciler = new PacedTask(this, BROKERS_PER_RECONCILIATION_MS, reconciler);
+  }
+
+  /**
+   * An override of either bound prevails over a conflicting value of the other in the settings
+   * file.
+   */
+  int getMinBrokerCount() {
+    Integer override = dynamicSettings.findOverride(ClusterSettings.AUTOSCALE_MIN_BROKERS);
+    return override != null
+        ? override
+        : Math.min(
+            settings.getValue(ClusterSettings.AUTOSCALE_MIN_BROKERS),
+            dynamicSettings.getValue(ClusterSettings.AUTOSCALE_MAX_BROKERS));
+  }
+
+  int getMaxBrokerCount() {
+    return Math.max(
+        getMinBrokerCount(), dynamicSettings.getValue(ClusterSettings.AUTOSCALE_MAX_BROKERS));
   }
 
   FleetTable getFleet() {

@@ -107,7 +107,7 @@ final class MissingTrafficDetector {
    */
   private boolean isTrafficExpected(Sample sample, Wal wal) {
     long nowMs = sample.report().timeMs();
-    long timeoutMs = sample.isOnTrial() ? TRIAL_TIMEOUT_MS : CLIENT_ARRIVAL_TIMEOUT_MS;
+    long timeoutMs = sample.isRefilling() ? TRIAL_TIMEOUT_MS : CLIENT_ARRIVAL_TIMEOUT_MS;
     List<Estimate> overdue =
         estimates.getEstimates(wal.walEpoch()).stream()
             .filter(
@@ -117,7 +117,7 @@ final class MissingTrafficDetector {
                         && nowMs - estimate.moveTimeMs > timeoutMs
                         && nowMs - estimate.moveTimeMs < MAX_MOVE_AGE_MS)
             .toList();
-    if (sample.isOnTrial()) {
+    if (sample.isRefilling()) {
       return !overdue.isEmpty();
     }
     return overdue.stream().mapToDouble(estimate -> estimate.batchesBeforeMove).sum()

@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
@@ -48,10 +49,13 @@ final class MoveQueue {
   private static final int ROUND_SHARE_DIVISOR = 64;
 
   /**
-   * The time between the rounds to a successor. A client's requests queue behind one that waits for
-   * a paused partition, and without this gap they would wait for the next round too.
+   * The round to a successor. Its partitions stay writable, so their first batches unpack all their
+   * producer tables in one task of the log's thread, which delays every acknowledgement.
    */
-  private static final long SUCCESSOR_ROUND_GAP_MS = 80;
+  private static final int SUCCESSOR_ROUND_MOVE_COUNT = 8;
+
+  /** The time between the rounds to a successor, in which the paused consumers catch up. */
+  private static final long SUCCESSOR_ROUND_GAP_MS = 20;
 
   private static final int MAX_EXAMINED_TARGET_COUNT = 16;
 
@@ -81,8 +85,8 @@ final class MoveQueue {
   private final LeaderContext context;
   private final FailureDetector detector;
   private final DegradationDetector symptoms;
-  private final AttemptMonitor attempts;
-  private final int movesPerBroker;
+  private final HandoffAttemptMonitor attempts;
+  private int movesPerBroker;
   private final Map<Long, SourceQueue> manualMovesBySource = new TreeMap<>();
   private final Map<Long, SourceQueue> plannedMovesBySource = new TreeMap<>();
   private final Map<Long, SourceQueue> successorMovesBySource = new TreeMap<>();
@@ -92,12 +96,17 @@ final class MoveQueue {
       LeaderContext context,
       FailureDetector detector,
       DegradationDetector symptoms,
-      AttemptMonitor attempts) {
+      HandoffAttemptMonitor attempts) {
     this.context = context;
     this.detector = detector;
     this.symptoms = symptoms;
     this.attempts = attempts;
-    movesPerBroker = context.settings.getValue(SupervisorSettings.MOVES_PER_BROKER);
+    refreshSettings();
+  }
+
+  /** Must be called when the entries have changed. */
+  void refreshSettings() {
+    movesPerBroker = context.dynamicSettings.getValue(ClusterSettings.MOVES_PER_BROKER);
   }
 
   /** Returns whether no planned move is queued or in progress. */
@@ -123,17 +132,19 @@ final class MoveQueue {
         walEpoch,
         _ -> {
           var queue = new SourceQueue();
-          // Clients may already be waiting for the space of a larger successor.
-          boolean growing =
-              requireNonNull(context.getFleet().findWal(successorWalEpoch)).capacityBytes()
-                  > requireNonNull(context.getFleet().findWal(walEpoch)).capacityBytes();
-          queue.gapMs = growing ? 0 : SUCCESSOR_ROUND_GAP_MS;
+          queue.gapMs = isGrowing(walEpoch, successorWalEpoch) ? 0 : SUCCESSOR_ROUND_GAP_MS;
           context.getPartitions().getOwnedIds(walEpoch).stream()
               .sorted(partitionOrder)
               .forEachOrdered(
                   partitionId -> queue.addMove(new Move(partitionId, walEpoch, successorWalEpoch)));
           return queue;
         });
+  }
+
+  /** Clients may already be waiting for the space of a larger successor. */
+  private boolean isGrowing(long walEpoch, long successorWalEpoch) {
+    return requireNonNull(context.getFleet().findWal(successorWalEpoch)).capacityBytes()
+        > requireNonNull(context.getFleet().findWal(walEpoch)).capacityBytes();
   }
 
   /** Queues a move for each reassigned partition that is not yet on its broker. */
@@ -191,10 +202,14 @@ final class MoveQueue {
       return movesPerBroker;
     }
     int partitionCount = context.getPartitions().getOwnedIds(sourceWalEpoch).size();
-    int moveLimit =
-        Math.min(movesPerBroker, Math.max(ROUND_MOVE_COUNT, partitionCount / ROUND_SHARE_DIVISOR));
-    // The rounds to a successor double from one move: a process's first handoffs are its slowest.
     Wal successor = context.getFleet().findSuccessor(source);
+    int minCount =
+        successor == null || isGrowing(sourceWalEpoch, successor.walEpoch())
+            ? ROUND_MOVE_COUNT
+            : SUCCESSOR_ROUND_MOVE_COUNT;
+    int moveLimit =
+        Math.min(movesPerBroker, Math.max(minCount, partitionCount / ROUND_SHARE_DIVISOR));
+    // The rounds to a successor double from one move: a process's first handoffs are its slowest.
     return successor == null
         ? moveLimit
         : Math.clamp(context.getOwnedCount(successor), 1, moveLimit);

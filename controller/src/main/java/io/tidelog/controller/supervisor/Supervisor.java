@@ -1,5 +1,7 @@
 package io.tidelog.controller.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
@@ -7,6 +9,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLosses;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -47,7 +50,7 @@ public final class Supervisor implements AutoCloseable {
   private final CoordinatorStateRecorder coordinatorStates;
   private final StateRingCapacity stateRings;
   private final EventLog events;
-  private final AttemptMonitor attempts;
+  private final HandoffAttemptMonitor attempts;
   private final RecoveryManager recoveries;
   private final TakeoverPlanner takeovers;
   private final WalManager wals;
@@ -57,7 +60,8 @@ public final class Supervisor implements AutoCloseable {
   private final WalSizing sizing;
   private final WalReplacer replacer;
   private final FollowerPlanner followers;
-  private final VolumePlanner volumePlanner;
+  private final SparePlanner sparePlanner;
+  private final StandbyPlanner standbyPlanner;
   private final VolumeDriver volumeDriver;
   private final VolumeAuditor volumeAuditor;
   private final MoveQueue moveQueue;
@@ -111,7 +115,7 @@ public final class Supervisor implements AutoCloseable {
     events = new EventLog(context);
     deletions = new TopicDeletionMonitor(context);
     var progressClock = new ProgressTimer.Clock(context, deletions::getAppliedVersion);
-    attempts = new AttemptMonitor(context, events, progressClock);
+    attempts = new HandoffAttemptMonitor(context, events, progressClock);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
     homes = new HomePlanner(context, loads);
@@ -126,7 +130,14 @@ public final class Supervisor implements AutoCloseable {
     var slowdown = new FleetSlowdown(context, detector, loads);
     var slowWals = new SlowWalPolicy(context, slowdown, symptoms, slowServices);
     degradations =
-        new DegradationManager(context, detector, slowdown, symptoms, takeovers, slowWals);
+        new DegradationManager(
+            context,
+            detector,
+            slowdown,
+            symptoms,
+            takeovers,
+            slowWals,
+            new StealTracker(context, loads));
 
     followers = new FollowerPlanner(context);
 
@@ -151,17 +162,12 @@ public final class Supervisor implements AutoCloseable {
             replacer,
             sizing);
     var zones = new StandbyZones(context, volumeManager.isZonal());
-    volumePlanner =
-        new VolumePlanner(
-            context,
-            detector,
-            volumeDriver,
-            zones,
-            slowServices,
-            replicas,
-            spares,
-            replacer,
-            sizing);
+    var attachments = new HostAttachments(context, slowServices);
+    sparePlanner =
+        new SparePlanner(
+            context, detector, volumeDriver, attachments, replicas, spares, replacer, sizing);
+    standbyPlanner =
+        new StandbyPlanner(context, detector, volumeDriver, zones, attachments, replicas);
     balancer =
         new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
@@ -267,7 +273,10 @@ public final class Supervisor implements AutoCloseable {
         recoveries.recordFlush(flush.walEpoch());
         return;
       }
-      case HistoryCommand _, BrokerCommand.AllocateProducerIds _, SupervisorCommand.StoreTime _ -> {
+      case AuditCommand _,
+          HistoryCommand _,
+          BrokerCommand.AllocateProducerIds _,
+          SupervisorCommand.StoreTime _ -> {
         return;
       }
       case BrokerCommand.RegisterBroker register -> {
@@ -315,12 +324,21 @@ public final class Supervisor implements AutoCloseable {
         deletions.onDeletionsChanged();
         loads.getEstimates().removeDeletedPartitions();
       }
+      case SupervisorCommand.AdvanceDeletionClock _ -> {
+        if (result.value() > 0) {
+          loads.getEstimates().removeDeletedPartitions();
+        }
+      }
+      case OperatorCommand.PurgeDeletions _ -> loads.getEstimates().removeDeletedPartitions();
+      case OperatorCommand.UndoDeletion undo ->
+          attempts.trackTopic(requireNonNull(state.findTopic(undo.topicNumber())));
       case BrokerCommand.CommitHandoffs commit ->
           commit
               .handoffs()
               .forEach(handoff -> loads.getEstimates().updateOwner(handoff.partitionId()));
       case TopicCommand.UpdateEntries update when PartitionLosses.isLossUpdate(update.updates()) ->
           losses.requireVersion(result.version());
+      case TopicCommand.UpdateEntries _ -> moveQueue.refreshSettings();
       case TopicCommand.ReassignPartitions _ -> moveQueue.refreshManualMoves();
       case BrokerCommand.AbortHandoffs _, TopicCommand _, LinkCommand _ -> {}
       case BrokerCommand _, OperatorCommand _, SupervisorCommand _ -> fleetChanged = true;
@@ -428,7 +446,8 @@ public final class Supervisor implements AutoCloseable {
     context.scheduleMs(
         0,
         () -> {
-          volumePlanner.reconcileVolumes();
+          sparePlanner.reconcileSpares();
+          standbyPlanner.reconcileStandbys();
           context.scheduleMs(0, volumeDriver::reconcileCloudVolumes);
         });
   }

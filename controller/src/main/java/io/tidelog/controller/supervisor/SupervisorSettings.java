@@ -4,6 +4,7 @@ import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.ClusterSettings;
 import java.util.List;
 
 /** Settings of the controller leader's decisions. Every controller should have the same values. */
@@ -71,24 +72,6 @@ public final class SupervisorSettings {
           1_000,
           3_600_000,
           "The time without a heartbeat after which a broker is fenced even if a standby reaches it, unless most brokers are silent.");
-  public static final Setting<Boolean> BALANCER_ENABLED =
-      Setting.ofBoolean(
-          "balancer.enabled",
-          true,
-          "Whether partitions move to even out load. Takeovers, drains and reassignments always run.");
-  public static final Setting<Integer> MOVES_PER_BROKER =
-      Setting.ofInt(
-          "balancer.moves.per.broker",
-          256,
-          1,
-          10_000,
-          "The most planned moves in progress from one broker, and to one broker. Within that, a healthy broker moves 32 partitions at a time, or 1/64 of its partitions if that is more.");
-  public static final Setting<Integer> AUTOSCALE_MIN_BROKERS =
-      Setting.ofInt(
-          "autoscale.min.brokers", 3, 1, 5_000, "The lower bound of the desired broker count.");
-  public static final Setting<Integer> AUTOSCALE_MAX_BROKERS =
-      Setting.ofInt(
-          "autoscale.max.brokers", 120, 1, 5_000, "The upper bound of the desired broker count.");
   public static final Setting<Long> AUTOSCALE_BYTES_IN =
       Setting.ofLong(
           "autoscale.broker.bytes.in.per.second",
@@ -159,8 +142,6 @@ public final class SupervisorSettings {
             ATTACH_TIMEOUT_MS,
             SUSPICION_TIMEOUT_MS,
             SESSION_TIMEOUT_MS,
-            BALANCER_ENABLED,
-            MOVES_PER_BROKER,
             AUTOSCALE_BYTES_IN,
             AUTOSCALE_BYTES_OUT,
             AUTOSCALE_BATCHES,
@@ -177,16 +158,9 @@ public final class SupervisorSettings {
           "wal.replicas=%d needs volume.backend=service and as many entries in volume.service.addresses"
               .formatted(replicaCount));
     }
-    int minBrokerCount = settings.getValue(AUTOSCALE_MIN_BROKERS);
-    int maxBrokerCount = settings.getValue(AUTOSCALE_MAX_BROKERS);
-    if (minBrokerCount > maxBrokerCount) {
-      throw new ConfigurationException(
-          "%s=%d must not exceed %s=%d"
-              .formatted(
-                  AUTOSCALE_MIN_BROKERS.key(),
-                  minBrokerCount,
-                  AUTOSCALE_MAX_BROKERS.key(),
-                  maxBrokerCount));
-    }
+    ClusterSettings.ALL.forEach(settings::getValue);
+    ClusterSettings.validateBounds(
+        settings.getValue(ClusterSettings.AUTOSCALE_MIN_BROKERS),
+        settings.getValue(ClusterSettings.AUTOSCALE_MAX_BROKERS));
   }
 }

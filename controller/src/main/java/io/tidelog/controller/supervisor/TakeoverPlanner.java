@@ -59,7 +59,7 @@ final class TakeoverPlanner {
   private final FailureDetector detector;
   private final DegradationDetector symptoms;
   private final LoadTracker loads;
-  private final AttemptMonitor attempts;
+  private final HandoffAttemptMonitor attempts;
   private final CapacityEstimator capacities;
   private final HomePlanner homes;
   private final RestartedWriters restartedWriters = new RestartedWriters();
@@ -77,7 +77,7 @@ final class TakeoverPlanner {
       FailureDetector detector,
       DegradationDetector symptoms,
       LoadTracker loads,
-      AttemptMonitor attempts,
+      HandoffAttemptMonitor attempts,
       CapacityEstimator capacities,
       HomePlanner homes) {
     this.homes = homes;

@@ -25,6 +25,9 @@ final class WalReplacer {
    */
   private static final long PROGRESS_TIMEOUT_MS = 30_000;
 
+  /** An earlier retirement would fail the last dual writes, whose producers would have to retry. */
+  private static final long RETIREMENT_DELAY_MS = 250;
+
   /** A successor that keeps all replicas for this time ends the backoff of its broker. */
   private static final long STABLE_DURATION_MS = 20_000;
 
@@ -127,12 +130,11 @@ final class WalReplacer {
       boolean empty =
           context.getOwnedCount(wal) == 0
               && context.getPartitions().getIncomingIds(walEpoch).isEmpty();
-      if (empty
-          || isStuck(wal)
+      if (measureIdleMs(wal) > (empty ? RETIREMENT_DELAY_MS : PROGRESS_TIMEOUT_MS)
           || stalls.hasRecentReport(walEpoch)
           || slowWals.isReplacedForSlowness(wal)) {
         context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
-      } else {
+      } else if (!empty) {
         moveQueue.queueSuccessorMoves(walEpoch, successor.walEpoch(), leastLoadedFirst);
       }
     }
@@ -147,13 +149,14 @@ final class WalReplacer {
             || (wal != null && placement.mayHaveBetterPlacement(wal)));
   }
 
-  private boolean isStuck(Wal wal) {
+  /** Returns the time since the number of the WAL's partitions last changed. */
+  private long measureIdleMs(Wal wal) {
     var current = new Progress(context.getOwnedCount(wal), context.getTimeMs());
     Progress last =
         progressByWalEpoch.merge(
             wal.walEpoch(),
             current,
             (previous, _) -> previous.ownedCount() == current.ownedCount() ? previous : current);
-    return current.timeMs() - last.timeMs() > PROGRESS_TIMEOUT_MS;
+    return current.timeMs() - last.timeMs();
   }
 }

@@ -66,7 +66,7 @@ class RatisInternalsTest {
     assertEquals(
         new TreeMap<>(AUDITED_CHECKSUMS),
         checksums,
-        "Review RatisInternals, FollowerAppender and StorageSync against the changed classes, using journal/decisions/controller-consensus.md");
+        "Review RatisInternals, RaftFollowerAppender and StorageSync against the changed classes, using journal/decisions/controller-consensus.md");
   }
 
   @Test
@@ -124,6 +124,6 @@ class RatisInternalsTest {
       }
     }
 
-    assertEquals(Set.of("FollowerAppender.java", "RatisInternals.java"), importingFiles);
+    assertEquals(Set.of("RaftFollowerAppender.java", "RatisInternals.java"), importingFiles);
   }
 }

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 
 /**
  * Takes one controller leader through a takeover, an election, a snapshot and a scale-out on a
- * simulated clock, and measures each step of its thread. See docs/controllers.md.
+ * simulated clock, and measures each step of its thread. See docs/guides/controllers.md.
  */
 public final class ControllerScale {
   record Phase(String name, long durationMs, StepMeter.Totals totals) {}

@@ -175,7 +175,8 @@ final class ScaleBroker implements ControllerClient {
             Map.of(1, 0, 2, 0),
             Set.of(),
             heartbeatCount * requestsPerSecond,
-            false));
+            false,
+            0));
   }
 
   private void pollUpdate(long knownVersion, long minVersion) {

@@ -158,7 +158,8 @@ final class ScaleLeader implements MirrorLeader.Listener, ConsensusLog {
                 backupSource,
                 context.backups(),
                 settings.getValue(ControllerSettings.BACKUP_INTERVAL_MS),
-                _ -> {}));
+                _ -> {}),
+            settings);
   }
 
   @Override

@@ -3,6 +3,9 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.DynamicSettings;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -36,6 +39,44 @@ class AutoscalerTest {
     setTotalRate(10e6);
     assertTrue(fleet.runUntil(() -> !fleet.provisionerCalls.isEmpty()) >= 60_000);
     fleet.runUntil(() -> fleet.provisionerCalls.contains(3));
+  }
+
+  @Test
+  void requestsBrokersAheadOfASteadyRise() {
+    setTotalRate(70e6);
+    fleet.scheduler.runFor(60_000);
+
+    for (int second = 1; second <= 30; second++) {
+      setTotalRate(70e6 * Math.pow(1.01, second));
+      fleet.scheduler.runFor(1_000);
+    }
+
+    // The rate is 94 MB/s, and will be 140 MB/s after the lead time.
+    assertEquals(6, fleet.describeCluster().desiredBrokerCount());
+  }
+
+  @Test
+  void followsOverriddenBounds() {
+    overrideSetting("autoscale.min.brokers", "12");
+    assertEquals(12, fleet.describeCluster().desiredBrokerCount());
+
+    setTotalRate(500e6);
+    overrideSetting("autoscale.min.brokers", "3");
+    overrideSetting("autoscale.max.brokers", "4");
+    assertEquals(4, fleet.describeCluster().desiredBrokerCount());
+  }
+
+  @Test
+  void doesNotExtrapolateAStep() {
+    setTotalRate(70e6);
+    fleet.scheduler.runFor(60_000);
+
+    setTotalRate(140e6);
+
+    for (int second = 0; second < 60; second++) {
+      fleet.scheduler.runFor(1_000);
+      assertTrue(fleet.describeCluster().desiredBrokerCount() <= 6);
+    }
   }
 
   @Test
@@ -140,5 +181,14 @@ class AutoscalerTest {
 
   private void setTotalRate(double bytesPerSecond) {
     fleet.bytesPerSecondByPartitionId = _ -> bytesPerSecond / PARTITION_COUNT;
+  }
+
+  private void overrideSetting(String key, String value) {
+    fleet.submitCommand(
+        new TopicCommand.UpdateEntries(
+            Map.of(
+                DynamicSettings.ENTRY_PREFIX + key + "/", value.getBytes(StandardCharsets.UTF_8)),
+            List.of()));
+    fleet.scheduler.runFor(3_000);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -45,11 +46,17 @@ class GrowingFleetTest {
       IntStream.rangeClosed(1, TOPIC_COUNT).mapToDouble(rank -> 1.0 / rank).sum();
   private final Map<Long, Double> acceptedRateByPartitionId = new HashMap<>();
 
-  @Test
-  void acceptsNearlyAllTrafficSoonAfterItsPeak() {
+  private boolean reportsStealTime;
+
+  @BeforeEach
+  void createTopics() {
     WalRedundancyTest.finishUpgrade(fleet);
     IntStream.range(0, TOPIC_COUNT).forEach(_ -> fleet.createTopic(TOPIC_PARTITION_COUNT));
     fleet.bytesPerSecondByPartitionId = id -> acceptedRateByPartitionId.getOrDefault(id, 0.0);
+  }
+
+  @Test
+  void acceptsNearlyAllTrafficSoonAfterItsPeak() {
     int brokerCount = MIN_BROKER_COUNT;
     double peakFractionSum = 0;
     for (int second = -40; second < RAMP_SECONDS + 60; second++) {
@@ -70,6 +77,46 @@ class GrowingFleetTest {
             .formatted(peakFractionSum / 30, brokerCount, fleet.committedMoveCount);
     assertTrue(peakFractionSum / 30 > 0.98, result);
     assertTrue(fleet.committedMoveCount < 4L * TOPIC_COUNT * TOPIC_PARTITION_COUNT, result);
+  }
+
+  /** Brokers start in parallel. Each registers after 6 s, and warms up for another 15 s. */
+  @Test
+  void keepsUpWithAnExponentialRiseAlthoughBrokersStartSlowly() {
+    reportsStealTime = true;
+    int brokerCount = MIN_BROKER_COUNT;
+    int saturatedSeconds = 0;
+    double maxBrokerRate = 0;
+    for (int second = -40; second < RAMP_SECONDS + 30; second++) {
+      double offeredRate =
+          PEAK_BYTES_PER_SECOND
+              * Math.pow(0.2, 1 - Math.clamp((double) second / RAMP_SECONDS, 0, 1));
+      saturatedSeconds += offerTraffic(offeredRate) < 0.999 ? 1 : 0;
+      long servingCount =
+          fleet.getRunningBrokers().stream()
+              .filter(broker -> fleet.getPartitionCount(broker.brokerId) > 0)
+              .count();
+      maxBrokerRate = Math.max(maxBrokerRate, offeredRate / servingCount);
+      while (brokerCount < fleet.describeCluster().desiredBrokerCount()) {
+        startBrokerSlowly(brokerCount++);
+      }
+      fleet.scheduler.runFor(1_000);
+    }
+
+    String result =
+        "maxBrokerRate=%.0f, saturatedSeconds=%d, moveCount=%d"
+            .formatted(maxBrokerRate, saturatedSeconds, fleet.committedMoveCount);
+    assertTrue(maxBrokerRate < 31e6, result);
+    assertTrue(saturatedSeconds < 10, result);
+  }
+
+  private void startBrokerSlowly(int brokerId) {
+    fleet.scheduler.scheduleMs(
+        6_000,
+        () -> {
+          fleet.startBroker(brokerId);
+          fleet.getBroker(brokerId).warmingUp = true;
+          fleet.scheduler.scheduleMs(15_000, () -> fleet.getBroker(brokerId).warmingUp = false);
+        });
   }
 
   /** Sets the rates and latencies of the next second, and returns the accepted fraction. */
@@ -97,6 +144,7 @@ class GrowingFleetTest {
     fleet.writeLatencyMsByWal = wal -> utilizations[wal.holderBrokerId()] > 1 ? 800 : 5;
     for (SimulatedBroker broker : fleet.getRunningBrokers()) {
       boolean saturated = utilizations[broker.brokerId] > 1;
+      broker.stealPercent = reportsStealTime && broker.brokerId % 10 == 3 ? 20 : 0;
       broker.handoffIntervalMs = saturated ? 1_000 : 300;
       broker.cutOffFromController = saturated && fleet.random.nextInt(10) == 0;
     }

@@ -65,6 +65,47 @@ class SaturatedFleetTest {
     assertTrue(saturatedSeconds < 10L * episodeCount, result);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 100", "20, 50", "35, 13", "50, 4"})
+  void limitsTheLoadOfAMachineByItsStealTimeBeforeItsLatencyRises(
+      int stealPercent, int expectedPercent) {
+    long walEpoch = fleet.getWal(7).walEpoch();
+    fleet.getBroker(7).stealPercent = stealPercent;
+
+    fleet.scheduler.runFor(12_000);
+
+    assertEquals(expectedPercent, fleet.getPartitionCount(7), 8);
+    long moveCount = fleet.committedMoveCount;
+    fleet.scheduler.runFor(120_000);
+    assertEquals(moveCount, fleet.committedMoveCount, "No refill while the steal time lasts");
+    assertEquals(walEpoch, fleet.getWal(7).walEpoch());
+    fleet.getBroker(7).stealPercent = 0;
+    fleet.scheduler.runFor(200_000);
+    assertNull(fleet.getDegradation(7));
+  }
+
+  @Test
+  void movesNothingForOnePauseOrForTheStealTimeOfAllMachines() {
+    fleet.getBroker(7).stealPercent = 100;
+    fleet.scheduler.runFor(900);
+    fleet.getBroker(7).stealPercent = 0;
+    fleet.scheduler.runFor(20_000);
+    fleet.getRunningBrokers().forEach(broker -> broker.stealPercent = 40);
+    fleet.scheduler.runFor(60_000);
+
+    assertEquals(0, fleet.committedMoveCount);
+  }
+
+  @Test
+  void boundsTheLoadOfOthersWhileManyMachinesHaveStealTime() {
+    IntStream.range(0, 13).forEach(id -> fleet.getBroker(id).stealPercent = 50);
+
+    fleet.scheduler.runFor(60_000);
+
+    IntStream.range(0, BROKER_COUNT)
+        .forEach(id -> assertTrue(fleet.getPartitionCount(id) <= 1.35 * SHARE_COUNT));
+  }
+
   @Test
   void keepsTheLoadOfASlowVolumeOnItsBroker() {
     fleet.commitDelayMs = 150;

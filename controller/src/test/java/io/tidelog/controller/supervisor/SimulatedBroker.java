@@ -83,6 +83,8 @@ final class SimulatedBroker {
   /** Added to its mean Produce latency. */
   int congestionMs;
 
+  int stealPercent;
+
   /** The time for which a task waits for its busy threads. */
   int taskDelayMs;
 
@@ -237,7 +239,8 @@ final class SimulatedBroker {
                 .map(peer -> peer.brokerId)
                 .collect(Collectors.toSet()),
             requestCount,
-            fleet.uploadsFailing),
+            fleet.uploadsFailing,
+            stealPercent),
         coordinatorState,
         0,
         List.of(),

@@ -92,6 +92,25 @@ class TakeoverSchedulingTest {
   }
 
   @Test
+  void resumesADrainOnlyAfterTheClientsOfATakeoverHaveCaughtUp() {
+    var fleet = new SimulatedFleet(1, 4, Map.of());
+    fleet.createTopic(4 * PARTITIONS_PER_BROKER);
+    long drainedWalEpoch = fleet.getWal(2).walEpoch();
+    // A real recoverer keeps the WAL for at least 2 s, and the simulated one uploads it at once.
+    fleet.objectStoreAvailable = false;
+    fleet.getBroker(3).killProcess();
+    fleet.runUntil(() -> fleet.fencedCount == 1 && fleet.isAvailable());
+    int ownedCount = fleet.state.getPartitions().getOwnedIds(drainedWalEpoch).size();
+
+    fleet.drainBrokers(List.of(2));
+    fleet.scheduler.runFor(500);
+
+    assertEquals(ownedCount, fleet.state.getPartitions().getOwnedIds(drainedWalEpoch).size());
+    fleet.scheduler.runFor(1_000);
+    assertTrue(fleet.state.getPartitions().getOwnedIds(drainedWalEpoch).size() < ownedCount);
+  }
+
+  @Test
   void drainsTheRecovererOfAWalThatAwaitsRecovery() {
     var fleet = new SimulatedFleet(1, 4, Map.of());
     fleet.createTopic(40);

@@ -111,7 +111,7 @@ class WalRedundancyTest {
   }
 
   @Test
-  void leavesAGapBetweenTheRoundsToASuccessor() {
+  void movesToASuccessorInSmallRoundsWithGaps() {
     SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
     long walEpoch = fleet.getWal(0).walEpoch();
     IntSupplier countOwned = () -> fleet.state.getPartitions().getOwnedIds(walEpoch).size();
@@ -123,7 +123,8 @@ class WalRedundancyTest {
       long startTimeNs = fleet.scheduler.getTimeNs();
       fleet.scheduler.runUntil(() -> countOwned.getAsInt() < ownedCount, 1_000);
       assertTrue(
-          fleet.scheduler.getTimeNs() - startTimeNs >= 80_000_000, "ownedCount=" + ownedCount);
+          fleet.scheduler.getTimeNs() - startTimeNs >= 20_000_000, "ownedCount=" + ownedCount);
+      assertTrue(ownedCount - countOwned.getAsInt() <= 8, "ownedCount=" + ownedCount);
     }
   }
 

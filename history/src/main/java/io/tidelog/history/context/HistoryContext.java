@@ -30,6 +30,9 @@ public record HistoryContext(
     HistoryMetrics metrics,
     AtomicLong sequences) {
 
+  /** What one connection to S3 transfers. */
+  private static final double CONNECTION_BYTES_PER_SECOND = 50e6;
+
   /**
    * Creates a context whose metrics are added to {@code registry}, and whose first object has
    * sequence 0.
@@ -55,6 +58,31 @@ public record HistoryContext(
   /** Counts a request and records its outcome once it completes, and returns it. */
   public <T> CompletableFuture<T> trackRequest(
       String purpose, String method, long sizeBytes, CompletableFuture<T> request) {
+    return trackRequest(purpose, method, sizeBytes, Long.MAX_VALUE, request);
+  }
+
+  /**
+   * As {@link #trackRequest}, for a request that this broker limits to {@code maxBytesPerSecond}.
+   */
+  public <T> CompletableFuture<T> trackRequest(
+      String purpose,
+      String method,
+      long sizeBytes,
+      long maxBytesPerSecond,
+      CompletableFuture<T> request) {
+    long startNs = scheduler.getTimeNs();
+    double transferSeconds =
+        (double) sizeBytes / Math.clamp((double) maxBytesPerSecond, 1, CONNECTION_BYTES_PER_SECOND);
+    var _ =
+        request.whenComplete(
+            (_, _) ->
+                metrics
+                    .requestSeconds()
+                    .labelValues(purpose, method)
+                    .observe(
+                        Math.max(
+                            0,
+                            (double) (scheduler.getTimeNs() - startNs) / 1e9 - transferSeconds)));
     return metrics.countRequest(purpose, method, sizeBytes, access.observeRequest(method, request));
   }
 

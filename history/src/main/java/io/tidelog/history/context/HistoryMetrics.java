@@ -2,6 +2,7 @@ package io.tidelog.history.context;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 public record HistoryMetrics(
     Counter requests,
     Counter failedRequests,
+    Histogram requestSeconds,
     Counter transferredBytes,
     Counter hedgedReads,
     Counter corruptBlocks,
@@ -31,6 +33,16 @@ public record HistoryMetrics(
             "Failed object store requests",
             "purpose",
             "method"),
+        Histogram.builder()
+            .name("tidelog_history_object_request_seconds")
+            .help(
+                "Time of an object store request, less what its bytes take at the upload's rate limit or at 50 MB/s")
+            .labelNames("purpose", "method")
+            .classicOnly()
+            .classicUpperBounds(
+                0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 0.75, 1, 1.5, 2.5, 5, 10, 30)
+            .withoutExemplars()
+            .register(registry),
         registerCounter(
             registry,
             "object_bytes",

@@ -123,7 +123,7 @@ public final class HistorySettings {
           128L * MIB,
           1024,
           1L << 40,
-          "The most memory for the keys of one pass over a compacted topic's partition, at 30 bytes per key. A pass uses at most 2 GiB.");
+          "The most memory for the keys of one pass over a compacted topic's partition, at 30 bytes per key. A pass uses at most 2 GiB, and a quarter of the heap.");
 
   public static final Setting<Long> ERASE_DEADLINE_MS =
       Setting.ofLong(

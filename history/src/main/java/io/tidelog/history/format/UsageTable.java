@@ -156,8 +156,14 @@ public record UsageTable(byte[] payload) implements Iterable<UsageTable.Row> {
 
   private static Row applyChange(Row row, UsageEntry change, long timeMs) {
     UsageEntry usage = row.usage.addChange(change);
-    return new Row(
-        usage, usage.releasedBytes() <= 0 ? 0 : row.releaseTimeMs > 0 ? row.releaseTimeMs : timeMs);
+    long releaseTimeMs = Math.max(1, timeMs - change.releaseAgeMs());
+    if (row.releaseTimeMs > 0) {
+      releaseTimeMs =
+          change.releaseAgeMs() > 0
+              ? Math.min(releaseTimeMs, row.releaseTimeMs)
+              : row.releaseTimeMs;
+    }
+    return new Row(usage, usage.releasedBytes() <= 0 ? 0 : releaseTimeMs);
   }
 
   private static void writeRow(VarintWriter writer, Row row, ObjectId previousId) {

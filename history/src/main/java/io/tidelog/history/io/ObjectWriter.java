@@ -130,7 +130,12 @@ public final class ObjectWriter {
         () -> {
           ObjectContent.Body body = content.openBody(rateLimit);
           return context
-              .trackRequest(purpose, "put", body.getSizeBytes(), put.apply(key, body))
+              .trackRequest(
+                  purpose,
+                  "put",
+                  body.getSizeBytes(),
+                  body.getMaxBytesPerSecond(),
+                  put.apply(key, body))
               .whenComplete((_, _) -> body.revokeAccess())
               .thenApply(_ -> false)
               .exceptionallyCompose(

@@ -1,5 +1,7 @@
 package io.tidelog.history.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.PartitionIds;
@@ -21,17 +23,17 @@ final class AppliedPolicies {
       policies.put(PartitionIds.getTopicNumber(partitionId), compaction.partition().policy());
     } else if (job instanceof MaintenanceJob.IndexUpdate update
         && result instanceof HistoryCommand.CommitIndex commit) {
-      Map<Long, Long> startOffsetsByPartitionId = new TreeMap<>();
-      commit
-          .partitions()
-          .forEach(
-              change ->
-                  startOffsetsByPartitionId.put(change.partitionId(), change.logStartOffset()));
+      Map<Long, HistoryCommand.IndexChange> changesByPartitionId = new TreeMap<>();
+      commit.partitions().forEach(change -> changesByPartitionId.put(change.partitionId(), change));
       for (MaintenanceJob.IndexedPartition partition : update.partitions()) {
         long partitionId = partition.index().history().partitionId();
-        if (startOffsetsByPartitionId.getOrDefault(partitionId, 0L)
-            > partition.index().logStartOffset()) {
-          policies.put(PartitionIds.getTopicNumber(partitionId), partition.policy());
+        int topicNumber = PartitionIds.getTopicNumber(partitionId);
+        HistoryCommand.IndexChange change = changesByPartitionId.get(partitionId);
+        if (change != null && change.expired() != null) {
+          // It keeps no more than the index's policy, so its check covers both.
+          policies.put(topicNumber, requireNonNull(partition.visible()).policy());
+        } else if (change != null && change.logStartOffset() > partition.index().logStartOffset()) {
+          policies.putIfAbsent(topicNumber, partition.policy());
         }
       }
     }

@@ -123,6 +123,11 @@ final class IndexUpdateJob {
     List<RootEditor> unfinished = new ArrayList<>(editors);
     Deque<RootEditor> untrimmed = new ArrayDeque<>(job.trims() ? editors : List.of());
     return AsyncLoops.repeatWhile(executor, () -> applyRetention(unfinished))
+        .thenComposeAsync(
+            _ ->
+                Completions.awaitAll(
+                    editors.stream().map(editor -> editor.findExpiredRange(context)).toList()),
+            executor)
         .thenCompose(_ -> AsyncLoops.repeatWhile(executor, () -> trimNextGroup(untrimmed)))
         .thenRunAsync(() -> editors.forEach(this::writePages), executor);
   }

@@ -20,6 +20,7 @@ import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.PageReference;
 import io.tidelog.metadata.protocol.HistoryCommand;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,6 +46,7 @@ final class RootEditor {
   private long logStartOffset;
   private long erasedOffset;
   private boolean horizonAssigned;
+  private HistoryCommand.@Nullable ExpiredRange expiredRange;
   private @Nullable CleanerState cleanerState;
 
   /**
@@ -81,7 +83,12 @@ final class RootEditor {
         && entries.get(expiredCount) instanceof Extent extent
         && !usageChanges.isFull()
         && expireExtent(extent, timeMs)) {
-      usageChanges.releaseBlock(extent.location());
+      // The grace period replaces most of the delay that lets releases share one rewrite.
+      usageChanges.releaseBlock(
+          extent.location(),
+          extent.endOffset() <= partition.index().logStartOffset()
+              ? partition.graceMs() - partition.graceMs() / 8
+              : 0);
       expiredCount++;
     }
     entries.subList(0, expiredCount).clear();
@@ -96,6 +103,28 @@ final class RootEditor {
       }
     }
     return null;
+  }
+
+  /**
+   * Finds the visible records that have expired but stay in the index. Follows {@link
+   * #applyRetention}.
+   */
+  CompletableFuture<Void> findExpiredRange(JobContext context) {
+    MaintenanceJob.VisibleLog visible = partition.visible();
+    if (visible == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long startOffset = Math.max(visible.startOffset(), logStartOffset);
+    List<IndexEntry> allEntries = new ArrayList<>(entries);
+    allEntries.addAll(unfoldedExtents);
+    return new ExpirySearch(context, visible.policy(), partition.index().getUploadedOffset())
+        .findFirstLiveOffset(allEntries, IndexEntries.sumDataSizeBytes(allEntries), startOffset)
+        .thenAccept(
+            endOffset ->
+                expiredRange =
+                    endOffset > startOffset
+                        ? new HistoryCommand.ExpiredRange(startOffset, endOffset)
+                        : null);
   }
 
   /** Replaces a reference by the extents of its page, and releases that page. */
@@ -184,7 +213,7 @@ final class RootEditor {
       }
       if (!trimmed.equals(first)) {
         entries.set(0, trimmed);
-        usageChanges.releaseBlock(first.location());
+        usageChanges.releaseBlock(first.location(), partition.graceMs());
       }
       erasedOffset = logStartOffset;
     }
@@ -256,7 +285,8 @@ final class RootEditor {
         getPartitionId(),
         root,
         foldedExtents.isEmpty() ? 0 : foldedExtents.getLast().endOffset(),
-        logStartOffset);
+        logStartOffset,
+        expiredRange);
   }
 
   private boolean expireExtent(Extent extent, long timeMs) {

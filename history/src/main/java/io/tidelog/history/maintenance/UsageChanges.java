@@ -23,6 +23,10 @@ final class UsageChanges {
     addChange(UsageEntry.ofRelease(location));
   }
 
+  void releaseBlock(BlockLocation location, long releaseAgeMs) {
+    addChange(UsageEntry.ofRelease(location, releaseAgeMs));
+  }
+
   boolean isFull() {
     return changes.size() >= MAX_OBJECT_COUNT;
   }

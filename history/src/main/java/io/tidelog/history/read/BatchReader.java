@@ -30,12 +30,16 @@ final class BatchReader {
   private final ReadAhead readAhead;
   private final int smallExtentBytes;
 
-  BatchReader(HistoryContext context, IndexReader indexReader, BlockCache extents) {
+  BatchReader(
+      HistoryContext context,
+      IndexReader indexReader,
+      BlockCache extents,
+      ReadRateLimit rateLimit) {
     metrics = context.metrics();
     this.indexReader = indexReader;
     this.extents = extents;
     smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTES);
-    readAhead = new ReadAhead(context.scheduler(), indexReader, extents);
+    readAhead = new ReadAhead(context.scheduler(), indexReader, extents, rateLimit);
   }
 
   CompletableFuture<ReadResult> readBatches(
@@ -131,7 +135,7 @@ final class BatchReader {
         nextOffset = entry.endOffset();
       }
     }
-    readAhead.recordRead(range, nextOffset, entries, waited);
+    readAhead.recordRead(range, nextOffset, sizeBytes, entries, waited);
     metrics.deliveredBytes().inc(sizeBytes);
     return addAbortedTransactions(
         entries,

@@ -75,7 +75,7 @@ public final class ColdReader {
             MAX_LOADING_EXTENT_COUNT);
     indexes = new IndexCache(context, indexCapacityBytes);
     indexReader = new IndexReader(context.metrics(), indexes, pages);
-    batchReader = new BatchReader(context, indexReader, extents);
+    batchReader = new BatchReader(context, indexReader, extents, rateLimit);
     searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
     unreadablePartitions = new UnreadablePartitions(context);
   }
@@ -89,7 +89,7 @@ public final class ColdReader {
     if (closed) {
       return;
     }
-    rateLimit.updateRate();
+    rateLimit.updateRate(/* hasView= */ registered.getAsBoolean());
     if (registered.getAsBoolean()) {
       indexes.refreshIndexes(maxIndexAgeNs);
     }

@@ -138,7 +138,7 @@ final class IndexCache {
     Entry entry = ownedEntries.get(partitionId);
     return entry == null
         ? !otherEntries.containsKey(partitionId)
-            && partition.tails().getLast().startOffset() <= partition.logStartOffset()
+            && partition.tails().getLast().startOffset() <= partition.getRetainedStartOffset()
         : entry.index().tails().equals(partition.tails());
   }
 

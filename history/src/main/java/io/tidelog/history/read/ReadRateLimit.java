@@ -4,6 +4,8 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.context.HistoryContext;
 import io.tidelog.history.context.HistorySettings;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.DynamicSettings;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -11,7 +13,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * The rate at which a broker reads data for consumers. It learns the producers' p99 latency while
  * no replay runs, and then holds a replay to the rate that raises it by {@link #ALLOWED_DELAY_NS}.
- * {@link #recordProduceLatency} is thread-safe; the rest is confined to the scheduler.
+ * The minimum rate applies beyond the growth of the partitions that are read, so that every lag
+ * shrinks. {@link #recordProduceLatency} is thread-safe; the rest is confined to the scheduler.
  */
 final class ReadRateLimit {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -30,41 +33,64 @@ final class ReadRateLimit {
   private static final double GAIN = 5;
 
   private static final double BASELINE_TIME_CONSTANT_NS = 30e9;
+
+  /** Partitions grow by one upload at a time. */
+  private static final double GROWTH_TIME_CONSTANT_NS = 30e9;
+
   private static final int BUCKET_COUNT = 50;
 
   private final Scheduler scheduler;
-  private final long maxBytesPerSecond;
-  private final long minBytesPerSecond;
-  private final long bucketWidthNs;
+  private final DynamicSettings dynamicSettings;
   private final Gauge gauge;
 
   // Histograms of latency. The last element counts those above history.read.backoff.latency.ms.
   private final AtomicLongArray requestCounts = new AtomicLongArray(BUCKET_COUNT + 1);
   private final double[] baselineCounts = new double[BUCKET_COUNT + 1];
 
+  private long maxBytesPerSecond;
+  private long minBytesPerSecond;
+  private volatile long bucketWidthNs;
   private long sampleTimeNs;
   private long replayTimeNs;
   private long sampledBytes;
   private long bytesPerSecond;
+  private double growthBytesPerSecond;
 
   ReadRateLimit(HistoryContext context) {
     scheduler = context.scheduler();
-    maxBytesPerSecond = context.settings().getValue(HistorySettings.READ_BYTES_PER_SECOND);
-    minBytesPerSecond =
-        Math.min(
-            maxBytesPerSecond,
-            context.settings().getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
-    bucketWidthNs =
-        TimeUnit.MILLISECONDS.toNanos(
-                context.settings().getValue(HistorySettings.READ_BACKOFF_LATENCY_MS))
-            / BUCKET_COUNT;
+    dynamicSettings = DynamicSettings.forBroker(context.settings(), context.view());
+    // The view does not exist yet.
+    readSettings(DynamicSettings.forBroker(context.settings(), () -> ClusterView.EMPTY));
     gauge = context.metrics().readRateLimit();
     sampleTimeNs = scheduler.getTimeNs() - IDLE_TIMEOUT_NS;
     replayTimeNs = sampleTimeNs;
   }
 
+  private void readSettings(DynamicSettings settings) {
+    maxBytesPerSecond = settings.getValue(HistorySettings.READ_BYTES_PER_SECOND);
+    minBytesPerSecond =
+        Math.min(maxBytesPerSecond, settings.getValue(HistorySettings.READ_MIN_BYTES_PER_SECOND));
+    long widthNs =
+        TimeUnit.MILLISECONDS.toNanos(settings.getValue(HistorySettings.READ_BACKOFF_LATENCY_MS))
+            / BUCKET_COUNT;
+    if (widthNs != bucketWidthNs) {
+      double[] previousCounts = baselineCounts.clone();
+      Arrays.fill(baselineCounts, 0);
+      for (int index = 0; index <= BUCKET_COUNT; index++) {
+        baselineCounts[Math.clamp(index * bucketWidthNs / widthNs, 0, BUCKET_COUNT)] +=
+            previousCounts[index];
+      }
+      bucketWidthNs = widthNs;
+    }
+  }
+
   void recordProduceLatency(long latencyNs) {
     requestCounts.incrementAndGet(Math.clamp(latencyNs / bucketWidthNs, 0, BUCKET_COUNT));
+  }
+
+  /** Records that a sequential reader has {@code sizeBytes} more to read than at its last read. */
+  void recordGrowth(double sizeBytes) {
+    growthBytesPerSecond += sizeBytes * 1e9 / GROWTH_TIME_CONSTANT_NS;
   }
 
   Pacer createPacer() {
@@ -72,7 +98,7 @@ final class ReadRateLimit {
   }
 
   /** Adjusts the rate to the latest latencies. Must be called about every second, or more often. */
-  void updateRate() {
+  void updateRate(boolean hasView) {
     long timeNs = scheduler.getTimeNs();
     double elapsedNs = (double) (timeNs - sampleTimeNs);
     if (elapsedNs < SAMPLE_INTERVAL_NS) {
@@ -81,6 +107,10 @@ final class ReadRateLimit {
     double[] counts = new double[BUCKET_COUNT + 1];
     Arrays.setAll(counts, index -> (double) requestCounts.getAndSet(index, 0));
     double requestCount = sumCounts(counts, 0);
+    growthBytesPerSecond *= Math.exp(-elapsedNs / GROWTH_TIME_CONSTANT_NS);
+    long floorBytesPerSecond =
+        (long)
+            Math.min((double) maxBytesPerSecond, (double) minBytesPerSecond + growthBytesPerSecond);
     if (timeNs - replayTimeNs >= IDLE_TIMEOUT_NS) {
       double decay = Math.exp(-elapsedNs / BASELINE_TIME_CONSTANT_NS);
       Arrays.setAll(baselineCounts, index -> decay * baselineCounts[index] + counts[index]);
@@ -90,11 +120,15 @@ final class ReadRateLimit {
       double factor = Math.max(0.5, 1 + GAIN * (MAX_DELAYED_SHARE - delayedShare));
       bytesPerSecond =
           Math.clamp(
-              (long) (factor * (double) bytesPerSecond), minBytesPerSecond, maxBytesPerSecond);
+              (long) (factor * (double) bytesPerSecond), floorBytesPerSecond, maxBytesPerSecond);
     }
     if ((double) sampledBytes * 1e9 / elapsedNs > IDLE_RATE_SHARE * (double) minBytesPerSecond) {
       replayTimeNs = timeNs;
     }
+    if (hasView) {
+      readSettings(dynamicSettings);
+    }
+    bytesPerSecond = Math.clamp(bytesPerSecond, minBytesPerSecond, maxBytesPerSecond);
     sampleTimeNs = timeNs;
     sampledBytes = 0;
     gauge.set((double) bytesPerSecond);
@@ -124,7 +158,7 @@ final class ReadRateLimit {
 
     void chargeBytes(long sizeBytes) {
       sampledBytes += sizeBytes;
-      updateRate();
+      updateRate(/* hasView= */ true);
       long timeNs = scheduler.getTimeNs();
       nextTimeNs =
           timeNs

@@ -23,4 +23,10 @@ record Chunk(
     int endEpoch,
     long sourceStartOffset,
     boolean reachesEnd,
-    ReferenceCounted memory) {}
+    long receiveTimeNs,
+    ReferenceCounted memory) {
+  /** Returns whether the copy keeps no earlier record, which a missed tombstone could delete. */
+  boolean startsLog() {
+    return startOffset <= sourceStartOffset;
+  }
+}

@@ -11,7 +11,6 @@ import io.tidelog.log.api.Log;
 import io.tidelog.log.api.MirroredPartition;
 import io.tidelog.metadata.history.RetentionPolicy;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Appends the chunks of all links in the order of their arrival, in steps that delay no producer
@@ -152,11 +151,9 @@ final class ChunkAppender {
   }
 
   private Status appendChunk(LinkedPartition target, Chunk chunk) throws UncopyableDataException {
-    MirroredPartition mirror = target.mirror;
     long nowMs = scheduler.getWallTimeMs();
-    if (mirror.getEndOffset() <= chunk.sourceStartOffset()) {
-      // The copy has no record that a missed tombstone could delete.
-      mirror.markAsComplete(0);
+    if (chunk.startsLog()) {
+      target.markAsComplete(chunk.receiveTimeNs());
     }
     // Kafka, too, expires a producer by its last timestamp. One at the log's end may be active.
     long minActiveTimestamp = chunk.reachesEnd() ? Long.MIN_VALUE : nowMs - producerExpirationMs;
@@ -196,7 +193,7 @@ final class ChunkAppender {
       return status;
     }
     if (recordCount < RecordBatches.getOffsetCount(batches, index)) {
-      checkTombstones(target);
+      checkTombstones(target, chunk);
     }
     // A smaller WAL may have appeared since the scan.
     if (sizeBytes > log.getMaxBatchSizeBytes()) {
@@ -228,7 +225,7 @@ final class ChunkAppender {
         return status;
       }
     } else {
-      checkTombstones(target);
+      checkTombstones(target, chunk);
     }
     Status status = mirror.fillGap(endOffset, sourceEpoch);
     stepBytes += status == Status.APPENDED ? BATCH_OVERHEAD_BYTES : 0;
@@ -238,11 +235,11 @@ final class ChunkAppender {
   /**
    * The source has removed records ahead of the copy. They may delete or abort records of the copy.
    */
-  private void checkTombstones(LinkedPartition target) throws UncopyableDataException {
-    long lagMs = TimeUnit.SECONDS.toMillis(target.mirror.getLagSeconds());
-    if (lagMs == 0) {
+  private void checkTombstones(LinkedPartition target, Chunk chunk) throws UncopyableDataException {
+    if (chunk.startsLog()) {
       return;
     }
+    long lagMs = target.getLagMs();
     RetentionPolicy policy =
         RetentionPolicy.of(log.getView().findTopic(target.partition.getPartitionId()));
     if (policy.compacted() && lagMs > policy.deleteRetentionMs()) {

@@ -217,7 +217,7 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
       if (linked != null) {
         linked.stopTask("");
       }
-      linked = new LinkedPartition(partition, mirror, topic, controller, scheduler.getTimeNs());
+      linked = new LinkedPartition(partition, mirror, topic, controller, scheduler);
       partitionsByKey.put(key, linked);
       scheduleTick();
     }
@@ -239,7 +239,7 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
   /** Restarts the tasks that have stopped. */
   private void runTick() {
     reconcileAll();
-    partitionsByKey.values().forEach(linked -> linked.storeCheckpoint(scheduler.getTimeNs()));
+    partitionsByKey.values().forEach(LinkedPartition::storeCheckpoint);
     unfinishedPartitions.removeIf(
         partition ->
             partition.getStatus() != LeaderPartition.Status.ACTIVE || partition.finishPromotion());

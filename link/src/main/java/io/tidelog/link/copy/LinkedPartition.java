@@ -1,5 +1,8 @@
 package io.tidelog.link.copy;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidelog.common.Scheduler;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.MirroredPartition;
@@ -27,6 +30,11 @@ final class LinkedPartition {
 
   private final Topic topic;
   private final ControllerClient controller;
+  private final Scheduler scheduler;
+
+  /** The latest time at which the copy is known to have lacked no tombstone or marker. */
+  private long completeTimeNs;
+
   private @Nullable CopyTask task;
   private @Nullable LinkSession session;
   private long sourceEndOffset = -1;
@@ -38,12 +46,22 @@ final class LinkedPartition {
       MirroredPartition mirror,
       Topic topic,
       ControllerClient controller,
-      long nowNs) {
+      Scheduler scheduler) {
     this.partition = partition;
     this.mirror = mirror;
     this.topic = topic;
     this.controller = controller;
-    relayEndTimeNs = nowNs;
+    this.scheduler = scheduler;
+    relayEndTimeNs = scheduler.getTimeNs();
+    // Only the wall clock counts the time without an owner. If it is behind, the owners' time still
+    // counts, and if it is ahead, a topic can only fail too early.
+    long completeWallTimeMs =
+        Math.max(mirror.getCompleteWallTimeMs(), requireNonNull(topic.link()).createTimeMs());
+    long lagMs =
+        Math.max(
+            TimeUnit.SECONDS.toMillis(mirror.getLagSeconds()),
+            scheduler.getWallTimeMs() - completeWallTimeMs);
+    completeTimeNs = scheduler.getTimeNs() - TimeUnit.MILLISECONDS.toNanos(lagMs);
   }
 
   /** Copies through {@code newSession}, or stops if it is null. */
@@ -94,11 +112,23 @@ final class LinkedPartition {
     return task != null && !task.lagging;
   }
 
-  void storeCheckpoint(long nowNs) {
+  void storeCheckpoint() {
     CopyTask.Checkpoint checkpoint = task == null ? null : task.checkpoint;
     if (checkpoint != null && checkpoint.offset() <= partition.getHighWatermark()) {
-      mirror.markAsComplete((int) TimeUnit.NANOSECONDS.toSeconds(nowNs - checkpoint.timeNs()));
+      markAsComplete(checkpoint.timeNs());
     }
+  }
+
+  void markAsComplete(long timeNs) {
+    if (timeNs - completeTimeNs > 0) {
+      completeTimeNs = timeNs;
+      mirror.markAsComplete(getLagMs(), scheduler.getWallTimeMs());
+    }
+  }
+
+  /** Returns the time for which the source may have had records that the copy lacks. */
+  long getLagMs() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - completeTimeNs);
   }
 
   PartitionProgress describeProgress(long nowNs, String sessionError) {

@@ -194,6 +194,7 @@ final class SourceReader {
               endEpoch,
               cursor.startOffset,
               endOffset == highWatermark,
+              client.getScheduler().getTimeNs(),
               memory.retain()));
       cursor.endOffset = endOffset;
       cursor.sourceEpoch = endEpoch < 0 ? cursor.sourceEpoch : endEpoch;

@@ -13,10 +13,19 @@ public interface LeaderPartition extends ReadablePartition {
   long getUnuploadedBytes();
 
   /**
+   * Returns whether the partition is ACTIVE, or PAUSED for a handoff within this broker, which
+   * delays only reads, markers and the coordinators' batches.
+   */
+  default boolean acceptsProducerBatches() {
+    return getStatus() == Status.ACTIVE;
+  }
+
+  /**
    * Checks the producer's epoch and sequence, assigns offsets and copies one validated batch of
-   * format 2, setting its base offset and leader epoch. The status must be ACTIVE. A control batch
-   * ends the producer's transaction. Overwrites {@code result} and allocates nothing. It may raise
-   * the LogAppendTime in {@code source}.
+   * format 2, setting its base offset and leader epoch. The status must be ACTIVE, except as {@link
+   * #acceptsProducerBatches} allows. A control batch ends the producer's transaction. Overwrites
+   * {@code result}, and allocates nothing while ACTIVE. It may raise the LogAppendTime in {@code
+   * source}.
    *
    * @param oldest whether the batch is known to be its producer's oldest unacknowledged one
    * @param digest see {@link BatchDigests}
@@ -72,4 +81,9 @@ public interface LeaderPartition extends ReadablePartition {
 
   /** Returns the size of {@link #getKeyedRecords}. */
   long getKeyedSizeBytes();
+
+  /** Returns the status, except that the topic's deletion does not make it CLOSED. */
+  default Status getMarkerStatus() {
+    return getStatus();
+  }
 }

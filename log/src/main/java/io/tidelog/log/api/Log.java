@@ -86,6 +86,14 @@ public interface Log extends ReadableLog {
   @Nullable LeaderPartition findPartition(long partitionId);
 
   /**
+   * As {@link #findPartition}, but also for a deleted topic, whose transactions must end in case it
+   * is restored.
+   */
+  default @Nullable LeaderPartition findMarkerTarget(long partitionId) {
+    return findPartition(partitionId);
+  }
+
+  /**
    * Loads what the commands below {@code endIndex} need into the CPU's cache, so that their cache
    * misses overlap. None of them may be appended yet.
    */

@@ -26,8 +26,14 @@ public interface MirroredPartition {
    */
   int getLagSeconds();
 
-  /** Records that {@code ageSeconds} ago, the source had no record beyond the high watermark. */
-  void markAsComplete(int ageSeconds);
+  /** Returns the wall time of the last stored {@link #markAsComplete}, or 0. */
+  long getCompleteWallTimeMs();
+
+  /**
+   * Records that {@code ageMs} before the present {@code wallTimeMs}, the source had no record
+   * beyond the high watermark.
+   */
+  void markAsComplete(long ageMs, long wallTimeMs);
 
   /** Returns whether the copy has the producer's latest epoch from sequence 0 on. */
   boolean hasFirstSequence(long producerId);

@@ -17,7 +17,10 @@ public interface ReadablePartition extends PartitionReader {
     ACTIVE,
     /** A handoff to or from this broker is undecided. Delay it for a bounded time. */
     PAUSED,
-    /** Refuse it, with the leader of {@link Log#getView} as the hint. Terminal. */
+    /**
+     * Refuse it, with the leader of {@link Log#getView} as the hint. Terminal, unless its topic is
+     * restored.
+     */
     CLOSED
   }
 

@@ -97,7 +97,7 @@ public final class RemoteLog implements ReadableLog, Log.Listener {
   public synchronized @Nullable ReadablePartition findReadablePartition(long partitionId) {
     ClusterView view = viewSupplier.get();
     Topic topic = view.findTopic(partitionId);
-    if (topic == null || view.findPartition(partitionId) == null) {
+    if (topic == null || view.findVisiblePartition(partitionId) == null) {
       return null;
     }
     RemotePartition partition = partitionsById.get(partitionId);
@@ -249,7 +249,7 @@ public final class RemoteLog implements ReadableLog, Log.Listener {
     if (view.topicsByName() != appliedView.topicsByName()) {
       // A later view may already have added a partition.
       closePartitions(
-          partition -> viewSupplier.get().findPartition(partition.getPartitionId()) == null);
+          partition -> viewSupplier.get().findVisiblePartition(partition.getPartitionId()) == null);
     }
     if (view.brokers() != appliedView.brokers()) {
       pollersByBrokerId.forEach(

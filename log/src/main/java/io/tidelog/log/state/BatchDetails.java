@@ -19,7 +19,7 @@ final class BatchDetails {
 
   private static final int BATCHES = 8;
   private static final int BATCH_SIZE_BYTES = 10;
-  private static final int LAST_BATCH_INDEX = ProducerTable.BATCHES_PER_ENTRY - 1;
+  private static final int LAST_BATCH_INDEX = ProducerEntry.BATCHES_PER_ENTRY - 1;
 
   private final ProducerEntries entries;
 

@@ -46,6 +46,7 @@ public final class PartitionState {
   private static final int FIXED_MEMORY_BYTES = 512;
 
   private final ProducerTable producers;
+  private final BatchAdmission admission;
 
   /** Null until the first transaction. */
   private volatile @Nullable TransactionIndex transactions;
@@ -74,6 +75,7 @@ public final class PartitionState {
       long endOffset, ProducerTable producers, @Nullable KeyedRecords keyedRecords) {
     row.setField(TailRow.END_OFFSET, endOffset);
     this.producers = producers;
+    admission = new BatchAdmission(this, producers);
     this.keyedRecords = keyedRecords;
     row.setField(TailRow.HIGH_WATERMARK, endOffset);
   }
@@ -205,7 +207,7 @@ public final class PartitionState {
     result.setResumed(false);
     result.setDuplicateEvidence(DuplicateEvidence.NONE);
     if (BatchDigests.isMirrorDigest(digest)) {
-      result.setOutcome(admitMirroredBatch(buffer, index, digest, budget), -1, 0);
+      result.setOutcome(admission.admitMirroredBatch(buffer, index, digest, budget), -1, 0);
       return;
     }
     if (BatchTimestamps.hasLogAppendTime(buffer, index)
@@ -214,7 +216,7 @@ public final class PartitionState {
     }
     result.setAppendTimeMs(BatchTimestamps.getAppendTimeMs(buffer, index));
     if (RecordBatches.getProducerId(buffer, index) >= 0) {
-      checkProducer(buffer, index, oldest, digest, budget, result);
+      admission.checkProducer(buffer, index, oldest, digest, budget, result);
     }
   }
 
@@ -251,7 +253,7 @@ public final class PartitionState {
       applyMarker(RecordBatches.wrapBatch(buffer, index), baseOffset);
       return;
     }
-    if (baseOffset - getHighWatermark() >= ProducerTable.BATCHES_PER_ENTRY) {
+    if (baseOffset - getHighWatermark() >= ProducerEntry.BATCHES_PER_ENTRY) {
       int entry = producers.findEntry(producerId);
       if (producers.isFullFrom(entry, getHighWatermark())) {
         addUndoRecord(new UndoRecord(baseOffset, producerId, producers.copyEntry(entry)));
@@ -283,6 +285,22 @@ public final class PartitionState {
    */
   public void startReplay() {
     replayed = true;
+  }
+
+  /**
+   * See {@link Topic#minContinuousProducerId}. The owner sets it from its view, so it is not
+   * stored.
+   */
+  public void setMinContinuousProducerId(long producerId) {
+    admission.minContinuousProducerId = producerId;
+  }
+
+  boolean isInternal() {
+    return keyedRecords != null;
+  }
+
+  HandoffBatches getHandoffBatches() {
+    return handoffBatches;
   }
 
   public boolean hasDeferredBatches() {
@@ -354,8 +372,8 @@ public final class PartitionState {
     return sourcePosition == null ? SourcePosition.NONE : sourcePosition;
   }
 
-  public void setCompleteTimeSeconds(int timeSeconds) {
-    sourcePosition = getSourcePosition().withCompleteTime(timeSeconds);
+  public void setCompleteTime(int timeSeconds, long wallTimeMs) {
+    sourcePosition = getSourcePosition().withCompleteTime(timeSeconds, wallTimeMs);
   }
 
   /** Returns whether the partition has a batch with these sequences, confirmed or not. */
@@ -514,141 +532,6 @@ public final class PartitionState {
     producers.expireEvictedProducers(idleSeconds);
   }
 
-  private void checkProducer(
-      ByteBuf buffer,
-      int index,
-      boolean oldest,
-      long digest,
-      ProducerBudget budget,
-      AppendResult result) {
-    long producerId = RecordBatches.getProducerId(buffer, index);
-    int entry = producers.findEntry(producerId);
-    if (entry == ProducerEntries.NO_ENTRY && producers.isEvicted(producerId)) {
-      if (!needsRecords(buffer, index)
-          && !budget.tryReserve(
-              getProducerBytesWithoutDetails(), ProducerEntries.ENTRY_SIZE_BYTES, true)) {
-        result.setOutcome(Status.PRODUCER_STATE_FULL, -1, 0);
-        return;
-      }
-      entry = producers.findOrReadmitEntry(producerId);
-    }
-    if (RecordBatches.getProducerEpoch(buffer, index) < producers.getEpoch(entry)) {
-      result.setOutcome(Status.INVALID_PRODUCER_EPOCH, -1, 0);
-    } else if (RecordBatches.isControl(buffer, index)) {
-      if (getCoordinatorEpoch(RecordBatches.wrapBatch(buffer, index))
-          < producers.getCoordinatorEpoch(entry)) {
-        result.setOutcome(Status.COORDINATOR_FENCED, -1, 0);
-      }
-    } else if (keyedRecords == null) { // A coordinator's batches carry no sequence of their own.
-      checkSequence(buffer, index, entry, oldest, digest, result);
-      if (result.getStatus() == Status.APPENDED) {
-        boolean transactional = RecordBatches.isTransactional(buffer, index);
-        boolean needsDetails =
-            BatchDigests.isRetained(digest) || BatchTimestamps.hasLogAppendTime(buffer, index);
-        result.setOutcome(
-            admitBatch(producerId, entry, transactional, needsDetails, budget), -1, 0);
-      }
-    }
-  }
-
-  private void checkSequence(
-      ByteBuf buffer, int index, int entry, boolean oldest, long digest, AppendResult result) {
-    long producerId = RecordBatches.getProducerId(buffer, index);
-    short epoch = RecordBatches.getProducerEpoch(buffer, index);
-    int baseSequence = RecordBatches.getBaseSequence(buffer, index);
-    int offsetCount = RecordBatches.getOffsetCount(buffer, index);
-    int hash = BatchDigests.getHash(digest);
-    producers.checkSequence(entry, producerId, epoch, baseSequence, offsetCount, hash, result);
-    Status status = result.getStatus();
-    if (status == Status.UNKNOWN_SEQUENCE && oldest) {
-      result.setOutcome(Status.APPENDED, -1, 0);
-    } else if (status == Status.OUT_OF_ORDER_SEQUENCE
-        && entry == ProducerEntries.NO_ENTRY
-        && !oldest) {
-      // Sequence 0 may be in flight to the leader of a deleted topic of the same name.
-      result.setOutcome(Status.UNKNOWN_SEQUENCE, -1, 0);
-    } else if (status == Status.OLD_DUPLICATE || status == Status.OUT_OF_ORDER_SEQUENCE) {
-      HandoffBatches.Batch stored =
-          handoffBatches.findBatch(producerId, epoch, baseSequence, offsetCount);
-      // After more offsets, the producer may be about to reach the same sequence again.
-      if (stored != null
-          && getEndOffset() - stored.baseOffset() < ProducerTable.MAX_SEQUENCE_DISTANCE) {
-        result.setOutcome(Status.DUPLICATE, stored.baseOffset(), 0);
-        result.setAppendTimeMs(stored.appendTimeMs());
-        // So long after sequence 0, equal records may be a restart, and only the checksum counts.
-        result.setDuplicateEvidence(
-            ProducerTable.compareHashes(
-                baseSequence == 0 ? 0 : stored.hash(), hash, DuplicateEvidence.OLD_SEQUENCE));
-      }
-    }
-    if (RecordBatches.isTransactional(buffer, index)
-        && producers.isEarlierSequence(entry, epoch, baseSequence)
-        && !isDuplicateInOpenTransaction(producerId, entry, baseSequence, result)) {
-      result.setOutcome(Status.REUSED_SEQUENCE, -1, 0);
-      result.setDuplicateEvidence(DuplicateEvidence.NONE);
-    }
-    if (baseSequence == 0 && result.getDuplicateEvidence() != DuplicateEvidence.NONE) {
-      result.setDuplicateEvidence(
-          producers.compareFirstChecksum(
-              entry,
-              computeContentChecksum(buffer, index, digest),
-              computeContentChecksum(buffer, index, BatchDigests.NONE),
-              result.getDuplicateEvidence()));
-    }
-  }
-
-  /** A client that aborts with unacknowledged batches may reuse their sequences for new records. */
-  private boolean isDuplicateInOpenTransaction(
-      long producerId, int entry, int baseSequence, AppendResult result) {
-    long startOffset = getTransactionStartOffset(producerId);
-    long maxOffset =
-        result.getStatus() == Status.OLD_DUPLICATE
-            ? producers.computeMaxOffset(entry, baseSequence)
-            : result.getBaseOffset();
-    return startOffset >= 0 && maxOffset >= startOffset;
-  }
-
-  /** Checks a batch that has the right sequence against the transaction and the budget. */
-  private Status admitBatch(
-      long producerId,
-      int entry,
-      boolean transactional,
-      boolean needsDetails,
-      ProducerBudget budget) {
-    boolean inTransaction = getTransactionStartOffset(producerId) >= 0;
-    if (inTransaction && !transactional) {
-      return Status.INVALID_TRANSACTION_STATE;
-    }
-    boolean newProducer = entry == ProducerEntries.NO_ENTRY;
-    int detailBytes =
-        needsDetails && !producers.hasDetails(producerId) ? ProducerEntries.ENTRY_SIZE_BYTES : 0;
-    int addedBytes =
-        (newProducer ? ProducerEntries.ENTRY_SIZE_BYTES : 0)
-            + (transactional && !inTransaction ? TransactionIndex.TRANSACTION_SIZE_BYTES : 0)
-            + detailBytes;
-    return addedBytes == 0
-            || budget.tryReserve(
-                getProducerBytesWithoutDetails() - detailBytes, addedBytes, newProducer)
-        ? Status.APPENDED
-        : Status.PRODUCER_STATE_FULL;
-  }
-
-  /** The source has decided the batch, so only the budget can delay it. */
-  private Status admitMirroredBatch(ByteBuf buffer, int index, long digest, ProducerBudget budget) {
-    long producerId = RecordBatches.getProducerId(buffer, index);
-    boolean inTransaction = getTransactionStartOffset(producerId) >= 0;
-    boolean control = RecordBatches.isControl(buffer, index);
-    if (producerId < 0 || BatchDigests.isUntracked(digest) || (control && inTransaction)) {
-      return Status.APPENDED;
-    }
-    return admitBatch(
-        producerId,
-        producers.findEntry(producerId),
-        inTransaction || (!control && RecordBatches.isTransactional(buffer, index)),
-        BatchTimestamps.hasLogAppendTime(buffer, index),
-        budget);
-  }
-
   private void applyMarker(RecordBatch marker, long offset) {
     byte[] previousEntry =
         producers.recordMarker(
@@ -670,7 +553,7 @@ public final class PartitionState {
    * Returns a checksum that does not depend on the batch's LogAppendTime. With a {@code digest}, it
    * does not depend on the topic's compression or timestamp type either.
    */
-  private static int computeContentChecksum(ByteBuf buffer, int index, long digest) {
+  static int computeContentChecksum(ByteBuf buffer, int index, long digest) {
     return digest == BatchDigests.NONE
         ? BatchTimestamps.computeChecksum(buffer, index, 0)
         : BatchDigests.getHash(digest)
@@ -678,7 +561,7 @@ public final class PartitionState {
   }
 
   /** Returns the first offset of the producer's open transaction, or -1. */
-  private long getTransactionStartOffset(long producerId) {
+  long getTransactionStartOffset(long producerId) {
     return transactions == null ? -1 : transactions.getOpenStartOffset(producerId);
   }
 
@@ -686,7 +569,7 @@ public final class PartitionState {
     return transactions == null ? 0 : transactions.getSizeBytes();
   }
 
-  private static int getCoordinatorEpoch(RecordBatch marker) {
+  static int getCoordinatorEpoch(RecordBatch marker) {
     return EndTransactionMarker.deserialize(marker.iterator().next()).coordinatorEpoch();
   }
 }

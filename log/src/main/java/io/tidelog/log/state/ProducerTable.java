@@ -2,6 +2,19 @@ package io.tidelog.log.state;
 
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
+import static io.tidelog.log.state.ProducerEntry.BATCHES;
+import static io.tidelog.log.state.ProducerEntry.COORDINATOR_EPOCH;
+import static io.tidelog.log.state.ProducerEntry.EPOCH;
+import static io.tidelog.log.state.ProducerEntry.LAST_BATCH;
+import static io.tidelog.log.state.ProducerEntry.NEXT_SEQUENCE;
+import static io.tidelog.log.state.ProducerEntry.RESUMED_FLAG;
+import static io.tidelog.log.state.ProducerEntry.UPDATE_TIME;
+import static io.tidelog.log.state.ProducerEntry.addToSequence;
+import static io.tidelog.log.state.ProducerEntry.compareHashes;
+import static io.tidelog.log.state.ProducerEntry.getBaseOffset;
+import static io.tidelog.log.state.ProducerEntry.getNewestOffset;
+import static io.tidelog.log.state.ProducerEntry.getOffsetCount;
+import static io.tidelog.log.state.ProducerEntry.hasSequence;
 
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
@@ -21,23 +34,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/// The epoch and the last five batches of each producer of one partition. An entry has this
-/// little-endian layout, which a snapshot stores as {@link PackedEntries}:
-///
-///     offset  size  field
-///          0     8  producerId        complemented
-///          8     4  nextSequence      31 bits; the sign bit is RESUMED_FLAG
-///         12     4  updateTimeSeconds
-///         16     4  coordinatorEpoch  negative before the first marker
-///         20     2  producerEpoch
-///         22     2  offsetHighBits    bits 36 to 51 of the newest batch's base offset
-///         24  5 x 8 batches           newest first, 0 if absent: the offset count (28 bits)
-///                                     above the low 36 bits of the base offset
-///
-/// Before the first marker, `coordinatorEpoch` is -1 or describes the epoch's start in its low 31
-/// bits. With RESUMED_FLAG that is the first stored sequence. Without it, that is a 5-bit tag of
-/// the epoch above 26 bits of the checksum of the batch at sequence 0, until WRAPPED replaces it.
-/// Release 0.2.0 kept the field in a new epoch, which the tag reveals.
+/// The producers of one partition: their {@link ProducerEntry entries} and {@link BatchDetails},
+/// their expiry and eviction, and their stored form.
 ///
 /// Time is the seconds for which the partition has had an owner, so a wrong clock expires nothing.
 final class ProducerTable {
@@ -50,34 +48,6 @@ final class ProducerTable {
       BatchDetails.@Nullable Snapshot details,
       List<EvictedProducers.Chunk> evicted,
       DeferredBatches.@Nullable Snapshot deferred) {}
-
-  static final int NEXT_SEQUENCE = 8;
-  static final int UPDATE_TIME = 12;
-  private static final int COORDINATOR_EPOCH = 16;
-  static final int EPOCH = 20;
-  static final int OFFSET_HIGH_BITS = 22;
-  static final int BATCHES = 24;
-  static final int LAST_BATCH = ENTRY_SIZE_BYTES - Long.BYTES;
-
-  static final int BATCHES_PER_ENTRY = (ENTRY_SIZE_BYTES - BATCHES) / Long.BYTES;
-
-  static final int OFFSET_BIT_COUNT = 36;
-  static final long OFFSET_MASK = (1L << OFFSET_BIT_COUNT) - 1;
-
-  /** Set unless the partition has seen this epoch from sequence 0. */
-  private static final int RESUMED_FLAG = Integer.MIN_VALUE;
-
-  /** Sequences wrap at 2^31, so one that is lower by more than this is a later one. */
-  static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
-
-  /** The partition has stored every sequence of this epoch at least once. */
-  private static final int WRAPPED = -2;
-
-  private static final int CHECKSUM_BIT_COUNT = 26;
-  private static final int CHECKSUM_MASK = (1 << CHECKSUM_BIT_COUNT) - 1;
-
-  /** Tag 0 would match a low first stored sequence, and tag 31 would match -1 and WRAPPED. */
-  private static final int EPOCH_TAG_COUNT = 30;
 
   private final ProducerEntries entries;
 
@@ -173,18 +143,33 @@ final class ProducerTable {
   }
 
   short getEpoch(int entry) {
-    return entry == NO_ENTRY ? -1 : entries.getBuffer().getShort(entry + EPOCH);
+    return ProducerEntry.getEpoch(entries.getBuffer(), entry);
   }
 
-  /** Returns whether the partition has seen the entry's epoch from sequence 0. */
   boolean hasFirstSequence(int entry) {
-    return entry != NO_ENTRY && entries.getBuffer().getInt(entry + NEXT_SEQUENCE) >= 0;
+    return ProducerEntry.hasFirstSequence(entries.getBuffer(), entry);
   }
 
   int getCoordinatorEpoch(int entry) {
-    return entry == NO_ENTRY
-        ? -1
-        : Math.max(-1, entries.getBuffer().getInt(entry + COORDINATOR_EPOCH));
+    return ProducerEntry.getCoordinatorEpoch(entries.getBuffer(), entry);
+  }
+
+  boolean isEarlierSequence(int entry, short epoch, int sequence) {
+    return ProducerEntry.isEarlierSequence(entries.getBuffer(), entry, epoch, sequence);
+  }
+
+  long computeMaxOffset(int entry, int oldSequence) {
+    return ProducerEntry.computeMaxOffset(entries.getBuffer(), entry, oldSequence);
+  }
+
+  boolean isFullFrom(int entry, long minOffset) {
+    return ProducerEntry.isFullFrom(entries.getBuffer(), entry, minOffset);
+  }
+
+  DuplicateEvidence compareFirstChecksum(
+      int entry, int checksum, int checksumWithoutDigest, DuplicateEvidence evidence) {
+    return ProducerEntry.compareFirstChecksum(
+        entries.getBuffer(), entry, checksum, checksumWithoutDigest, evidence);
   }
 
   /** Compares a batch of the entry's epoch, or of a later one, with the expected sequence. */
@@ -214,12 +199,12 @@ final class ProducerTable {
             : Status.OUT_OF_ORDER_SEQUENCE,
         -1,
         0);
-    if (!sameEpoch || !hasSequence(entry)) {
+    if (!sameEpoch || !hasSequence(buffer, entry)) {
       return;
     }
     // A producer that retries is not idle.
     buffer.putInt(entry + UPDATE_TIME, timeSeconds);
-    long offset = getNewestOffset(entry);
+    long offset = getNewestOffset(buffer, entry);
     for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
       long batch = buffer.getLong(entry + field);
       if (batch == 0) {
@@ -235,73 +220,10 @@ final class ProducerTable {
         return;
       }
     }
-    int distance = addToSequence(sequence, -baseSequence);
-    if (baseSequence >= 0
-        && distance >= offsetCount
-        && distance <= Math.min(countStoredSequences(entry, sequence), MAX_SEQUENCE_DISTANCE)) {
+    if (ProducerEntry.isOldDuplicate(buffer, entry, sequence, baseSequence, offsetCount)) {
       result.setOutcome(Status.OLD_DUPLICATE, -1, 0);
       result.setDuplicateEvidence(DuplicateEvidence.OLD_SEQUENCE);
     }
-  }
-
-  /** Returns whether the partition has batches of {@code epoch} and expects a later sequence. */
-  boolean isEarlierSequence(int entry, short epoch, int sequence) {
-    if (entry == NO_ENTRY || epoch != getEpoch(entry) || !hasSequence(entry)) {
-      return false;
-    }
-    int distance = addToSequence(entries.getBuffer().getInt(entry + NEXT_SEQUENCE), -sequence);
-    return sequence >= 0 && distance > 0 && distance <= MAX_SEQUENCE_DISTANCE;
-  }
-
-  /**
-   * Returns an upper bound for the offset of a stored sequence that precedes the entry's batches.
-   */
-  long computeMaxOffset(int entry, int oldSequence) {
-    ByteBuffer buffer = entries.getBuffer();
-    long offset = getNewestOffset(entry);
-    int sequence = buffer.getInt(entry + NEXT_SEQUENCE);
-    for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
-      long batch = buffer.getLong(entry + field);
-      if (batch == 0) {
-        break;
-      }
-      offset = getBaseOffset(batch, offset);
-      sequence = addToSequence(sequence, -getOffsetCount(batch));
-    }
-    return offset - addToSequence(sequence, -oldSequence);
-  }
-
-  /** Returns {@code unknown} if either hash is 0. */
-  static DuplicateEvidence compareHashes(int storedHash, int hash, DuplicateEvidence unknown) {
-    if (storedHash == 0 || hash == 0) {
-      return unknown;
-    }
-    return storedHash == hash
-        ? DuplicateEvidence.SAME_RECORDS
-        : DuplicateEvidence.DIFFERENT_RECORDS;
-  }
-
-  /**
-   * Refines the {@code evidence} for a duplicate at sequence 0 by its {@code checksum}. The stored
-   * batch may have had no digest.
-   */
-  DuplicateEvidence compareFirstChecksum(
-      int entry, int checksum, int checksumWithoutDigest, DuplicateEvidence evidence) {
-    int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
-    if (evidence == DuplicateEvidence.DIFFERENT_RECORDS
-        || (field & ~CHECKSUM_MASK) != encodeEpochTag(entry)
-        || entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
-      return evidence;
-    }
-    if (field == encodeChecksum(entry, checksum)
-        || field == encodeChecksum(entry, checksumWithoutDigest)) {
-      return DuplicateEvidence.SAME_CHECKSUM;
-    }
-    return switch (evidence) {
-      case RECENT_SEQUENCE -> DuplicateEvidence.DIFFERENT_CHECKSUM;
-      case SAME_RECORDS -> DuplicateEvidence.NEW_TIMESTAMPS;
-      default -> evidence;
-    };
   }
 
   boolean hasDetails(long producerId) {
@@ -321,16 +243,7 @@ final class ProducerTable {
   /** Follows {@link #recordBatch} for sequence 0. */
   void recordFirstChecksum(long producerId, int checksum) {
     int entry = findEntry(producerId);
-    int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
-    if (field < 0 && field != WRAPPED) {
-      entries.getBuffer().putInt(entry + COORDINATOR_EPOCH, encodeChecksum(entry, checksum));
-    }
-  }
-
-  /** Returns whether the entry has five batches, all at {@code minOffset} or above. */
-  boolean isFullFrom(int entry, long minOffset) {
-    long oldestBatch = entry == NO_ENTRY ? 0 : entries.getBuffer().getLong(entry + LAST_BATCH);
-    return oldestBatch != 0 && getBaseOffset(oldestBatch, getNewestOffset(entry)) >= minOffset;
+    ProducerEntry.setFirstChecksum(entries.getBuffer(), entry, checksum);
   }
 
   byte[] copyEntry(int entry) {
@@ -392,23 +305,7 @@ final class ProducerTable {
   void recordBatch(
       long producerId, short epoch, int baseSequence, long baseOffset, int offsetCount) {
     int entry = updateEntry(producerId, epoch);
-    ByteBuffer buffer = entries.getBuffer();
-    int sequenceField = buffer.getInt(entry + NEXT_SEQUENCE);
-    boolean contiguous = baseSequence == addToSequence(sequenceField, 0);
-    boolean keepBatches = contiguous && baseOffset - getNewestOffset(entry) <= OFFSET_MASK;
-    for (int field = entry + LAST_BATCH; field > entry + BATCHES; field -= Long.BYTES) {
-      buffer.putLong(field, keepBatches ? buffer.getLong(field - Long.BYTES) : 0);
-    }
-    int flag = baseSequence == 0 || (contiguous && sequenceField >= 0) ? 0 : RESUMED_FLAG;
-    if ((flag == 0 ? baseSequence + offsetCount < 0 : !contiguous)
-        && getCoordinatorEpoch(entry) < 0) {
-      buffer.putInt(
-          entry + COORDINATOR_EPOCH, flag == 0 ? WRAPPED : baseSequence | Integer.MIN_VALUE);
-    }
-    buffer
-        .putLong(entry + BATCHES, encodeBatch(baseOffset, offsetCount))
-        .putChar(entry + OFFSET_HIGH_BITS, (char) (baseOffset >>> OFFSET_BIT_COUNT))
-        .putInt(entry + NEXT_SEQUENCE, addToSequence(baseSequence, offsetCount) | flag);
+    ProducerEntry.addBatch(entries.getBuffer(), entry, baseSequence, baseOffset, offsetCount);
   }
 
   /** Returns the producer's previous entry, with which {@link #restoreEntry} reverts the change. */
@@ -443,7 +340,8 @@ final class ProducerTable {
     ByteBuffer buffer = entries.getBuffer();
     entries.forEachEntry(
         entry -> {
-          while (buffer.getLong(entry + BATCHES) != 0 && getNewestOffset(entry) >= endOffset) {
+          while (buffer.getLong(entry + BATCHES) != 0
+              && getNewestOffset(buffer, entry) >= endOffset) {
             removeNewestBatch(entry);
           }
         });
@@ -456,7 +354,7 @@ final class ProducerTable {
     ByteBuffer buffer = entries.getBuffer();
     entries.forEachEntry(
         entry -> {
-          long offset = getNewestOffset(entry);
+          long offset = getNewestOffset(buffer, entry);
           int sequence = buffer.getInt(entry + NEXT_SEQUENCE);
           for (int field = BATCHES; field <= LAST_BATCH; field += Long.BYTES) {
             long batch = buffer.getLong(entry + field);
@@ -495,7 +393,8 @@ final class ProducerTable {
         entry -> {
           if (buffer.getLong(entry + BATCHES) != 0
               && (newestEntry.getPlain() == NO_ENTRY
-                  || getNewestOffset(entry) > getNewestOffset(newestEntry.getPlain()))) {
+                  || getNewestOffset(buffer, entry)
+                      > getNewestOffset(buffer, newestEntry.getPlain()))) {
             newestEntry.setPlain(entry);
           }
         });
@@ -505,7 +404,8 @@ final class ProducerTable {
           if (buffer.getLong(entry + BATCHES) != 0
               && getUpdateTimeSeconds(newestEntry.getPlain()) - getUpdateTimeSeconds(entry)
                   > idleSeconds) {
-            startOffset.setPlain(Math.max(startOffset.getPlain(), getNewestOffset(entry) + 1));
+            startOffset.setPlain(
+                Math.max(startOffset.getPlain(), getNewestOffset(buffer, entry) + 1));
           }
         });
     return startOffset.getPlain();
@@ -626,7 +526,7 @@ final class ProducerTable {
               new ProducerDescription(
                   entries.getProducerId(entry),
                   getEpoch(entry),
-                  hasSequence(entry) ? addToSequence(nextSequence, -1) : -1,
+                  hasSequence(buffer, entry) ? addToSequence(nextSequence, -1) : -1,
                   wallTimeMs - TimeUnit.SECONDS.toMillis(timeSeconds - getUpdateTimeSeconds(entry)),
                   getCoordinatorEpoch(entry),
                   getTransactionStartOffset.applyAsLong(entries.getProducerId(entry))));
@@ -643,14 +543,12 @@ final class ProducerTable {
     }
   }
 
-  private long getEvictedBytes() {
-    return evicted == null ? 0 : evicted.getSizeBytes();
+  private int getUpdateTimeSeconds(int entry) {
+    return ProducerEntry.getUpdateTimeSeconds(entries.getBuffer(), entry);
   }
 
-  /** Returns whether the partition has stored a batch of the entry's epoch. */
-  private boolean hasSequence(int entry) {
-    return addToSequence(entries.getBuffer().getInt(entry + NEXT_SEQUENCE), 0) > 0
-        || entries.getBuffer().getLong(entry + BATCHES) != 0;
+  private long getEvictedBytes() {
+    return evicted == null ? 0 : evicted.getSizeBytes();
   }
 
   private int getHash(int entry, int batchField) {
@@ -664,24 +562,6 @@ final class ProducerTable {
         ? 0
         : details.getAppendTimeMs(
             entries.getProducerId(entry), (batchField - BATCHES) / Long.BYTES);
-  }
-
-  /** Returns how many consecutive sequences before {@code sequence} are known to be stored. */
-  private int countStoredSequences(int entry, int sequence) {
-    int field = entries.getBuffer().getInt(entry + COORDINATOR_EPOCH);
-    if (entries.getBuffer().getInt(entry + NEXT_SEQUENCE) < 0) {
-      return field >= -1 ? 0 : addToSequence(sequence, -field);
-    }
-    return field == WRAPPED ? Integer.MAX_VALUE : sequence;
-  }
-
-  private int encodeChecksum(int entry, int checksum) {
-    return encodeEpochTag(entry) | (checksum & CHECKSUM_MASK);
-  }
-
-  private int encodeEpochTag(int entry) {
-    int tag = 1 + Math.floorMod(getEpoch(entry), EPOCH_TAG_COUNT);
-    return Integer.MIN_VALUE | (tag << CHECKSUM_BIT_COUNT);
   }
 
   /** Returns the sequence field of an epoch that the partition has not seen. */
@@ -712,48 +592,6 @@ final class ProducerTable {
     if (details != null) {
       details.removeNewestBatch(entries.getProducerId(entry));
     }
-    ByteBuffer buffer = entries.getBuffer();
-    int sequenceField = buffer.getInt(entry + NEXT_SEQUENCE);
-    int sequence = addToSequence(sequenceField, -getOffsetCount(buffer.getLong(entry + BATCHES)));
-    long offset =
-        getBaseOffset(buffer.getLong(entry + BATCHES + Long.BYTES), getNewestOffset(entry));
-    for (int field = entry + BATCHES; field < entry + LAST_BATCH; field += Long.BYTES) {
-      buffer.putLong(field, buffer.getLong(field + Long.BYTES));
-    }
-    buffer
-        .putLong(entry + LAST_BATCH, 0)
-        .putChar(entry + OFFSET_HIGH_BITS, (char) (offset >>> OFFSET_BIT_COUNT))
-        .putInt(entry + NEXT_SEQUENCE, sequence | (sequenceField & RESUMED_FLAG));
-  }
-
-  private int getUpdateTimeSeconds(int entry) {
-    return entries.getBuffer().getInt(entry + UPDATE_TIME);
-  }
-
-  private long getNewestOffset(int entry) {
-    ByteBuffer buffer = entries.getBuffer();
-    return joinOffset(buffer.getChar(entry + OFFSET_HIGH_BITS), buffer.getLong(entry + BATCHES));
-  }
-
-  static long joinOffset(char highBits, long batch) {
-    return ((long) highBits << OFFSET_BIT_COUNT) | (batch & OFFSET_MASK);
-  }
-
-  static long encodeBatch(long baseOffset, int offsetCount) {
-    return ((long) offsetCount << OFFSET_BIT_COUNT) | (baseOffset & OFFSET_MASK);
-  }
-
-  /** Restores the high bits from an offset that is at most OFFSET_MASK above the batch. */
-  static long getBaseOffset(long batch, long laterOffset) {
-    return laterOffset - ((laterOffset - batch) & OFFSET_MASK);
-  }
-
-  private static int getOffsetCount(long batch) {
-    return (int) (batch >>> OFFSET_BIT_COUNT);
-  }
-
-  /** Sequences wrap from 2^31 - 1 to 0. The result has no RESUMED_FLAG. */
-  private static int addToSequence(int sequence, int delta) {
-    return (sequence + delta) & Integer.MAX_VALUE;
+    ProducerEntry.removeNewestBatch(entries.getBuffer(), entry);
   }
 }

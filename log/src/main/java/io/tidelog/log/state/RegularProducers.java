@@ -1,10 +1,10 @@
 package io.tidelog.log.state;
 
 import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
-import static io.tidelog.log.state.ProducerTable.BATCHES;
-import static io.tidelog.log.state.ProducerTable.LAST_BATCH;
-import static io.tidelog.log.state.ProducerTable.OFFSET_BIT_COUNT;
-import static io.tidelog.log.state.ProducerTable.OFFSET_MASK;
+import static io.tidelog.log.state.ProducerEntry.BATCHES;
+import static io.tidelog.log.state.ProducerEntry.LAST_BATCH;
+import static io.tidelog.log.state.ProducerEntry.OFFSET_BIT_COUNT;
+import static io.tidelog.log.state.ProducerEntry.OFFSET_MASK;
 
 import io.tidelog.common.NativeMemory;
 
@@ -40,32 +40,32 @@ public final class RegularProducers {
     if (entry == 0
         || baseSequence <= 0
         || nextSequence < 0
-        || NativeMemory.getIntLe(entry + ProducerTable.NEXT_SEQUENCE) != baseSequence
-        || NativeMemory.getShortLe(entry + ProducerTable.EPOCH) != epoch) {
+        || NativeMemory.getIntLe(entry + ProducerEntry.NEXT_SEQUENCE) != baseSequence
+        || NativeMemory.getShortLe(entry + ProducerEntry.EPOCH) != epoch) {
       return false;
     }
     long baseOffset = row.getField(TailRow.END_OFFSET);
     long newestOffset =
-        ProducerTable.joinOffset(
-            (char) NativeMemory.getShortLe(entry + ProducerTable.OFFSET_HIGH_BITS),
+        ProducerEntry.joinOffset(
+            (char) NativeMemory.getShortLe(entry + ProducerEntry.OFFSET_HIGH_BITS),
             NativeMemory.getLongLe(entry + BATCHES));
     long oldestBatch = NativeMemory.getLongLe(entry + LAST_BATCH);
     // Displacing an unconfirmed batch needs an undo record.
     if (baseOffset - newestOffset > OFFSET_MASK
         || (oldestBatch != 0
-            && ProducerTable.getBaseOffset(oldestBatch, newestOffset)
+            && ProducerEntry.getBaseOffset(oldestBatch, newestOffset)
                 >= row.getField(TailRow.HIGH_WATERMARK))) {
       return false;
     }
     for (int field = LAST_BATCH; field > BATCHES; field -= Long.BYTES) {
       NativeMemory.putLongLe(entry + field, NativeMemory.getLongLe(entry + field - Long.BYTES));
     }
-    NativeMemory.putLongLe(entry + BATCHES, ProducerTable.encodeBatch(baseOffset, offsetCount));
+    NativeMemory.putLongLe(entry + BATCHES, ProducerEntry.encodeBatch(baseOffset, offsetCount));
     NativeMemory.putShortLe(
-        entry + ProducerTable.OFFSET_HIGH_BITS, (short) (baseOffset >>> OFFSET_BIT_COUNT));
-    NativeMemory.putIntLe(entry + ProducerTable.NEXT_SEQUENCE, nextSequence);
+        entry + ProducerEntry.OFFSET_HIGH_BITS, (short) (baseOffset >>> OFFSET_BIT_COUNT));
+    NativeMemory.putIntLe(entry + ProducerEntry.NEXT_SEQUENCE, nextSequence);
     NativeMemory.putIntLe(
-        entry + ProducerTable.UPDATE_TIME, (int) row.getField(TailRow.TIME_SECONDS));
+        entry + ProducerEntry.UPDATE_TIME, (int) row.getField(TailRow.TIME_SECONDS));
     return true;
   }
 

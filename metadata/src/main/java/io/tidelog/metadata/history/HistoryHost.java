@@ -3,10 +3,12 @@ package io.tidelog.metadata.history;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.RestorableDeletion;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,16 @@ public interface HistoryHost {
   void advanceTailStart(
       long partitionId, int leaderEpoch, long startOffset, List<OpenTransaction> open);
 
-  /** Raises a partition's logStartOffset, unless it is already as high. */
+  /** Returns the deletions in a topic that can still be undone. */
+  List<RestorableDeletion> getDeletions(int topicNumber);
+
+  /** Returns for how long a topic's deleted records are kept. */
+  long getGraceMs(int topicNumber);
+
+  /** Raises the logStartOffset of existing partitions, and keeps the records for a restoration. */
+  void hideExpiredRecords(Map<Long, Long> offsetByPartitionId);
+
+  /** Raises a partition's retained start, unless it is already as high. */
   void advanceLogStartOffset(long partitionId, long logStartOffset);
 
   /** Returns the registration with {@code brokerEpoch}, unless it is fenced. */

@@ -6,8 +6,9 @@ import java.util.List;
 
 /**
  * Encodes one partition's entries, in offset order, as varint deltas from the previous entry. Index
- * pages, footers, commands and the controller's state share this encoding (docs/history-format.md).
- * Decoding throws {@link CorruptDataException} on invalid input.
+ * pages, footers, commands and the controller's state share this encoding
+ * (docs/internals/history-format.md). Decoding throws {@link CorruptDataException} on invalid
+ * input.
  */
 public final class IndexCodec {
   private static final int PAGE_FLAG = 1;

@@ -44,9 +44,22 @@ public sealed interface MaintenanceJob {
   /**
    * A partition whose root page a job replaces.
    *
+   * @param policy keeps the records that a restoration may need
    * @param foldCount the number of recent extents to fold
+   * @param graceMs how long the records below the index's logStartOffset were kept after their
+   *     deletion
+   * @param visible null unless retention may remove more of what clients see than {@code policy}
+   *     does
    */
-  record IndexedPartition(PartitionIndex index, RetentionPolicy policy, int foldCount) {}
+  record IndexedPartition(
+      PartitionIndex index,
+      RetentionPolicy policy,
+      int foldCount,
+      long graceMs,
+      @Nullable VisibleLog visible) {}
+
+  /** The part of a partition that clients see, and the topic's current policy. */
+  record VisibleLog(long startOffset, RetentionPolicy policy) {}
 
   /** Deletes dead objects from the store. */
   @Tag(3)

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A partition's history and its ownership, from one version of the controller's state.
  *
- * @param logStartOffset Long.MAX_VALUE if the topic was deleted
+ * @param logStartOffset the partition's retained start, which clients may not see; Long.MAX_VALUE
+ *     if the topic is gone
  */
 public record PartitionIndex(PartitionHistory history, long logStartOffset, List<Tail> tails) {
   /** Returns the offset below which no extent will be added. */

@@ -100,9 +100,17 @@ public record RetentionPolicy(
 
   /** Unlike {@link #UNLIMITED}, the result lets a compacted partition keep its cleaner state. */
   public RetentionPolicy withoutRetentionLimits() {
+    return raiseLimits(Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  public boolean hasRetentionLimit() {
+    return retentionMs != Long.MAX_VALUE || retentionBytes != Long.MAX_VALUE;
+  }
+
+  public RetentionPolicy raiseLimits(long minRetentionMs, long minRetentionBytes) {
     return new RetentionPolicy(
-        Long.MAX_VALUE,
-        Long.MAX_VALUE,
+        Math.max(retentionMs, minRetentionMs),
+        Math.max(retentionBytes, minRetentionBytes),
         compacted,
         minDirtyRatio,
         segmentBytes,

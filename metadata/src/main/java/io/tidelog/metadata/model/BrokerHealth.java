@@ -21,6 +21,7 @@ import java.util.Set;
  * @param unreachablePeerIds the running brokers whose latest probes have failed
  * @param requestCount Produce requests and Fetch responses since the start of the process
  * @param uploadsFailing whether the latest PUT had failed at both ends of the interval
+ * @param stealPercent the part of the machine's CPU time that its hypervisor gave to other guests
  */
 public record BrokerHealth(
     int requestsPerSecond,
@@ -36,13 +37,14 @@ public record BrokerHealth(
     Map<Integer, Integer> contactAgeMsByClientHash,
     Set<Integer> unreachablePeerIds,
     long requestCount,
-    boolean uploadsFailing) {
+    boolean uploadsFailing,
+    int stealPercent) {
   public static final BrokerHealth UNMEASURED =
       new BrokerHealth(
-          0, 0, 0, 0, 0, 0, false, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0L, false);
+          0, 0, 0, 0, 0, 0, false, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0L, false, 0);
   public static final BrokerHealth WARMING_UP =
       new BrokerHealth(
-          0, 0, 0, 0, 0, 0, true, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0L, false);
+          0, 0, 0, 0, 0, 0, true, 0, Map.of(), Map.of(), Map.of(), Set.of(), 0L, false, 0);
 
   /** The highest reported round-trip time, which is also that of a path that delivers nothing. */
   public static final int MAX_ROUND_TRIP_MS = 1_000;

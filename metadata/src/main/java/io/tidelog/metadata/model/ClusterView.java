@@ -12,11 +12,13 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's immutable copy of the controller's state. A component that an update does not change
- * keeps its identity, and every map iterates in a deterministic order.
+ * keeps its identity, and every map iterates in a deterministic order. Only {@code topicsByNumber}
+ * has the {@link Topic#deleted} topics.
  */
 public record ClusterView(
     long version,
@@ -65,7 +67,12 @@ public record ClusterView(
     Map<Integer, TopicView> newTopics =
         topicsChanged || !update.partitions().isEmpty() ? mergeTopics(update) : topicsByNumber;
     List<Topic> allTopics =
-        topicsChanged ? newTopics.values().stream().map(TopicView::topic).toList() : null;
+        topicsChanged
+            ? newTopics.values().stream()
+                .map(TopicView::topic)
+                .filter(topic -> !topic.deleted())
+                .toList()
+            : null;
     return new ClusterView(
         update.version(),
         update.clusterId(),
@@ -122,6 +129,17 @@ public record ClusterView(
     return topicView == null || index >= topicView.partitions().size()
         ? null
         : topicView.partitions().get(index);
+  }
+
+  /** As {@link #findPartition}, but returns null if the topic is deleted. */
+  public @Nullable Partition findVisiblePartition(long partitionId) {
+    Topic topic = findTopic(partitionId);
+    return topic == null || topic.deleted() ? null : findPartition(partitionId);
+  }
+
+  /** Returns the topics that are not deleted. */
+  public Stream<TopicView> streamVisibleTopics() {
+    return topicsByNumber.values().stream().filter(topicView -> !topicView.topic().deleted());
   }
 
   /** Returns the leader that clients are told, which is NO_BROKER once the WAL is revoked. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param walEpoch the WAL that owns the partition
  * @param tails in offset order; the last one is open. All other offsets from logStartOffset are in
  *     objects
+ * @param hiddenOffsetCount how many offsets below logStartOffset are kept for a restoration
  */
 public record Partition(
     long partitionId,
@@ -22,7 +23,8 @@ public record Partition(
     @Nullable Attempt attempt,
     long logStartOffset,
     List<Tail> tails,
-    List<LostRange> lostRanges) {
+    List<LostRange> lostRanges,
+    long hiddenOffsetCount) {
   /** Creates a partition that has lost no offsets. */
   public Partition(
       long partitionId,
@@ -31,7 +33,15 @@ public record Partition(
       @Nullable Attempt attempt,
       long logStartOffset,
       List<Tail> tails) {
-    this(partitionId, leaderEpoch, walEpoch, attempt, logStartOffset, tails, List.of());
+    this(partitionId, leaderEpoch, walEpoch, attempt, logStartOffset, tails, List.of(), 0);
+  }
+
+  /**
+   * Returns the offset below which records are deleted for good. Unlike logStartOffset, it only
+   * rises.
+   */
+  public long getRetainedStartOffset() {
+    return logStartOffset - hiddenOffsetCount;
   }
 
   /**
@@ -45,7 +55,7 @@ public record Partition(
 
   /**
    * Returns the end of a tail of a lost WAL. That of an open tail is its recorded range's, because
-   * a recoverer's upload raises its start. The range is removed once logStartOffset passes it.
+   * a recoverer's upload raises its start. The range is removed once the retained start passes it.
    *
    * @param mayBeUnrecorded whether the WAL may have been lost before ranges were recorded
    */

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param ignoresEpochZero whether no topic of this name has had leader epoch 0, which is then only
  *     a client's default value
  * @param link null unless a link has created the topic
+ * @param deleted whether it only awaits the end of its grace period. It then has no claim to its
+ *     name or id, clients do not see it, and its partitions accept only transaction markers
+ * @param minContinuousProducerId 0, unless another topic had its name before its restoration. Lower
+ *     ids may have sent the next sequences to that topic
  */
 public record Topic(
     int topicNumber,
@@ -35,7 +39,9 @@ public record Topic(
     int firstLeaderEpoch,
     long firstOffset,
     boolean ignoresEpochZero,
-    @Nullable TopicLink link) {
+    @Nullable TopicLink link,
+    boolean deleted,
+    long minContinuousProducerId) {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
   public static final String TRANSACTION_STATE = "__transaction_state";
 
@@ -56,7 +62,9 @@ public record Topic(
         0,
         0,
         false,
-        null);
+        null,
+        false,
+        0);
   }
 
   /**
@@ -83,7 +91,9 @@ public record Topic(
         firstLeaderEpoch,
         offset,
         ignoresEpochZero,
-        link);
+        link,
+        deleted,
+        minContinuousProducerId);
   }
 
   public Topic withPartitionCount(int count) {
@@ -101,7 +111,9 @@ public record Topic(
         firstLeaderEpoch,
         firstOffset,
         ignoresEpochZero,
-        link);
+        link,
+        deleted,
+        minContinuousProducerId);
   }
 
   public Topic withConfigs(Map<String, String> newConfigs) {
@@ -123,25 +135,13 @@ public record Topic(
         firstLeaderEpoch,
         firstOffset,
         ignoresEpochZero,
-        link);
+        link,
+        deleted,
+        minContinuousProducerId);
   }
 
   public Topic withDeletionVersion(long version) {
-    return new Topic(
-        topicNumber,
-        topicId,
-        name,
-        partitionCount,
-        configs,
-        firstNewProducerId,
-        wasCompacted,
-        version,
-        defaultConfigs,
-        replicationFactors,
-        firstLeaderEpoch,
-        firstOffset,
-        ignoresEpochZero,
-        link);
+    return withVisibility(topicId, name, minContinuousProducerId, version, deleted);
   }
 
   public Topic withReplicationFactors(ReplicationFactors newFactors) {
@@ -159,7 +159,9 @@ public record Topic(
         firstLeaderEpoch,
         firstOffset,
         ignoresEpochZero,
-        link);
+        link,
+        deleted,
+        minContinuousProducerId);
   }
 
   public Topic withLink(TopicLink newLink) {
@@ -177,7 +179,45 @@ public record Topic(
         firstLeaderEpoch,
         firstOffset,
         ignoresEpochZero,
-        newLink);
+        newLink,
+        deleted,
+        minContinuousProducerId);
+  }
+
+  /** Returns this topic during its grace period. */
+  public Topic markDeleted() {
+    return withVisibility(topicId, name, minContinuousProducerId, deletionVersion, true);
+  }
+
+  /** Returns this topic after its restoration. */
+  public Topic markRestored(UUID newId, String newName, long newMinProducerId) {
+    return withVisibility(newId, newName, newMinProducerId, 0, false);
+  }
+
+  private Topic withVisibility(
+      UUID newId, String newName, long newMinProducerId, long version, boolean isDeleted) {
+    return new Topic(
+        topicNumber,
+        newId,
+        newName,
+        partitionCount,
+        configs,
+        firstNewProducerId,
+        wasCompacted,
+        version,
+        defaultConfigs,
+        replicationFactors,
+        firstLeaderEpoch,
+        firstOffset,
+        ignoresEpochZero,
+        link,
+        isDeleted,
+        newMinProducerId);
+  }
+
+  /** Returns whether a link copies its records, configs and deletions from another cluster. */
+  public boolean isCopied() {
+    return link != null && link.isCopied();
   }
 
   /** Returns whether its offsets belong to a link's source, so that only the link may append. */

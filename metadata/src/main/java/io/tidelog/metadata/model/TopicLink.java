@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateVersion the version of the command that set {@code state}
  * @param failure why the topic is FAILED, or empty
  * @param minProducerId see {@link Link#minProducerId}. A client must not write with a lower id
+ * @param createTimeMs a wall time before the copy of the first batch
  * @param startOffsets by partition index: the copy skips the offsets below. Missing ones are 0
  * @param promotion null unless the topic is PROMOTED
  */
@@ -27,6 +28,7 @@ public record TopicLink(
     long stateVersion,
     String failure,
     long minProducerId,
+    long createTimeMs,
     List<Long> startOffsets,
     @Nullable Promotion promotion) {
 
@@ -76,17 +78,25 @@ public record TopicLink(
   }
 
   public TopicLink withState(State newState, long version) {
-    return new TopicLink(linkName, newState, version, "", minProducerId, startOffsets, null);
+    return new TopicLink(
+        linkName, newState, version, "", minProducerId, createTimeMs, startOffsets, null);
   }
 
   public TopicLink withFailure(String reason, long version) {
     return new TopicLink(
-        linkName, State.FAILED, version, reason, minProducerId, startOffsets, null);
+        linkName, State.FAILED, version, reason, minProducerId, createTimeMs, startOffsets, null);
   }
 
   public TopicLink withPromotion(Promotion newPromotion, long version) {
     return new TopicLink(
-        linkName, State.PROMOTED, version, "", minProducerId, startOffsets, newPromotion);
+        linkName,
+        State.PROMOTED,
+        version,
+        "",
+        minProducerId,
+        createTimeMs,
+        startOffsets,
+        newPromotion);
   }
 
   private static long getOffset(List<Long> offsets, int partitionIndex) {

@@ -1,11 +1,16 @@
 package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.codec.Tag;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.RestorableDeletion;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Queries about ownership and the fleet. */
 public sealed interface ClusterQuery<R> extends Query<R> {
@@ -52,4 +57,45 @@ public sealed interface ClusterQuery<R> extends Query<R> {
       return ClusterStatus.class;
     }
   }
+
+  /** Lists the latest audit events that contain {@code text} in any case, the newest first. */
+  @Tag(151)
+  record ListAuditEvents(Set<AuditEvent.Category> categories, String text, int maxCount)
+      implements ClusterQuery<AuditEvents> {
+    @Override
+    public Class<AuditEvents> getResultType() {
+      return AuditEvents.class;
+    }
+  }
+
+  record AuditEvents(List<AuditEvent> events) {}
+
+  /** Lists the deletions that can still be undone, each topic's in their order. */
+  @Tag(141)
+  record ListDeletions() implements ClusterQuery<Deletions> {
+    @Override
+    public Class<Deletions> getResultType() {
+      return Deletions.class;
+    }
+  }
+
+  record Deletions(long version, long graceMs, List<DeletionStatus> deletions) {}
+
+  /**
+   * A {@link RestorableDeletion}.
+   *
+   * @param offsetCount how many offsets it hides beyond those of the earlier deletions
+   * @param remainingMs of its grace period
+   */
+  record DeletionStatus(
+      int topicNumber,
+      UUID topicId,
+      String topicName,
+      int partitionCount,
+      long deletionId,
+      boolean deletesTopic,
+      RestorableDeletion.@Nullable Retention previousRetention,
+      long offsetCount,
+      long ageMs,
+      long remainingMs) {}
 }

@@ -1,6 +1,7 @@
 package io.tidelog.metadata.protocol;
 
 import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Actor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ControllerClient {
   CompletableFuture<CommandResult> submitCommand(Command command);
+
+  /** As {@link #submitCommand(Command)}, and names {@code actor} in the audit log. */
+  default CompletableFuture<CommandResult> submitCommand(Command command, Actor actor) {
+    return submitCommand(command);
+  }
 
   <R> CompletableFuture<R> runQuery(Query<R> query);
 

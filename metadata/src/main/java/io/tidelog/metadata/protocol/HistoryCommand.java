@@ -1,5 +1,7 @@
 package io.tidelog.metadata.protocol;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Tag;
 import io.tidelog.metadata.history.BlockLocation;
 import io.tidelog.metadata.history.IndexRoot;
@@ -95,9 +97,26 @@ public sealed interface HistoryCommand extends Command {
    * A partition's new root.
    *
    * @param foldedOffset the job has indexed or released the recent extents below this offset
+   * @param logStartOffset the new retained start
+   * @param expired null unless further records have expired that stay in the index
    */
   record IndexChange(
-      long partitionId, @Nullable IndexRoot root, long foldedOffset, long logStartOffset) {}
+      long partitionId,
+      @Nullable IndexRoot root,
+      long foldedOffset,
+      long logStartOffset,
+      @Nullable ExpiredRange expired) {
+    public IndexChange(
+        long partitionId, @Nullable IndexRoot root, long foldedOffset, long logStartOffset) {
+      this(partitionId, root, foldedOffset, logStartOffset, null);
+    }
+  }
+
+  /**
+   * Offsets to hide, unless a restoration has meanwhile revealed some below {@code startOffset}.
+   */
+  @Since(FeatureLevel.RESTORABLE_DELETIONS)
+  record ExpiredRange(long startOffset, long endOffset) {}
 
   /** Records that unlinked objects are gone from the store. */
   @Tag(204)

@@ -51,7 +51,7 @@ public sealed interface LinkCommand extends Command {
 
   /**
    * A topic as the source describes it. Only its creation uses {@code replicationFactor}, {@code
-   * firstLeaderEpoch} and {@code startOffsets}.
+   * firstLeaderEpoch}, {@code createTimeMs} and {@code startOffsets}.
    */
   record SourceTopic(
       UUID topicId,
@@ -60,6 +60,7 @@ public sealed interface LinkCommand extends Command {
       Map<String, String> configs,
       int replicationFactor,
       int firstLeaderEpoch,
+      long createTimeMs,
       List<Long> startOffsets) {}
 
   /** Moves a MIRRORING or DRAINING topic to FAILED. Ignores any other. */

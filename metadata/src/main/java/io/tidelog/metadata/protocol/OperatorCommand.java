@@ -5,7 +5,9 @@ import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
 import io.tidelog.common.codec.Tag;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 
 /** Commands behind the administrative command line and the console. */
 public sealed interface OperatorCommand extends Command {
@@ -82,4 +84,35 @@ public sealed interface OperatorCommand extends Command {
   @Tag(385)
   @Since(FeatureLevel.STORED_TIME)
   record ConfirmTime(long timeMs) implements OperatorCommand {}
+
+  /**
+   * Undoes a deletion and the later ones of its topic. Refused if one is newer than {@code
+   * listVersion}.
+   *
+   * @param topicId orders this command with the other changes of the topic
+   * @param newName the name of a topic that this command restores, which gets a new id unless this
+   *     is its previous name
+   */
+  @Tag(341)
+  @Since(FeatureLevel.RESTORABLE_DELETIONS)
+  record UndoDeletion(
+      int topicNumber,
+      UUID topicId,
+      long deletionId,
+      long listVersion,
+      String newName,
+      Precondition precondition)
+      implements OperatorCommand, ConditionalCommand {
+    @Override
+    public Command withPrecondition(Precondition newPrecondition) {
+      return new UndoDeletion(
+          topicNumber, topicId, deletionId, listVersion, newName, newPrecondition);
+    }
+  }
+
+  /** Makes each topic's deletions up to the given one final at once. */
+  @Tag(342)
+  @Since(FeatureLevel.RESTORABLE_DELETIONS)
+  record PurgeDeletions(Map<Integer, Long> lastDeletionIdByTopicNumber)
+      implements OperatorCommand {}
 }

@@ -140,4 +140,14 @@ public sealed interface SupervisorCommand extends Command {
   /** Removes a RELEASED volume that the cloud has deleted. */
   @Tag(412)
   record RemoveVolume(long volumeNumber) implements VolumeCommand {}
+
+  /**
+   * Makes the deletions final whose grace period has ended. The result's value is the number of
+   * topics that it has removed.
+   *
+   * @param clockMs the previous leader's last value, plus the monotonic time of this leader's term
+   */
+  @Tag(441)
+  @Since(FeatureLevel.RESTORABLE_DELETIONS)
+  record AdvanceDeletionClock(long clockMs, long graceMs) implements SupervisorCommand {}
 }

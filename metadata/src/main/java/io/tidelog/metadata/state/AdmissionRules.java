@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -65,6 +66,9 @@ public final class AdmissionRules {
         case HistoryCommand.FinishJob finish ->
             finish.policiesByTopicNumber().forEach(this::checkPolicy);
         case SupervisorCommand.RemoveBroker remove -> checkRemoval(remove.brokerId());
+        case AuditCommand.Audited _ ->
+            throw new CommandRefusedException(
+                Status.INVALID, "Only the controller leader creates an Audited command");
         case TopicCommand.UpdateEntries update -> {
           checkPrecondition(update);
           checkEntryReserve(update);

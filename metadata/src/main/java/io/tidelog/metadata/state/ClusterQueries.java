@@ -24,6 +24,8 @@ final class ClusterQueries {
     return switch (query) {
       case ClusterQuery.ListReassignments _ -> listReassignments();
       case ClusterQuery.DescribeCluster _ -> describeCluster();
+      case ClusterQuery.ListDeletions _ -> new DeletionTransitions(tables).listDeletions();
+      case ClusterQuery.ListAuditEvents list -> tables.audit.prepareQuery(list).get();
       case ClusterQuery.ListWalPartitions(long walEpoch) ->
           new ClusterQuery.Partitions(
               tables.partitions.getTailIds(walEpoch).stream()
@@ -69,8 +71,8 @@ final class ClusterQueries {
     return new ClusterStatus(
         tables.fleet.getClusterId(),
         tables.changes.getVersion(),
-        tables.topics.getTopics().size(),
-        tables.partitions.getPartitionCount(),
+        tables.topics.getVisibleCount(),
+        tables.partitions.getPartitionCount() - tables.countDeletedPartitions(),
         unavailableCount,
         movingCount,
         tables.fleet.getActiveBrokers().size(),

@@ -7,6 +7,7 @@ import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.EntrySizes;
@@ -14,6 +15,7 @@ import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
@@ -82,6 +84,11 @@ public final class ClusterState {
     return tables.topics.findTopicById(topicId);
   }
 
+  /** Returns the key-value entries that every broker receives. */
+  public Map<String, byte[]> getEntries() {
+    return tables.topics.getEntries();
+  }
+
   public Homes getHomes() {
     return Homes.readEntry(tables.topics.getEntries());
   }
@@ -92,7 +99,19 @@ public final class ClusterState {
 
   /** Returns the topics whose deletion has begun. */
   public List<Topic> listDeletingTopics() {
-    return tables.topics.getTopics().stream().filter(Topic::isDeleting).toList();
+    return tables.topics.getTopics().stream()
+        .filter(topic -> topic.isDeleting() && !topic.deleted())
+        .toList();
+  }
+
+  /** Returns the latest {@link SupervisorCommand.AdvanceDeletionClock}, or one of zeros. */
+  public SupervisorCommand.AdvanceDeletionClock getDeletionClock() {
+    return new SupervisorCommand.AdvanceDeletionClock(
+        tables.deletions.getClockMs(), tables.deletions.getGraceMs());
+  }
+
+  public boolean hasRestorableDeletion() {
+    return !tables.deletions.isEmpty();
   }
 
   /** Returns the topics whose partitions have the group and transaction coordinators. */
@@ -142,6 +161,11 @@ public final class ClusterState {
 
   /** Applies the command of {@code version}, which must exceed the current version. */
   public CommandResult applyCommand(long version, Command command) {
+    if (command instanceof AuditCommand.Audited audited) {
+      CommandResult result = applyCommand(version, audited.command());
+      tables.audit.addEvents(audited.selectEvents(result));
+      return result;
+    }
     checkState(
         version > getVersion(),
         "version=%d does not exceed the current version=%d",
@@ -171,6 +195,11 @@ public final class ClusterState {
         case TopicCommand topicCommand -> new TopicTransitions(tables).applyCommand(topicCommand);
         case LinkCommand linkCommand -> new LinkTransitions(tables).applyCommand(linkCommand);
         case HistoryCommand historyCommand -> applyHistoryCommand(historyCommand);
+        case AuditCommand.RecordEvents(List<AuditEvent> events) -> {
+          tables.audit.addEvents(events);
+          yield tables.createResult(0);
+        }
+        case AuditCommand.Audited _ -> throw new AssertionError("applyCommand unwraps it");
       };
     } catch (CommandRefusedException e) {
       CommandResult.Item refusal = e.toItem();
@@ -196,6 +225,10 @@ public final class ClusterState {
     if (query instanceof ClusterQuery.GetUpdate(long knownVersion, boolean omitsAcls)) {
       var update = new PreparedUpdate(tables, Broker.NO_BROKER, knownVersion, omitsAcls);
       return update.isFull() ? () -> query.getResultType().cast(update.buildUpdate()) : null;
+    }
+    if (query instanceof ClusterQuery.ListAuditEvents list) {
+      Supplier<ClusterQuery.AuditEvents> scan = tables.audit.prepareQuery(list);
+      return () -> query.getResultType().cast(scan.get());
     }
     if (query instanceof HistoryQuery.FindJob
         || query instanceof HistoryQuery.DescribeSizes
@@ -327,6 +360,9 @@ public final class ClusterState {
       case SupervisorCommand.BeginHandoffs begin -> {
         return new HandoffTransitions(tables).beginHandoffs(begin.moves());
       }
+      case SupervisorCommand.AdvanceDeletionClock advance -> {
+        return new DeletionTransitions(tables).advanceClock(advance);
+      }
       case SupervisorCommand.FenceBroker fence -> new BrokerTransitions(tables).fenceBroker(fence);
       case SupervisorCommand.SetDegradation set ->
           new BrokerTransitions(tables).setDegradation(set);
@@ -370,6 +406,9 @@ public final class ClusterState {
           new WalTransitions(tables).declareVolumesLost(volumeIds);
       case OperatorCommand.SetVolumeServices(VolumeServiceList services) ->
           new VolumeTransitions(tables).setServices(services);
+      case OperatorCommand.UndoDeletion undo -> new DeletionTransitions(tables).undoDeletion(undo);
+      case OperatorCommand.PurgeDeletions purge ->
+          new DeletionTransitions(tables).purgeDeletions(purge);
       case OperatorCommand.AbandonWal(long walEpoch, _) ->
           new WalTransitions(tables).abandonWal(walEpoch);
     }

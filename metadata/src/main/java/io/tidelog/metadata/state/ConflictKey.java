@@ -41,14 +41,13 @@ public record ConflictKey(Kind kind, int hash) {
   public static Set<ConflictKey> listWrittenKeys(Command command) {
     return switch (command) {
       case TopicCommand.CreateTopics create ->
-          // Names that differ only in '.' and '_' exclude each other.
+
           // The id keeps a request for an earlier topic of that name from changing this one.
           create.topics().stream()
               .flatMap(
                   topic ->
                       Stream.of(
-                          new ConflictKey(
-                              Kind.TOPIC_NAME, topic.name().replace('.', '_').hashCode()),
+                          createNameKey(topic.name()),
                           new ConflictKey(Kind.TOPIC_ID, topic.topicId().hashCode())))
               .collect(Collectors.toSet());
       case LinkCommand.MirrorTopics mirror ->
@@ -75,6 +74,10 @@ public record ConflictKey(Kind kind, int hash) {
               Kind.ACL,
               Stream.concat(update.added().stream(), update.removed().stream())
                   .map(Object::toString));
+      case OperatorCommand.UndoDeletion undo ->
+          Set.of(
+              createNameKey(undo.newName()),
+              new ConflictKey(Kind.TOPIC_ID, undo.topicId().hashCode()));
       case OperatorCommand.DrainBrokers drain ->
           createKeys(Kind.BROKER, drain.brokerIds().stream());
       case OperatorCommand.CancelDrains cancel ->
@@ -121,5 +124,10 @@ public record ConflictKey(Kind kind, int hash) {
 
   private static Set<ConflictKey> createKeys(Kind kind, Stream<?> names) {
     return names.map(name -> new ConflictKey(kind, name.hashCode())).collect(Collectors.toSet());
+  }
+
+  /** Names that differ only in '.' and '_' exclude each other. */
+  private static ConflictKey createNameKey(String topicName) {
+    return new ConflictKey(Kind.TOPIC_NAME, topicName.replace('.', '_').hashCode());
   }
 }

@@ -153,7 +153,8 @@ final class HandoffTransitions {
             null,
             partition.logStartOffset(),
             List.copyOf(tails),
-            partition.lostRanges()));
+            partition.lostRanges(),
+            partition.hiddenOffsetCount()));
   }
 
   private void setAttempt(Partition partition, @Nullable Attempt attempt) {
@@ -165,6 +166,7 @@ final class HandoffTransitions {
             attempt,
             partition.logStartOffset(),
             partition.tails(),
-            partition.lostRanges()));
+            partition.lostRanges(),
+            partition.hiddenOffsetCount()));
   }
 }

@@ -128,7 +128,7 @@ final class LinkTransitions {
                 source.replicationFactor()),
             defaultConfigs,
             source.firstLeaderEpoch(),
-            createTopicLink(link, source.startOffsets()));
+            createTopicLink(link, source.createTimeMs(), source.startOffsets()));
       } else {
         updateTopic(link, topic, source);
       }
@@ -155,14 +155,23 @@ final class LinkTransitions {
     Topic grown = requireNonNull(topics.findTopicById(topic.topicId()));
     Topic updated = configs.equals(grown.configs()) ? grown : grown.withConfigs(configs);
     if (requireNonNull(topicLink).state() == State.DETACHED) {
-      updated = updated.withLink(createTopicLink(link, topicLink.startOffsets()));
+      updated =
+          updated.withLink(
+              createTopicLink(link, topicLink.createTimeMs(), topicLink.startOffsets()));
     }
     tables.replaceTopic(grown, updated);
   }
 
-  private TopicLink createTopicLink(Link link, List<Long> startOffsets) {
+  private TopicLink createTopicLink(Link link, long createTimeMs, List<Long> startOffsets) {
     return new TopicLink(
-        link.name(), State.MIRRORING, version, "", link.minProducerId(), startOffsets, null);
+        link.name(),
+        State.MIRRORING,
+        version,
+        "",
+        link.minProducerId(),
+        createTimeMs,
+        startOffsets,
+        null);
   }
 
   private void failTopic(UUID topicId, String reason) {

@@ -97,13 +97,18 @@ final class NewPartitionOwners {
         new Placement(tables)
             .computeCreatableCount(
                 tables.topics.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum());
+    int deletedCount = count <= creatableCount ? 0 : tables.countDeletedPartitions();
     requireCondition(
         count <= creatableCount,
         Status.INSUFFICIENT_CAPACITY,
-        "Cannot create %d partitions: with a reserve for one failure, the memory of the %d active brokers holds %d more. Add brokers or memory.",
+        "Cannot create %d partitions: with a reserve for one failure, the memory of the %d active brokers holds %d more. Add brokers or memory.%s",
         count,
         tables.fleet.getActiveBrokers().size(),
-        creatableCount);
+        creatableCount,
+        deletedCount == 0
+            ? ""
+            : " Deleted topics hold %d partitions until their grace period ends, or until 'tidelog undelete TOPIC --purge'."
+                .formatted(deletedCount));
     requireCondition(
         count <= candidates.stream().mapToLong(candidate -> candidate.freeCount).sum(),
         Status.UNAVAILABLE,

@@ -181,18 +181,43 @@ public final class PartitionTable {
     if (partition != null) {
       raiseOffsets(
           partition,
-          partition.logStartOffset(),
+          partition.getRetainedStartOffset(),
           tail -> tail.leaderEpoch() == leaderEpoch ? offset : 0,
           open);
     }
   }
 
-  /** Raises logStartOffset and the tails' startOffset. */
+  /** Deletes the records below {@code offset} for good, and raises the tails' startOffset. */
   void raiseLogStartOffset(long partitionId, long offset) {
     Partition partition = findPartition(partitionId);
-    if (partition != null && offset > partition.logStartOffset()) {
+    if (partition != null && offset > partition.getRetainedStartOffset()) {
       raiseOffsets(partition, offset, _ -> offset, List.of());
     }
+  }
+
+  /** Changes only which of the retained records clients see. */
+  void setVisibleStartOffset(long partitionId, long offset) {
+    Partition partition = getPartition(partitionId);
+    long logStartOffset = Math.max(offset, partition.getRetainedStartOffset());
+    if (logStartOffset != partition.logStartOffset()) {
+      putPartition(
+          new Partition(
+              partitionId,
+              partition.leaderEpoch(),
+              partition.walEpoch(),
+              partition.attempt(),
+              logStartOffset,
+              partition.tails(),
+              partition.lostRanges(),
+              logStartOffset - partition.getRetainedStartOffset()));
+    }
+  }
+
+  /** Makes the partition's next attempt use at least {@code leaderEpoch}. */
+  void raiseNextLeaderEpoch(long partitionId, int leaderEpoch) {
+    Row row = getRow(partitionId);
+    rows.putValue(
+        partitionId, new Row(row.partition(), Math.max(row.lastLeaderEpoch(), leaderEpoch - 1)));
   }
 
   /** Records the offsets of every tail in the WAL as lost. */
@@ -203,7 +228,7 @@ public final class PartitionTable {
           partition.tails().stream().filter(tail -> tail.walEpoch() == walEpoch).map(LostRange::of);
       replaceOffsets(
           partition,
-          partition.logStartOffset(),
+          partition.getRetainedStartOffset(),
           partition.tails(),
           Stream.concat(partition.lostRanges().stream(), added));
     }
@@ -231,7 +256,8 @@ public final class PartitionTable {
                       partition.lostRanges().stream(),
                       Stream.of(sealedRange, LostRange.of(tails.getLast())))
                   .distinct()
-                  .toList()));
+                  .toList(),
+              partition.hiddenOffsetCount()));
     }
   }
 
@@ -249,7 +275,7 @@ public final class PartitionTable {
                   : tail);
       replaceOffsets(
           partition,
-          partition.logStartOffset(),
+          partition.getRetainedStartOffset(),
           List.copyOf(tails),
           partition.lostRanges().stream());
     }
@@ -257,7 +283,7 @@ public final class PartitionTable {
 
   private void raiseOffsets(
       Partition partition,
-      long logStartOffset,
+      long retainedStartOffset,
       ToLongFunction<Tail> getMinStartOffset,
       List<OpenTransaction> open) {
     List<Tail> tails = new ArrayList<>(partition.tails().size());
@@ -267,11 +293,16 @@ public final class PartitionTable {
         tails.add(startOffset > tail.startOffset() ? tail.withStart(startOffset, open) : tail);
       }
     }
-    replaceOffsets(partition, logStartOffset, List.copyOf(tails), partition.lostRanges().stream());
+    replaceOffsets(
+        partition, retainedStartOffset, List.copyOf(tails), partition.lostRanges().stream());
   }
 
   private void replaceOffsets(
-      Partition partition, long logStartOffset, List<Tail> tails, Stream<LostRange> lostRanges) {
+      Partition partition,
+      long retainedStartOffset,
+      List<Tail> tails,
+      Stream<LostRange> lostRanges) {
+    long logStartOffset = Math.max(partition.logStartOffset(), retainedStartOffset);
     putPartition(
         new Partition(
             partition.partitionId(),
@@ -280,7 +311,9 @@ public final class PartitionTable {
             partition.attempt(),
             logStartOffset,
             tails,
-            List.copyOf(lostRanges.filter(range -> range.endOffset() > logStartOffset).toList())));
+            List.copyOf(
+                lostRanges.filter(range -> range.endOffset() > retainedStartOffset).toList()),
+            logStartOffset - retainedStartOffset));
   }
 
   private Set<Long> getIds(long walEpoch, Role role) {

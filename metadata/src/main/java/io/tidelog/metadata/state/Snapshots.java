@@ -7,6 +7,7 @@ import io.tidelog.metadata.collections.SortedLongMap;
 import io.tidelog.metadata.history.HistorySnapshot;
 import io.tidelog.metadata.history.state.HistoryState;
 import io.tidelog.metadata.model.Acl;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.CoordinatorState;
 import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
@@ -37,7 +38,9 @@ final class Snapshots {
       Map<Integer, Long> drainVersionsByBrokerId,
       List<Acl> acls,
       @Nullable StoredTime storedTime,
-      UnverifiedEnds unverifiedEnds) {}
+      UnverifiedEnds unverifiedEnds,
+      List<AuditEvent> auditEvents,
+      DeletionTable.Snapshot deletions) {}
 
   @Stored("snapshot-topic-rows")
   record TopicRows(List<PartitionTable.Row> rows) {}
@@ -62,7 +65,9 @@ final class Snapshots {
             tables.drains.createSnapshot(),
             tables.acls.getAcls().listAll(),
             tables.storedTime,
-            tables.unverifiedEnds);
+            tables.unverifiedEnds,
+            tables.audit.listEvents(),
+            tables.deletions.createSnapshot());
     SortedLongMap<PartitionTable.Row> rows = tables.partitions.getRowSnapshot();
     HistoryState history = tables.createHistoryImage();
     return stream -> {
@@ -103,6 +108,8 @@ final class Snapshots {
     header.pinnedBrokerIds().forEach(tables.partitions::pinPartition);
     tables.partitions.setCoordinatorState(header.coordinatorState());
     tables.storedTime = header.storedTime();
+    tables.deletions.loadSnapshot(header.deletions());
+    tables.audit.addEvents(header.auditEvents());
     tables.unverifiedEnds = header.unverifiedEnds();
     tables.drains.loadSnapshot(header.drainVersionsByBrokerId());
     for (int index = 0; index < header.topics().topics().size(); index++) {

@@ -8,6 +8,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.RestorableDeletion;
 import io.tidelog.metadata.model.StoredTime;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
@@ -26,7 +27,9 @@ final class Tables implements HistoryHost {
   final ChangeTracker changes = new ChangeTracker();
   final ConflictTracker conflicts = new ConflictTracker();
   final UncancelledDrains drains = new UncancelledDrains();
+  final AuditTable audit = new AuditTable();
   final FleetTable fleet = new FleetTable(changes);
+  final DeletionTable deletions = new DeletionTable();
   final AclTable acls = new AclTable(changes);
   final TopicTable topics = new TopicTable(changes, acls);
   final PartitionTable partitions = new PartitionTable(changes, fleet);
@@ -51,7 +54,9 @@ final class Tables implements HistoryHost {
   /** If the change affects how partitions are served, their owners get them in the same update. */
   void replaceTopic(Topic previous, Topic next) {
     topics.putTopic(next);
+    new DeletionTransitions(this).compareRetention(previous, next);
     if (previous.isDeleting() != next.isDeleting()
+        || previous.deleted() != next.deleted()
         || !Objects.equals(previous.link(), next.link())
         || previous.mayBeCompacted() != next.mayBeCompacted()) {
       getRows(next).forEach(row -> partitions.putPartition(row.partition()));
@@ -103,6 +108,31 @@ final class Tables implements HistoryHost {
   @Override
   public void advanceLogStartOffset(long partitionId, long offset) {
     partitions.raiseLogStartOffset(partitionId, offset);
+  }
+
+  @Override
+  public void hideExpiredRecords(Map<Long, Long> offsetByPartitionId) {
+    new DeletionTransitions(this).hideExpiredRecords(offsetByPartitionId);
+  }
+
+  @Override
+  public List<RestorableDeletion> getDeletions(int topicNumber) {
+    return deletions.getDeletions(topicNumber);
+  }
+
+  @Override
+  public long getGraceMs(int topicNumber) {
+    return DeletionTransitions.selectGraceMs(findTopic(topicNumber), deletions.getGraceMs());
+  }
+
+  /** Counts the partitions of the topics that are in their grace period. */
+  int countDeletedPartitions() {
+    return deletions.listTopicNumbers().stream()
+        .map(topics::findTopic)
+        .filter(Objects::nonNull)
+        .filter(Topic::deleted)
+        .mapToInt(Topic::partitionCount)
+        .sum();
   }
 
   Map<Long, List<Long>> groupInternalIdsByWalEpoch() {

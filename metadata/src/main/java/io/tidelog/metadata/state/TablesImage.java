@@ -7,6 +7,7 @@ import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.OpenTransaction;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.RestorableDeletion;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
@@ -28,6 +29,7 @@ final class TablesImage implements HistoryHost {
   private final List<Broker> brokers;
   private final List<Wal> wals;
   private final long lastEpoch;
+  private final DeletionTable.Snapshot deletions;
 
   TablesImage(Tables tables) {
     rows = tables.partitions.getRowSnapshot();
@@ -36,6 +38,7 @@ final class TablesImage implements HistoryHost {
     brokers = List.copyOf(tables.getBrokers());
     wals = List.copyOf(tables.getWals());
     lastEpoch = tables.getLastEpoch();
+    deletions = tables.deletions.createSnapshot();
   }
 
   @Override
@@ -82,5 +85,20 @@ final class TablesImage implements HistoryHost {
   @Override
   public void advanceLogStartOffset(long partitionId, long logStartOffset) {
     throw new UnsupportedOperationException("An image cannot be modified");
+  }
+
+  @Override
+  public void hideExpiredRecords(Map<Long, Long> offsetByPartitionId) {
+    throw new UnsupportedOperationException("An image cannot be modified");
+  }
+
+  @Override
+  public List<RestorableDeletion> getDeletions(int topicNumber) {
+    return deletions.deletionsByTopicNumber().getOrDefault(topicNumber, List.of());
+  }
+
+  @Override
+  public long getGraceMs(int topicNumber) {
+    return DeletionTransitions.selectGraceMs(findTopic(topicNumber), deletions.graceMs());
   }
 }

@@ -120,17 +120,34 @@ final class TopicTable {
     totalSizeBytes +=
         TopicSizes.computeSizeBytes(topic)
             - (previous == null ? 0 : TopicSizes.computeSizeBytes(previous));
-    topicsById.put(topic.topicId(), topic);
-    topicsByName.put(topic.name(), topic);
+    if (previous != null) {
+      removeFromIndexes(previous);
+    }
+    if (!topic.deleted()) {
+      topicsById.put(topic.topicId(), topic);
+      topicsByName.put(topic.name(), topic);
+    }
     changes.recordTopicChange(topic.topicNumber());
   }
 
   void removeTopic(Topic topic) {
     topicsByNumber.removeKey(topic.topicNumber());
     totalSizeBytes -= TopicSizes.computeSizeBytes(topic);
-    topicsById.remove(topic.topicId());
-    topicsByName.remove(topic.name());
+    removeFromIndexes(topic);
     changes.recordTopicChange(topic.topicNumber());
+  }
+
+  /** Another topic may have the name or the id of a deleted one. */
+  private void removeFromIndexes(Topic topic) {
+    if (!topic.deleted()) {
+      topicsById.remove(topic.topicId());
+      topicsByName.remove(topic.name());
+    }
+  }
+
+  /** Omits the deleted topics. */
+  int getVisibleCount() {
+    return topicsById.size();
   }
 
   /** Returns an immutable map. */

@@ -70,12 +70,13 @@ final class TopicTransitions {
       }
       case TopicCommand.BeginTopicDeletions(List<UUID> topicIds, _) ->
           topicIds.forEach(this::beginDeletion);
-      case DeleteTopics(List<UUID> topicIds) -> topicIds.forEach(this::deleteTopic);
+      case DeleteTopics(List<UUID> topicIds) ->
+          topicIds.forEach(new DeletionTransitions(tables)::deleteTopic);
       case CreatePartitions create -> createPartitions(create);
       case AlterTopicConfigs alter -> alterConfigs(alter);
       case ReassignPartitions(Map<Long, Integer> brokerIds, _) -> reassignPartitions(brokerIds);
       case AdvanceLogStartOffsets(Map<Long, Long> offsets) ->
-          new TreeMap<>(offsets).forEach(partitions::raiseLogStartOffset);
+          new DeletionTransitions(tables).deleteRecords(offsets);
       case TopicCommand.SetReplicationFactors(Map<Long, Integer> factors, _) ->
           setReplicationFactors(factors);
       case UpdateEntries update -> updateEntries(update);
@@ -133,7 +134,9 @@ final class TopicTransitions {
             Math.max(minLeaderEpoch, topics.getFirstLeaderEpoch(name)),
             /* firstOffset= */ 0,
             topics.canIgnoreEpochZero(name),
-            link),
+            link,
+            /* deleted= */ false,
+            /* minContinuousProducerId= */ 0),
         owners);
   }
 
@@ -198,21 +201,6 @@ final class TopicTransitions {
     Topic topic = topics.findTopicById(topicId);
     if (topic != null && !topic.isDeleting()) {
       tables.replaceTopic(topic, topic.withDeletionVersion(tables.changes.getVersion()));
-    }
-  }
-
-  private void deleteTopic(UUID topicId) {
-    Topic topic = topics.findTopicById(topicId);
-    if (topic != null) {
-      for (int index = 0; index < topic.partitionCount(); index++) {
-        long partitionId = PartitionIds.of(topic.topicNumber(), index);
-        if (topic.isDeleting()) {
-          topics.raiseFirstLeaderEpoch(
-              topic, partitions.getPartition(partitionId).leaderEpoch() + 1);
-        }
-        partitions.removePartition(partitionId);
-      }
-      topics.removeTopic(topic);
     }
   }
 

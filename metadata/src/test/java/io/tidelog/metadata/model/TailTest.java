@@ -40,7 +40,7 @@ class TailTest {
   }
 
   private long getLostEndOffset(List<LostRange> ranges, boolean mayBeUnrecorded) {
-    return new Partition(1, 0, 1, null, 0, List.of(openTail), ranges)
+    return new Partition(1, 0, 1, null, 0, List.of(openTail), ranges, 0)
         .getLostEndOffset(openTail, mayBeUnrecorded);
   }
 }

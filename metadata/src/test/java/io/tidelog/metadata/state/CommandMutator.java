@@ -15,7 +15,7 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /** Creates well-typed commands that no correct node would send. */
-final class CommandMutator {
+public final class CommandMutator {
   private static final long[] EXTREME_VALUES = {
     -1, Integer.MIN_VALUE, Integer.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE
   };
@@ -24,17 +24,17 @@ final class CommandMutator {
 
   private final RandomGenerator random;
 
-  CommandMutator(RandomGenerator random) {
+  public CommandMutator(RandomGenerator random) {
     this.random = random;
   }
 
   /** Returns a command of any type, or throws if a constructor refuses the random components. */
-  Command createCommand() throws ReflectiveOperationException {
+  public Command createCommand() throws ReflectiveOperationException {
     return (Command) createValue(Command.class);
   }
 
   /** Replaces one component, at any depth. Throws like {@link #createCommand}. */
-  Command mutateCommand(Command command) throws ReflectiveOperationException {
+  public Command mutateCommand(Command command) throws ReflectiveOperationException {
     return (Command) mutateValue(command, Command.class);
   }
 

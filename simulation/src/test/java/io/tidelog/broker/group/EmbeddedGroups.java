@@ -1,9 +1,11 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
@@ -15,6 +17,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.protocol.ControllerClient;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,7 +53,11 @@ public final class EmbeddedGroups {
   private final LogAccess logAccess;
 
   public EmbeddedGroups(
-      Settings settings, Log log, ClusterClock clock, OffsetCommitVerifier verifier) {
+      Settings settings,
+      Log log,
+      ClusterClock clock,
+      OffsetCommitVerifier verifier,
+      ControllerClient client) {
     scheduler = log.getScheduler();
     logAccess = new LogAccess(log, scheduler);
     service =
@@ -60,10 +67,15 @@ public final class EmbeddedGroups {
             verifier,
             clock,
             new SingleThread(scheduler, appendFails, logAccess),
+            HeapPlan.createUnlimited(),
             HEAP_CAPACITY_BYTES);
     log.addListener(logAccess);
     log.addListener(service);
-    GroupApis.registerHandlers(registry, service, logAccess);
+    GroupApis.registerHandlers(
+        registry,
+        service,
+        logAccess,
+        new ControllerAccess(Broker.NO_BROKER, client, logAccess, scheduler, scheduler));
     new StreamsGroupApis(service, /* topicCreator= */ null, (_, _) -> false)
         .registerHandlers(registry);
   }
@@ -138,7 +150,8 @@ public final class EmbeddedGroups {
               time,
               budget,
               () -> ActiveFeatureLevel.getLevel(logAccess.getView().entries()),
-              name -> TopicLookup.findTopicId(logAccess.getView(), name));
+              name -> TopicLookup.findTopicId(logAccess.getView(), name),
+              new ViewOffsetNames(logAccess::getView));
       coordinator.startup(() -> CoordinatorTopic.PARTITION_COUNT);
       return coordinator;
     }

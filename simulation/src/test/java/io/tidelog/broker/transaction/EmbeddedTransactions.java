@@ -54,7 +54,14 @@ public final class EmbeddedTransactions {
         new ControllerAccess(Broker.NO_BROKER, client, logAccess, scheduler, scheduler);
     service =
         new TransactionService(
-            settings, logAccess, scheduler, clock, controller, this::bindMethod, offsetsWriter);
+            settings,
+            logAccess,
+            scheduler,
+            scheduler,
+            clock,
+            controller,
+            this::bindMethod,
+            offsetsWriter);
   }
 
   public TransactionVerifier getVerifier() {

@@ -263,7 +263,7 @@ class AdminApiTest {
     awaitConfig(broker, "log.cleanup.policy", "delete");
     assertThrows(
         InvalidConfigurationException.class,
-        () -> alterConfig(admin, group, OpType.SET, "share.auto.offset.reset", "earliest"));
+        () -> alterConfig(admin, group, OpType.SET, "errors.deadletterqueue.topic.name", "failed"));
     assertThrows(
         InvalidRequestException.class,
         () -> alterConfig(admin, broker, OpType.SET, "log.retention.ms", "1"));

@@ -125,8 +125,7 @@ class BrokerDepartureTest {
   @Test
   @ExpectedFailure(bug = "clients-6", deterministic = false)
   void releasesJavaAdminClientFromItsCachedLeader() throws IOException {
-    Path library = Path.of("../.tools/kafka-clients-4.3.0/kafka-clients-4.3.0.jar");
-    Programs.requirePrecondition(Files.exists(library), "Run .ci/install-findings");
+    Path library = Path.of("target/old-client/kafka-clients-4.3.0.jar");
     FIXTURE.createTopic("cached", 1);
     FIXTURE.moveTopics(DEPARTING_ID, "cached");
     try (var client =

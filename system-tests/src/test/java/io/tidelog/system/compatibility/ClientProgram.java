@@ -54,7 +54,8 @@ enum ClientProgram {
   /** {@code mode} is "produce" or "consume". */
   CommandRun startProgram(String mode, String bootstrap) {
     String protocol = name().endsWith("KIP_848") ? "consumer" : "classic";
-    // Without a flush, Java 4.4 can send EndTxn ahead of the records; see docs/compatibility.md.
+    // Without a flush, Java 4.4 can send EndTxn ahead of the records; see
+    // docs/reference/compatibility.md.
     List<String> javaArguments =
         List.of(protocol, mode, bootstrap, name(), String.valueOf(this != JAVA_2_8));
     var builder =
@@ -62,7 +63,7 @@ enum ClientProgram {
             switch (this) {
               case JAVA_2_8 ->
                   buildJavaCommand(
-                      "target/old-client/*" + File.pathSeparator,
+                      "target/old-client/kafka-clients-2.8.2.jar" + File.pathSeparator,
                       JavaClientMain.class.getName(),
                       javaArguments);
               case JAVA_CURRENT, JAVA_CURRENT_KIP_848 ->

@@ -2,6 +2,7 @@ package io.tidelog.system.compatibility;
 
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.system.KafkaClients;
+import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -169,6 +171,47 @@ class ClusterConfigTest {
     assertFalse(isMalformedRequestLogged(2));
     runTool("ConfigCommand", "--alter --broker-logger 1 --add-config " + name + "=INFO");
     assertTrue(isMalformedRequestLogged(3));
+  }
+
+  @Test
+  void changesTheSettingsOfAnIncidentAndRefusesInvalidValues() throws IOException {
+    runTool(
+        "ConfigCommand",
+        "--alter --entity-type brokers --entity-default --add-config history.read.bytes.per.second=2097152,autoscale.min.brokers=7,autoscale.max.brokers=9,balancer.moves.per.broker=4,log.levels=[io.tidelog.broker.network.Connection:off,org.apache.ratis:warn]");
+
+    TestCluster.waitUntil(
+        "the replay limit applies",
+        () ->
+            assertDoesNotThrow(FIXTURE.getBroker(1)::scrapeMetrics)
+                    .getSum("tidelog_history_read_limit_bytes_per_second")
+                == 2097152);
+    assertFalse(isMalformedRequestLogged(4));
+    Map.of(
+            "history.read.bytes.per.second",
+            "1",
+            "balancer.enabled",
+            "maybe",
+            "log.levels",
+            "org.apache.hc:debug",
+            "autoscale.min.brokers",
+            "10")
+        .forEach(
+            (key, value) -> {
+              String message =
+                  assertThrows(InvalidRequestException.class, () -> setConfig(CLUSTER, key, value))
+                      .getMessage();
+              assertTrue(message.contains(key + "=" + value), message);
+            });
+    assertThrows(
+        InvalidRequestException.class,
+        () ->
+            setConfig(
+                new ConfigResource(ConfigResource.Type.BROKER, "1"), "balancer.enabled", "true"));
+    runTool(
+        "ConfigCommand",
+        "--alter --entity-type brokers --entity-default --delete-config history.read.bytes.per.second,autoscale.min.brokers,autoscale.max.brokers,balancer.moves.per.broker,log.levels");
+    TestCluster.waitUntil(
+        "the overrides are gone", () -> assertDoesNotThrow(() -> isMalformedRequestLogged(5)));
   }
 
   private static boolean isMalformedRequestLogged(int sizeBytes) throws IOException {

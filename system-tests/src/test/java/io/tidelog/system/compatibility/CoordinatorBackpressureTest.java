@@ -20,6 +20,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
+/** The outage lasts until the smallest overflow WAL is full too. */
 class CoordinatorBackpressureTest {
   private static final String NAME = "backpressure";
   private static final int PARTITION_COUNT = 50;
@@ -31,7 +32,7 @@ class CoordinatorBackpressureTest {
               "wal.capacity.bytes",
               "67108864",
               "wal.overflow.factor",
-              "0",
+              "5",
               "object.timeout.ms",
               "2000"));
 
@@ -49,7 +50,7 @@ class CoordinatorBackpressureTest {
       do {
         startTimeNs = System.nanoTime();
         error = commitOffsets(client, ++offset);
-      } while (error == Errors.NONE && offset < 1000);
+      } while (error == Errors.NONE && offset < 4000);
 
       assertEquals(Errors.NOT_COORDINATOR, error);
       long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startTimeNs);

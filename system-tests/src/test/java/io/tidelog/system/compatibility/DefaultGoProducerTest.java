@@ -14,10 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/**
- * Sends the requests of Go producers with outdated metadata. {@code
- * findings/limits/default_go_producers.py} runs the real clients.
- */
+/** Sends the requests of Go producers with outdated metadata. */
 class DefaultGoProducerTest {
   private static final int KAFKA_GO_PRODUCE_VERSION = 8;
   private static final int FRANZ_GO_PRODUCE_VERSION = 13;

@@ -94,7 +94,8 @@ class HomeBrokerTest {
   }
 
   /**
-   * Prints the table of docs/homes.md. The clients wait for up to a minute to rejoin their groups.
+   * Prints the table of docs/reference/homes.md. The clients wait for up to a minute to rejoin
+   * their groups.
    */
   @ParameterizedTest(name = "killed={0}")
   @ValueSource(booleans = {false, true})
@@ -112,7 +113,7 @@ class HomeBrokerTest {
     anomalies.forEach((variant, actual) -> assertEquals(0, actual.lostCount(), variant.name()));
   }
 
-  /** Prints the table of docs/readers.md. A client's home is then one of the readers. */
+  /** Prints the table of docs/guides/readers.md. A client's home is then one of the readers. */
   @Test
   @EnabledIfSystemProperty(named = "tidelog.test.homeExits", matches = "true")
   void losesNoAcknowledgedRecordThroughReaders() throws IOException {

@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -86,6 +87,7 @@ class RoutedRequestsTest {
     assertEqualAnswers(new DescribeGroupsRequestData().setGroups(ids), 0, 6);
     assertEqualAnswers(new ConsumerGroupDescribeRequestData().setGroupIds(ids), 0, 1);
     assertEqualAnswers(new StreamsGroupDescribeRequestData().setGroupIds(ids), 0, 1);
+    assertEqualAnswers(new ShareGroupDescribeRequestData().setGroupIds(ids), 1, 1);
     assertEqualAnswers(new DescribeTransactionsRequestData().setTransactionalIds(ids), 0, 0);
     assertEqualAnswers(ConsumerGroupTest.buildOffsetFetch(topic, indexes).setGroupId("id-1"), 1, 7);
     assertEqualAnswers(

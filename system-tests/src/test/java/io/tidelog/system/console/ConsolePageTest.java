@@ -3,8 +3,17 @@ package io.tidelog.system.console;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.tidelog.broker.diagnostics.Diagnostics;
+import io.tidelog.cli.diagnosis.Diagnosis;
+import io.tidelog.cli.diagnosis.Finding;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The page in Chromium, with 120 brokers, 40,000 partitions and 500 groups. */
 class ConsolePageTest {
@@ -51,6 +61,47 @@ class ConsolePageTest {
     assertTrue(elementCount < 10_000, "elementCount=" + elementCount);
     assertEquals(List.of(), browser.listErrors());
     browser.saveScreenshot("fleet");
+  }
+
+  @Test
+  void needsATokenOverHttpsBeyondTheLoopbackInterface(@TempDir Path directory) throws Exception {
+    X509Bundle certificate =
+        new CertificateBuilder()
+            .subject("CN=console")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    String certificateFile =
+        Files.writeString(directory.resolve("certificate.pem"), certificate.getCertificatePEM())
+            .toString();
+    try (var exposed =
+        new ConsoleServer(
+            Map.of(
+                "bind.host",
+                "0.0.0.0",
+                "http.tls.enabled",
+                "true",
+                "rpc.tls.trust.file",
+                certificateFile,
+                "rpc.tls.certificate.file",
+                certificateFile,
+                "rpc.tls.key.file",
+                Files.writeString(directory.resolve("key.pem"), certificate.getPrivateKeyPEM())
+                    .toString()))) {
+      browser.openPage("https://127.0.0.2:" + exposed.getPort() + "/");
+      for (String banner : List.of("#connection-error", "#diagnosis-error", "#audit-error")) {
+        browser.waitForText(banner, "Sign in");
+      }
+      browser.clickElement("#sign-in");
+      browser.typeText("#token", "mistyped");
+      browser.clickElement("#action-submit");
+      browser.waitForText("#action-error", "The token is wrong");
+      browser.typeText("#token", ConsoleServer.READ_TOKEN);
+      browser.clickElement("#action-submit");
+      browser.waitForText("#summary", "120 brokers");
+      assertEquals(
+          List.of(AuditEvent.Category.REFUSED_LOGIN),
+          exposed.fleet.auditEvents.stream().map(AuditEvent::category).toList());
+    }
   }
 
   @Test
@@ -137,6 +188,72 @@ class ConsolePageTest {
   }
 
   @Test
+  void startsEachPageAtItsFirstRow() {
+    browser.openPage(server.getUrl());
+    browser.waitForText("#topics .note", "Rows 1 to 250");
+    browser.runScript("document.querySelector('#topics .scroller').scrollTop = 1e6");
+    browser.clickElement("#topics .note button:last-child");
+    browser.waitForText("#topics .note", "Rows 251 to 500");
+    assertEquals(
+        0L, browser.runScript("return document.querySelector('#topics .scroller').scrollTop"));
+  }
+
+  @Test
+  void keepsTheFocusWhenRowsAreSortedAgainAndSaysWhenNoneMatches() {
+    browser.openPage(server.getUrl());
+    browser.waitForText("#groups tbody tr:last-child td.name", "group-251");
+    browser.runScript("document.querySelector('#groups tbody tr:last-child button').focus()");
+    server.fleet.reversesLags = true;
+    browser.waitForText("#groups tbody tr:first-child td.name", "group-251");
+    assertEquals(
+        "group-251",
+        browser.runScript("return document.activeElement.closest('tr')?.firstChild.textContent"));
+
+    browser.typeText("#group-filter", "zzz");
+    browser.waitForText("#groups .note", "No match.");
+  }
+
+  @Test
+  void linksToTheOtherConsolesWhenItsControllerStops() {
+    browser.openPage(server.getUrl());
+    browser.waitForText("#services a", "https://controller-0:9094/");
+    server.stopEndpoint();
+    browser.waitForText("#connection-error a", "https://controller-0:9094/");
+  }
+
+  @Test
+  void showsClientsRebalancesAndTheAuditLogAsText() {
+    String markup = FakeFleet.MARKUP_GROUP;
+    server.fleet.diagnosis =
+        new Diagnosis(
+            List.of(Finding.of(Finding.Kind.DOMINANT_CLIENT, markup)),
+            List.of(
+                new Diagnostics.ClientRate(
+                    new Diagnostics.Client(markup, markup, "10.0.0.1"), 39e6, 0, 10, 0, 1)),
+            List.of(),
+            List.of(
+                new Diagnosis.GroupRow(
+                    markup, 1, List.of(new Diagnostics.Rebalance(0, markup, markup)))),
+            List.of(new Diagnostics.ZoneRate("fetch", "a", markup, 1)),
+            List.of());
+    server.fleet.recordAuditEvent(
+        new AuditEvent(
+            AuditEvent.Category.CHANGE,
+            new Actor(markup, "", markup),
+            new AuditEvent.Change(markup, markup, markup, markup)));
+    browser.openPage(server.getUrl());
+    browser.waitForTexts(
+        "#clients td",
+        List.of(markup, markup, "10.0.0.1", "39 MB/s", "0 B/s", "10/s", "0/s")::equals);
+    browser.clickElement("#rebalances td button");
+    for (String selector : List.of("#findings", "#rebalance-reasons", "#zones", "#audit")) {
+      browser.waitForText(selector, markup);
+    }
+    assertEquals(List.of(), browser.getTexts("#markup, main img, dialog img, #findings img"));
+    assertEquals(List.of(), browser.listErrors());
+  }
+
+  @Test
   void showsLatestRecordsAsTextToTheOperator() throws IOException {
     browser.openPage(server.getUrl());
     browser.clickElement("#topics td button");
@@ -181,23 +298,24 @@ class ConsolePageTest {
   }
 
   @Test
-  void keepsNamesAndActionsInViewOnAPhone() throws IOException {
-    browser.openPage(server.getUrl());
+  void keepsEveryValueAndActionInViewOnAPhone() throws IOException {
+    server.fleet.recordValue = "x".repeat(1024);
+    browser.openPage(server.getUrl() + "#token=" + ConsoleServer.OPERATOR_TOKEN);
     browser.setScreenSize(375, 2700);
-    browser.waitForText("#topics td", "telemetry");
     browser.waitForText("#latency-chart strong", "ms");
-    for (int scrollPosition : List.of(1000, 0)) {
-      assertEquals(
-          0L,
-          browser.runScript(
-              """
-              document.querySelectorAll('.scroller').forEach(table => table.scrollLeft = arguments[0]);
-              return [...document.querySelectorAll('main, td:first-child, td button')]
-                  .map(element => element.getBoundingClientRect())
-                  .filter(box => box.left < 0 || box.right > 375).length;
-              """,
-              scrollPosition));
-    }
+    browser.clickElement("#topics td button");
+    browser.clickElement("#partitions td button");
+    browser.waitForText("#records td", server.fleet.recordValue);
+    assertEquals(
+        List.of(),
+        browser.runScript(
+            """
+            return [...document.querySelectorAll('main, th, td, td button')]
+                .filter(element => element.getBoundingClientRect().left < 0
+                    || element.getBoundingClientRect().right > 375
+                    || element.scrollWidth > element.clientWidth)
+                .slice(0, 5).map(element => element.outerHTML);
+            """));
     browser.saveScreenshot("phone");
   }
 

@@ -9,10 +9,13 @@ import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.inspection.BrokerInspection.Offsets;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.console.ConsoleBackend;
+import io.tidelog.cli.diagnosis.Diagnosis;
 import io.tidelog.cli.health.HealthSample;
 import io.tidelog.cli.health.Problem;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Actor;
+import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -31,6 +34,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,6 +65,8 @@ final class FakeFleet implements ConsoleBackend {
   private static final long END_OFFSET = 1_000_000;
   private static final long WAL_CAPACITY_BYTES = 4L << 30;
 
+  final List<AuditEvent> auditEvents = new CopyOnWriteArrayList<>();
+
   /** The accepted actions. */
   final List<String> actions = new CopyOnWriteArrayList<>();
 
@@ -70,9 +76,15 @@ final class FakeFleet implements ConsoleBackend {
   /** {@link #fetchOffsets} blocks until this completes. */
   volatile CompletableFuture<Void> offsetsResumption = CompletableFuture.completedFuture(null);
 
+  volatile Diagnosis diagnosis = Diagnosis.EMPTY;
   volatile boolean hasLeader = true;
   volatile boolean brokersAnswer = true;
+
+  /** Reverses the order of the 250 largest lags. */
+  volatile boolean reversesLags;
+
   volatile String additionalMetrics = "";
+  volatile String recordValue = MARKUP_GROUP;
   volatile int failedBrokerId = Broker.NO_BROKER;
 
   /** A broker that returns no metrics, and is not yet fenced. */
@@ -102,7 +114,11 @@ final class FakeFleet implements ConsoleBackend {
     var services =
         List.of(
             new HealthSample.ServiceStatus(
-                "Controller 0", "controller-0:9093", hasLeader ? "leader" : "follower", null),
+                "Controller 0",
+                "controller-0:9093",
+                hasLeader ? "leader" : "follower",
+                null,
+                "https://controller-0:9094/"),
             new HealthSample.ServiceStatus(
                 "Bucket tidelog", "https://object-service-0:9000", "available", null));
     long elapsedMs = System.currentTimeMillis() - startTimeMs;
@@ -125,14 +141,14 @@ final class FakeFleet implements ConsoleBackend {
             Map.of());
   }
 
-  /** Returns one record per call, whose value is markup. */
+  /** Returns one record per call, whose value is {@link #recordValue}. */
   @Override
   public BatchInspection.Batches readBatches(Broker owner, long partitionId, long offset) {
     var records =
         MemoryRecords.withRecords(
             offset,
             Compression.gzip().build(),
-            new SimpleRecord(startTimeMs, MARKUP_GROUP.getBytes(StandardCharsets.UTF_8)));
+            new SimpleRecord(startTimeMs, recordValue.getBytes(StandardCharsets.UTF_8)));
     return new BatchInspection.Batches(
         Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of(), 0, false);
   }
@@ -194,6 +210,12 @@ final class FakeFleet implements ConsoleBackend {
   }
 
   @Override
+  public Diagnosis takeDiagnosis() {
+    requireLeader();
+    return diagnosis;
+  }
+
+  @Override
   public ClusterView fetchView() {
     requireLeader();
     return view;
@@ -238,7 +260,12 @@ final class FakeFleet implements ConsoleBackend {
                 offsets
                     .rangeByPartitionId()
                     .put(partition.partitionId(), new OffsetRange(0, END_OFFSET, List.of()));
-                committedOffsets.put(partition.partitionId(), END_OFFSET - topicNumber);
+                committedOffsets.put(
+                    partition.partitionId(),
+                    END_OFFSET
+                        - (reversesLags && topicNumber > 250 && topicNumber <= GROUP_COUNT
+                            ? 751 - topicNumber
+                            : topicNumber));
               }
               if (topicNumber <= GROUP_COUNT) {
                 offsets
@@ -252,14 +279,28 @@ final class FakeFleet implements ConsoleBackend {
   }
 
   @Override
-  public void requestDrain(int brokerId) {
+  public List<AuditEvent> listAuditEvents(
+      Set<AuditEvent.Category> categories, String text, int maxCount) {
+    requireLeader();
+    return auditEvents.reversed().stream()
+        .filter(event -> categories.contains(event.category()) && event.containsText(text))
+        .toList();
+  }
+
+  @Override
+  public void recordAuditEvent(AuditEvent event) {
+    auditEvents.add(event);
+  }
+
+  @Override
+  public void requestDrain(int brokerId, Actor actor) {
     requireLeader();
     phaseByBrokerId.put(brokerId, Broker.Phase.DRAINING);
     actions.add("drain " + brokerId);
   }
 
   @Override
-  public void requestMove(String topicName, int partitionIndex, int brokerId) {
+  public void requestMove(String topicName, int partitionIndex, int brokerId, Actor actor) {
     requireLeader();
     Topic topic = requireNonNull(view.topicsByName().get(topicName));
     reassignments.put(PartitionIds.of(topic.topicNumber(), partitionIndex), brokerId);

@@ -233,7 +233,9 @@ class HealthTest {
     } finally {
       server.stop(0);
     }
-    assertEquals(List.of("/tidelog", "/tidelog"), paths);
+    // The probe repeats a slow listing once.
+    assertTrue(paths.size() == 2 || paths.size() == 3, paths::toString);
+    assertEquals(List.of("/tidelog"), paths.stream().distinct().toList());
   }
 
   private static double getWalUsedFraction() throws IOException {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.admin.Polling;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.system.CommandRun;
@@ -21,15 +22,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -53,7 +57,14 @@ class MonitoringTest {
   static void startCluster() {
     cluster =
         TestCluster.startCluster(
-            3, Map.of("flush.interval.ms", "500", "history.poll.interval.ms", "200"));
+            3,
+            Map.of(
+                "flush.interval.ms",
+                "500",
+                "history.poll.interval.ms",
+                "200",
+                "group.initial.rebalance.delay.ms",
+                "0"));
     topic = new VerifiedTopic(cluster.getBootstrap(), "telemetry", 6);
   }
 
@@ -79,18 +90,15 @@ class MonitoringTest {
       }
       browser.waitForTexts(
           "#groups td", List.of(FakeFleet.MARKUP_GROUP, "300", "11", "10", "Open")::equals);
-      try (var response =
-          URI.create(cluster.getCluster().getConsoleUrl() + "metrics/lag").toURL().openStream()) {
-        String metrics = new String(response.readAllBytes(), StandardCharsets.UTF_8);
-        assertTrue(
-            metrics
-                .lines()
-                .anyMatch(
-                    line ->
-                        line.startsWith("tidelog_consumer_lag{group=")
-                            && line.endsWith(",topic=\"lagging\"} 11.0")),
-            metrics);
-      }
+      String metrics = readConsole("metrics/lag");
+      assertTrue(
+          metrics
+              .lines()
+              .anyMatch(
+                  line ->
+                      line.startsWith("tidelog_consumer_lag{group=")
+                          && line.endsWith(",topic=\"lagging\"} 11.0")),
+          metrics);
 
       try (var _ = topic.startLoad(Duration.ofMillis(1))) {
         browser.waitForText("#throughput-chart strong", "kB/s");
@@ -133,6 +141,54 @@ class MonitoringTest {
   }
 
   @Test
+  void theCommandsNameAStallingVolumeAndEachGroupsRebalances() throws Exception {
+    topic.produceRecords(10);
+    joinGroup("modern", "consumer");
+    joinGroup("legacy", "classic");
+    LocalNode volumeService = cluster.getCluster().getNode(Role.VOLUME_SERVICE, 0);
+    try (var consumer = createMember("stuck", "classic");
+        var _ = topic.startLoad(Duration.ofMillis(1))) {
+      var _ = KafkaClients.pollRecords(consumer, 1);
+      for (int count = 0; count < 6; count++) {
+        volumeService.pauseProcess();
+        Thread.sleep(300);
+        volumeService.resumeProcess();
+        Thread.sleep(200);
+      }
+      TestCluster.waitUntil(
+          "the console lists a group that has never committed",
+          () ->
+              readConsole("api/offsets")
+                  .contains("{\"name\":\"stuck\",\"partitionCount\":0,\"lag\":null"));
+      waitForOutput(
+          "FINDING SLOW_VOLUME: The writes of brokers? [\\d, ]+ to volume service 0 at ", "status");
+      waitForOutput("(?m)^producer-\\d+ +User:ANONYMOUS +127.0.0.1 +[1-9]", "top", "clients");
+    }
+    waitForOutput(
+        "(?s)Client modern-member at 127.0.0.1: Member \\S+ joins.*left the consumer group",
+        "top",
+        "groups",
+        "modern");
+    waitForOutput(
+        "(?s)Adding new member legacy-member.*client reason: the consumer is being closed",
+        "top",
+        "groups",
+        "legacy");
+    assertTrue(
+        scrapeNodes().getSum("tidelog_zone_bytes_total", "peer_zone=\"east\"", "traffic=\"fetch\"")
+            > 0);
+  }
+
+  private static String readConsole(String path) {
+    try (var response =
+        URI.create(cluster.getCluster().getConsoleUrl() + path).toURL().openStream()) {
+      return new String(response.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
   void rulesAndDashboardNameOnlyExportedMetrics() throws Exception {
     // A metric with labels is exported only after its first event.
     topic.produceRecords(100);
@@ -141,11 +197,12 @@ class MonitoringTest {
       admin.movePartition("telemetry", 0, 1, TestCluster.TIMEOUT);
     }
     sendOversizedRecord();
+    joinGroup("metrics", "classic");
     String text =
-        Files.readString(DIRECTORY.resolve("alerts.yaml"))
+        Files.readString(Path.of("../docs/guides/troubleshooting.md"))
+            + Files.readString(DIRECTORY.resolve("alerts.yaml"))
             + Files.readString(DASHBOARD)
-            + Files.readString(Path.of("../deploy/helm/templates/autoscaler.yaml"))
-            + Files.readString(Path.of("../docs/operations.md"));
+            + Files.readString(Path.of("../docs/guides/operations.md"));
     Set<String> missingNames = new TreeSet<>();
     METRIC_NAME.matcher(text).results().forEach(match -> missingNames.add(match.group()));
     EVENT_SELECTOR
@@ -206,6 +263,48 @@ class MonitoringTest {
           .all()
           .get();
     }
+  }
+
+  /**
+   * Joins with the client id {@code groupId}-member, reads a record, and leaves without a commit.
+   */
+  private static void joinGroup(String groupId, String protocol) {
+    try (var consumer = createMember(groupId, protocol)) {
+      var _ = KafkaClients.pollRecords(consumer, 1);
+    }
+  }
+
+  private static KafkaConsumer<String, String> createMember(String groupId, String protocol) {
+    var consumer =
+        KafkaClients.createConsumer(
+            cluster.getBootstrap(),
+            Map.of(
+                "group.id",
+                groupId,
+                "group.protocol",
+                protocol,
+                "client.id",
+                groupId + "-member",
+                "client.rack",
+                "east",
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                "earliest"));
+    consumer.subscribe(List.of("telemetry"));
+    return consumer;
+  }
+
+  private static void waitForOutput(String expected, String... arguments) {
+    Object[] command =
+        Stream.concat(Arrays.stream(arguments), Stream.of("--dir", cluster.getDirectory()))
+            .toArray();
+    TestCluster.waitUntil(
+        Arrays.toString(arguments) + " prints " + expected,
+        () ->
+            Pattern.compile(expected)
+                .matcher(CommandRun.runCommand(0, command).getOutput())
+                .find());
   }
 
   private static void sendOversizedRecord() {

@@ -13,10 +13,17 @@ import io.tidelog.system.compatibility.WireClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** The {@code drain} command, and the Metadata of brokers during drains and takeovers. */
@@ -59,6 +66,7 @@ class DrainTest {
       Wal wal = fixture.getWal(2).wal();
       CommandRun drain = startDrain(fixture, "--timeout=90");
       fixture.waitUntilEvacuated(wal);
+      assertForwardsOnlyTheLeaveOfAJavaMember(fixture);
       CommandRun.runCommand(0, "drain", "--cancel", 2, "--dir", fixture.cluster.getDirectory());
       drain.assertExitCode(1).assertErrorContains("The drain of broker 2 was cancelled.");
       fixture.moveTopic("telemetry", 2);
@@ -126,6 +134,28 @@ class DrainTest {
 
   private static int fetchLeaderId(WireClient client) {
     return fetchMetadata(client).topics().find("telemetry").partitions().getFirst().leaderId();
+  }
+
+  private static void assertForwardsOnlyTheLeaveOfAJavaMember(FailoverFixture fixture) {
+    try (var client = new WireClient(fixture.cluster.getKafkaAddress(2))) {
+      var _ =
+          client.callBroker(
+              new ApiVersionsRequestData()
+                  .setClientSoftwareName("apache-kafka-java")
+                  .setClientSoftwareVersion("4.4.0"),
+              3);
+      var _ = client.callBroker(new FindCoordinatorRequestData().setKey("group"), 3);
+      var leave = new LeaveGroupRequestData().setGroupId("group").setMemberId("member");
+      TestCluster.waitUntil(
+          "the coordinator answers the leave",
+          () ->
+              client.<LeaveGroupResponseData>callBroker(leave, 2).errorCode()
+                  == Errors.UNKNOWN_MEMBER_ID.code());
+      var heartbeat = new HeartbeatRequestData().setGroupId("group").setMemberId("member");
+      assertEquals(
+          Errors.NOT_COORDINATOR,
+          Errors.forCode(client.<HeartbeatResponseData>callBroker(heartbeat, 2).errorCode()));
+    }
   }
 
   private static MetadataResponseData fetchMetadata(WireClient client) {

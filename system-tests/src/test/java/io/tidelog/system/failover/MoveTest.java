@@ -8,10 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.system.KafkaClients;
 import io.tidelog.system.VerifiedTopic;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -19,6 +23,8 @@ import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planned moves and drains under load. */
 class MoveTest {
@@ -63,6 +69,42 @@ class MoveTest {
     }
     producers.join();
     topic.verifyRecords();
+  }
+
+  /** The commits of {@code close} and of a rebalance have the same partitions. */
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void aJavaConsumerCommitsAMovingPartitionAfterEveryPoll(String protocol) {
+    String name = "commits-" + protocol;
+    FIXTURE.createTopic(name, 1, 0).produceRecords(10);
+    var partition = new TopicPartition(name, 0);
+    Set<Set<TopicPartition>> committedSets = new HashSet<>();
+    try (var consumer =
+        KafkaClients.createConsumer(
+            FIXTURE.cluster.getBootstrap(),
+            Map.of(
+                "group.id",
+                name,
+                "group.protocol",
+                protocol,
+                "client.id",
+                "billing",
+                "auto.offset.reset",
+                "earliest"))) {
+      consumer.assign(List.of(partition));
+      KafkaClients.pollRecords(consumer, 10);
+      var moves =
+          CompletableFuture.runAsync(
+              () -> List.of(1, 2, 0, 1).forEach(brokerId -> FIXTURE.moveTopic(name, brokerId)),
+              Thread::startVirtualThread);
+      while (!moves.isDone()) {
+        var _ = consumer.poll(Duration.ZERO);
+        consumer.commitAsync((offsets, _) -> committedSets.add(Set.copyOf(offsets.keySet())));
+        consumer.commitSync();
+      }
+      moves.join();
+    }
+    assertEquals(Set.of(Set.of(partition)), committedSets);
   }
 
   @Test

@@ -14,11 +14,14 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Fetch requests whose partitions are all in objects. */
 final class ColdFetchTest {
+  private static final String DELIVERED_BYTES = "tidelog_history_delivered_bytes_total";
+
   @RegisterExtension
   private static final HistoryCluster HISTORY =
       new HistoryCluster(Map.of("balancer.enabled", "false"));
@@ -40,6 +43,37 @@ final class ColdFetchTest {
               .sizeInBytes();
 
       assertTrue(sizeBytes >= request.minBytes(), "sizeBytes=" + sizeBytes);
+    }
+  }
+
+  @Test
+  void readsTheNextColdRecordsBeforeTheNextRequest() {
+    TopicPartition partition = HISTORY.createTopic("pipelined", Map.of());
+    HISTORY.produceRecords(partition, 0, 600, System.currentTimeMillis());
+    HISTORY.evictFromHotCache(partition);
+    long deliveredBytes = HISTORY.sumMetric(DELIVERED_BYTES);
+
+    var request =
+        Batches.createFetchRequest("pipelined", 0, 1).setMinBytes(100_000).setMaxWaitMs(20_000);
+    var position =
+        request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(200_000);
+    try (var client =
+        new WireClient(HISTORY.cluster.getKafkaAddress(HISTORY.getOwnerId(partition)))) {
+      var first = Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12));
+      TestCluster.waitUntil(
+          "the broker has read beyond the first response",
+          () ->
+              HISTORY.sumMetric(DELIVERED_BYTES) - deliveredBytes > first.records().sizeInBytes());
+
+      // The client continues, repeats an offset, and seeks.
+      int nextOffset = Batches.readValues(first).size();
+      for (long offset : List.of(nextOffset, nextOffset, 0, 2 * nextOffset)) {
+        position.setFetchOffset(offset);
+        var result = Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12));
+        var batch = ((MemoryRecords) result.records()).batches().iterator().next();
+        assertTrue(
+            batch.baseOffset() <= offset && offset <= batch.lastOffset(), "offset=" + offset);
+      }
     }
   }
 

@@ -7,10 +7,13 @@ import io.tidelog.system.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasure from objects that two topics share. */
 final class EraseDeadlineTest {
@@ -27,10 +30,11 @@ final class EraseDeadlineTest {
               "balancer.enabled",
               "false"));
 
-  @Test
-  void erasesADeletedTopicAndKeepsServingItsNeighbor() {
-    TopicPartition deleted = HISTORY.createTopic("deleted", Map.of());
-    TopicPartition kept = HISTORY.createTopic("kept", Map.of());
+  @ParameterizedTest
+  @ValueSource(strings = {"topic", "records", "retention"})
+  void erasesADeletionAfterItsGracePeriodAndKeepsServingItsNeighbor(String kind) {
+    TopicPartition deleted = HISTORY.createTopic("deleted-" + kind, Map.of());
+    TopicPartition kept = HISTORY.createTopic("kept-" + kind, Map.of());
     if (HISTORY.getOwnerId(deleted) != HISTORY.getOwnerId(kept)) {
       HISTORY.moveToOtherBroker(kept);
     }
@@ -49,11 +53,21 @@ final class EraseDeadlineTest {
         HISTORY.findDataObjects(deletedId).values().stream()
             .anyMatch(footer -> footer.entriesByPartitionId().size() == 2));
 
-    KafkaClients.getResult(HISTORY.kafkaAdmin.deleteTopics(List.of(deleted.topic())).all());
+    switch (kind) {
+      case "topic" ->
+          KafkaClients.getResult(HISTORY.kafkaAdmin.deleteTopics(List.of(deleted.topic())).all());
+      case "records" -> KafkaClients.deleteRecords(HISTORY.kafkaAdmin, deleted, 500);
+      default ->
+          KafkaClients.alterConfig(
+              HISTORY.kafkaAdmin,
+              new ConfigResource(ConfigResource.Type.TOPIC, deleted.topic()),
+              AlterConfigOp.OpType.SET,
+              "retention.ms",
+              "168");
+    }
 
     TestCluster.waitUntil(
-        "no object has data of the deleted topic",
-        () -> HISTORY.findDataObjects(deletedId).isEmpty());
+        "no object has a deleted record", () -> HISTORY.findDataObjects(deletedId).isEmpty());
     HistoryCluster.assertRecords(0, 500, HISTORY.readRecords(kept, 0));
   }
 }

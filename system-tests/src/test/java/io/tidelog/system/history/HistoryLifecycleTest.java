@@ -20,6 +20,7 @@ import io.tidelog.system.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +47,7 @@ final class HistoryLifecycleTest {
   private static final long HOUR_MS = 3_600_000;
 
   @RegisterExtension
-  private static final HistoryCluster HISTORY = new HistoryCluster(loadObjectStoreSettings());
+  private static final HistoryCluster HISTORY = new HistoryCluster(loadSettings());
 
   private final long timeMs = System.currentTimeMillis() - 60_000;
 
@@ -332,11 +333,14 @@ final class HistoryLifecycleTest {
     assertRecords(0, 3000, HISTORY.readRecords(partition, 0));
   }
 
-  private static Map<String, String> loadObjectStoreSettings() {
+  private static Map<String, String> loadSettings() {
     String file = System.getProperty("s3.config");
-    return file == null
-        ? Map.of()
-        : Utils.propsToStringMap(assertDoesNotThrow(() -> Utils.loadProps(file)));
+    // UndeleteTest and EraseDeadlineTest cover the grace period.
+    Map<String, String> settings = new HashMap<>(Map.of("undelete.grace.ms", "0"));
+    if (file != null) {
+      settings.putAll(Utils.propsToStringMap(assertDoesNotThrow(() -> Utils.loadProps(file))));
+    }
+    return settings;
   }
 
   private static Optional<Map.Entry<String, ObjectFooter>> findFinalObject(long partitionId) {

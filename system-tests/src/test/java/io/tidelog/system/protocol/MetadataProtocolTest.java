@@ -211,6 +211,45 @@ class MetadataProtocolTest {
     }
   }
 
+  /** KafkaJS replaces its connections when a broker's entry changes, which reorders its calls. */
+  @Test
+  void listsTheSameRealBrokersAtEachRefreshOfKafkaJs() {
+    FIXTURE.createTopic("refreshed", 1).close();
+    var request =
+        new MetadataRequestData()
+            .setTopics(
+                List.of(new MetadataRequestData.MetadataRequestTopic().setName("refreshed")));
+    // KafkaJS is recognized by Metadata version 6 on a connection without ApiVersions.
+    try (WireClient client = FIXTURE.connectTo(0)) {
+      var firstBrokers = client.<MetadataResponseData>callBroker(request, 6).brokers();
+      assertNotEquals(0, firstBrokers.size());
+      for (int refreshIndex = 0; refreshIndex < 3; refreshIndex++) {
+        assertEquals(firstBrokers, client.<MetadataResponseData>callBroker(request, 6).brokers());
+      }
+    }
+  }
+
+  /** An Admin client would take the answers of another broker at that address for its own. */
+  @Test
+  void listsNoDepartedBroker() {
+    FIXTURE.createTopic("departed", 1).close();
+    FIXTURE.moveTopic("departed", 1).close();
+    try (WireClient client = FIXTURE.connectTo(0)) {
+      identifyClient(client, "apache-kafka-java");
+      FIXTURE.failover.getBroker(1).killProcess();
+      try {
+        TestCluster.waitUntil("the takeover", () -> fetchLeaderId(client, "departed") == 0);
+        assertEquals(
+            List.of(0),
+            fetchMetadata(client, "departed", false).brokers().stream()
+                .map(broker -> broker.nodeId())
+                .toList());
+      } finally {
+        FIXTURE.failover.restoreBrokers();
+      }
+    }
+  }
+
   private static int fetchLeaderId(WireClient client, String topicName) {
     return fetchMetadata(client, topicName, false)
         .topics()

@@ -47,7 +47,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Sends well-formed but extreme requests of every API, with and without permission, while a second
- * client must stay served. docs/protocol.md lists the options for a long run.
+ * client must stay served. docs/reference/protocol.md lists the options for a long run.
  */
 class ExtremeRequestFuzzTest {
   private static final long FIRST_SEED = Long.getLong("fuzz.seed", 1);

@@ -91,14 +91,19 @@ class ReaderClusterTest {
                   .allMatch(broker -> broker.unuploadedBytes() == 0));
       consumer.subscribe(List.of("events"));
       exchangeRecords.run();
-      waitUntilBothReadersLead(consumer, received);
+      assertEquals(Set.of(0, 1), listReaderIds(consumer));
       controllers.movePartition("events", 0, 0, TestCluster.TIMEOUT);
       controllers.movePartition("events", 0, 1, TestCluster.TIMEOUT);
       exchangeRecords.run();
       cluster.getNode(Role.READER, 0).killProcess();
       exchangeRecords.run();
       cluster.scaleReaders(2);
-      waitUntilBothReadersLead(consumer, received);
+      TestCluster.waitUntil(
+          "the consumer uses the new reader",
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> received.add(record.value()));
+            return listReaderIds(consumer).size() == 2;
+          });
       exchangeRecords.run();
     }
     assertEquals(sent.stream().sorted().toList(), received.stream().sorted().toList());
@@ -166,16 +171,13 @@ class ReaderClusterTest {
   void theStatusNamesTheReaders() {
     StatusReport local = StatusCollector.collectLocalStatus(cluster);
     assertEquals(cluster.getReaderBootstrap(), local.readerBootstrap());
-    String addresses =
+    StatusReport remote = StatusCollector.collectRemoteStatus(cluster.getClientSettings(), false);
+    assertEquals(
         local.listNodes(Role.READER).stream()
             .map(StatusReport.NodeStatus::address)
-            .collect(Collectors.joining(","));
-    TestCluster.waitUntil(
-        "the controller lists " + addresses,
-        () ->
-            addresses.equals(
-                StatusCollector.collectRemoteStatus(cluster.getClientSettings(), false)
-                    .readerBootstrap()));
+            .collect(Collectors.joining(",")),
+        remote.readerBootstrap());
+    assertEquals(List.of(), local.problems());
   }
 
   private static Map<String, Object> getReaderProperties(String user) {
@@ -200,16 +202,6 @@ class ReaderClusterTest {
             })
         .toList()
         .forEach(KafkaClients::getResult);
-  }
-
-  private static void waitUntilBothReadersLead(
-      KafkaConsumer<String, String> consumer, List<String> received) {
-    TestCluster.waitUntil(
-        "the consumer uses both readers",
-        () -> {
-          consumer.poll(Duration.ofMillis(100)).forEach(record -> received.add(record.value()));
-          return listReaderIds(consumer).equals(Set.of(0, 1));
-        });
   }
 
   private static Set<Integer> listReaderIds(KafkaConsumer<String, String> consumer) {

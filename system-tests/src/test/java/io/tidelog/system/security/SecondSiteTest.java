@@ -36,7 +36,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The failover and the return of docs/second-site.md. The first site requires TLS and SASL. */
+/**
+ * The failover and the return of docs/guides/second-site.md. The first site requires TLS and SASL.
+ */
 class SecondSiteTest {
   private static final TopicPartition EVENTS = new TopicPartition("events", 0);
 

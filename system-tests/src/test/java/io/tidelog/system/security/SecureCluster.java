@@ -64,6 +64,12 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class SecureCluster implements AutoCloseable {
   static final String ADMIN_PASSWORD = "admin-secret-3f9a1c";
 
+  static final Map<String, String> SASL_SETTINGS =
+      Map.of(
+          "kafka.sasl.mechanisms",
+          "PLAIN,SCRAM-SHA-256,SCRAM-SHA-512",
+          "kafka.admin.password",
+          ADMIN_PASSWORD);
   private static final X509Bundle AUTHORITY = createAuthority();
 
   final TestCluster cluster;
@@ -72,6 +78,10 @@ final class SecureCluster implements AutoCloseable {
   private final boolean tls;
 
   SecureCluster(int brokerCount, boolean tls, Map<String, String> overrides) {
+    this(brokerCount, 1, tls, overrides);
+  }
+
+  SecureCluster(int brokerCount, int controllerCount, boolean tls, Map<String, String> overrides) {
     this.tls = tls;
     Map<String, String> settings = new HashMap<>(overrides);
     settings.put("group.initial.rebalance.delay.ms", "0");
@@ -83,18 +93,11 @@ final class SecureCluster implements AutoCloseable {
       settings.put("kafka.tls.certificate.file", certificateFile.toString());
       settings.put("kafka.tls.key.file", keyFile.toString());
     }
-    cluster = TestCluster.startCluster(brokerCount, settings);
+    cluster = TestCluster.startCluster(brokerCount, controllerCount, settings);
   }
 
   static SecureCluster startWithSasl(int brokerCount, boolean tls) {
-    return new SecureCluster(
-        brokerCount,
-        tls,
-        Map.of(
-            "kafka.sasl.mechanisms",
-            "PLAIN,SCRAM-SHA-256,SCRAM-SHA-512",
-            "kafka.admin.password",
-            ADMIN_PASSWORD));
+    return new SecureCluster(brokerCount, tls, SASL_SETTINGS);
   }
 
   static X509Bundle createAuthority() {

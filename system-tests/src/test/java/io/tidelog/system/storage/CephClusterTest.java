@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
@@ -14,8 +16,10 @@ import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -27,7 +31,9 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** The steps of docs/ceph.md: a cluster whose WALs are RBD images and whose bucket is in RGW. */
+/**
+ * The steps of docs/guides/ceph.md: a cluster whose WALs are RBD images and whose bucket is in RGW.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CephClusterTest {
   @AutoClose private static CephCluster ceph;
@@ -74,6 +80,25 @@ class CephClusterTest {
             "--set=volume.backend=service")
         .assertExitCode(2)
         .assertErrorContains("cannot change");
+  }
+
+  @Test
+  @Order(4)
+  void theConsoleShowsTheBucketAndTheTimesOfEachImage() throws IOException {
+    new VerifiedTopic(cluster.getBootstrap(), "console", 3).produceRecords(100);
+    try (var response =
+        URI.create(cluster.getCluster().getConsoleUrl() + "api/overview").toURL().openStream()) {
+      JsonNode bucket = new ObjectMapper().readTree(response).at("/services/1");
+      assertEquals("available", bucket.get("state").asText(), bucket::toString);
+      assertTrue(bucket.get("name").asText().startsWith("Bucket "), bucket::toString);
+    }
+    try (var response =
+        URI.create(cluster.getCluster().getConsoleUrl() + "api/diagnosis").toURL().openStream()) {
+      List<String> operations = new ObjectMapper().readTree(response).findValuesAsText("operation");
+      assertTrue(
+          operations.stream().anyMatch(operation -> operation.startsWith("Volume write: ")),
+          operations::toString);
+    }
   }
 
   @Test

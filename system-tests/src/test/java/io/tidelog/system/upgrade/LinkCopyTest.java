@@ -230,9 +230,10 @@ class LinkCopyTest {
   /** A position from the source, with its leader epoch, is neither truncated nor out of range. */
   private void continueAheadOfTheCopy() {
     runLink("pause");
+    // This client id gets leader epochs, so the consumer validates its position as librdkafka does.
+    var properties = Map.of("auto.offset.reset", "none", "client.id", "tidelog-link-validation");
     try (var producer = createProducer(kafka.getBootstrap(), Map.of());
-        var consumer =
-            createConsumer(cluster.getBootstrap(), Map.of("auto.offset.reset", "none"))) {
+        var consumer = createConsumer(cluster.getBootstrap(), properties)) {
       getResult(producer.send(new ProducerRecord<>(PLAIN.topic(), "read in the source")));
       long offset = getResult(producer.send(new ProducerRecord<>(PLAIN.topic(), "next"))).offset();
       consumer.assign(List.of(PLAIN));

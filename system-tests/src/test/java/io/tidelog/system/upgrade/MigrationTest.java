@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
@@ -43,9 +44,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The steps of docs/migration.md, with Apache Kafka as the source. */
+/** The steps of docs/guides/migration.md, with Apache Kafka as the source. */
 class MigrationTest {
   private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+  private static final String RECREATED = "recreated";
   private static final String GROUP = "billing";
 
   @AutoClose private ReferenceKafka kafka;
@@ -83,13 +85,18 @@ class MigrationTest {
         kafkaAdmin
             .createTopics(
                 List.of(
+                    new NewTopic(RECREATED, 1, (short) 1),
                     new NewTopic("orders", 1, (short) 1)
                         .configs(Map.of("retention.ms", "86400000"))))
             .all());
     produceRecords(kafka.getBootstrap());
     runLink(0, "create", "--source", kafka.getBootstrap());
     verifyThatAClientDoesNotTakeANewTopicsName();
+    getResult(kafkaAdmin.deleteTopics(List.of(RECREATED)).all());
+    getResult(kafkaAdmin.createTopics(List.of(new NewTopic(RECREATED, 1, (short) 1))).all());
     verifyLaterChanges();
+    verifyThatARecreatedTopicFailsUntilItsDeletion();
+    verifyThatARewindIsCopied();
 
     consumeRecords(kafka.getBootstrap());
     consumeRecords(cluster.getBootstrap());
@@ -152,12 +159,45 @@ class MigrationTest {
                     .equals(Map.of(entity, Map.of("producer_byte_rate", 1e6)));
           }
         });
-    assertEquals(getTopicId(kafkaAdmin), getTopicId(tidelogAdmin));
+    assertEquals(getTopicId(kafkaAdmin, "orders"), getTopicId(tidelogAdmin, "orders"));
     try (var admin = cluster.createClusterAdmin()) {
       // The second is a default of Kafka's broker.
       assertEquals(
           Map.of("retention.ms", "86400000", "segment.index.bytes", "65536"),
           admin.fetchView().topicsByName().get("orders").configs());
+    }
+  }
+
+  private void verifyThatARecreatedTopicFailsUntilItsDeletion() {
+    try (var admin = cluster.createClusterAdmin()) {
+      TestCluster.waitUntil(
+          "the re-created topic has failed",
+          () ->
+              admin.fetchView().topicsByName().get(RECREATED).link().state()
+                  == TopicLink.State.FAILED);
+    }
+    runLink(1, "promote").assertErrorContains(RECREATED);
+    getResult(tidelogAdmin.deleteTopics(List.of(RECREATED)).all());
+    Uuid topicId = getTopicId(kafkaAdmin, RECREATED);
+    TestCluster.waitUntil(
+        "the new topic is copied",
+        () ->
+            getResult(tidelogAdmin.listTopics().listings()).stream()
+                .anyMatch(topic -> topic.topicId().equals(topicId)));
+  }
+
+  private void verifyThatARewindIsCopied() {
+    for (long offset : List.of(25, 12)) {
+      var positions = Map.of(ORDERS, new OffsetAndMetadata(offset));
+      getResult(kafkaAdmin.alterConsumerGroupOffsets("rewound", positions).all());
+      TestCluster.waitUntil(
+          "the group is at offset " + offset,
+          () ->
+              positions.equals(
+                  getResult(
+                      tidelogAdmin
+                          .listConsumerGroupOffsets("rewound")
+                          .partitionsToOffsetAndMetadata())));
     }
   }
 
@@ -273,9 +313,7 @@ class MigrationTest {
         .get(ORDERS);
   }
 
-  private static Uuid getTopicId(Admin admin) {
-    return getResult(admin.describeTopics(List.of("orders")).allTopicNames())
-        .get("orders")
-        .topicId();
+  private static Uuid getTopicId(Admin admin, String name) {
+    return getResult(admin.describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
   }
 }

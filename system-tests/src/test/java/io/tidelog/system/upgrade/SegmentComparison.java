@@ -26,6 +26,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -78,6 +80,7 @@ public final class SegmentComparison {
       Pattern.compile(
           "\\| offset: (\\d+) \\w+Time: (-?\\d+) keySize: (-?\\d+) valueSize: (-?\\d+) .*");
   private static final int FILES_PER_DUMP = 500;
+  private static final int CONCURRENT_READ_COUNT = 64;
   private static final int FETCH_VERSION = 12;
 
   private final String sourceBootstrap;
@@ -150,16 +153,28 @@ public final class SegmentComparison {
         listOffsets(source, owners.keySet(), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     Map<TopicPartition, Long> stableEnds =
         listOffsets(source, owners.keySet(), OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
-    owners.forEach(
-        (partition, owner) -> {
-          try (var client = new WireClient(new Address(owner.host(), owner.port()))) {
-            compareBatches(
-                partition,
-                starts.get(partition),
-                fetchBatches(client, partition, starts.get(partition), ends.get(partition)),
-                compactedNames.contains(partition.topic()));
-          }
-        });
+    // Each partition's read waits for the object store.
+    try (var executor = Executors.newFixedThreadPool(CONCURRENT_READ_COUNT)) {
+      Map<TopicPartition, Future<NavigableMap<Long, Batch>>> copies = new HashMap<>();
+      owners.forEach(
+          (partition, owner) ->
+              copies.put(
+                  partition,
+                  executor.submit(
+                      () -> {
+                        try (var client = new WireClient(new Address(owner.host(), owner.port()))) {
+                          return fetchBatches(
+                              client, partition, starts.get(partition), ends.get(partition));
+                        }
+                      })));
+      copies.forEach(
+          (partition, batches) ->
+              compareBatches(
+                  partition,
+                  starts.get(partition),
+                  getResult(batches),
+                  compactedNames.contains(partition.topic())));
+    }
     var expected = readCommitted(sourceBootstrap, starts, stableEnds, compactedNames);
     var actual = readCommitted(copyBootstrap, starts, stableEnds, compactedNames);
     for (TopicPartition partition : owners.keySet()) {

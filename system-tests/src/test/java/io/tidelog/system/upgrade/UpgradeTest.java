@@ -2,8 +2,10 @@ package io.tidelog.system.upgrade;
 
 import static io.tidelog.system.CommandRun.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
@@ -11,6 +13,11 @@ import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkCredentials;
+import io.tidelog.metadata.model.TopicLink;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
@@ -20,7 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -82,6 +92,33 @@ class UpgradeTest {
       assertEquals(
           fixture.endsWith("format-1") ? FeatureLevel.getSupportedLevel() : FeatureLevel.MINIMUM,
           ActiveFeatureLevel.getLevel(admin.fetchView().entries()));
+      if (fixture.endsWith("0.3.0")) {
+        try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+          assertThrows(UnsupportedVersionException.class, workload::createShareGroup);
+        }
+        runCommand(0, "finish-upgrade", "--dir", cluster.getDirectory());
+        createPromotedTopic(admin, "linked");
+        try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+          workload.verifyStoredTransactionalIdWritesTo("linked");
+          workload.createShareGroup();
+        }
+      }
+    }
+  }
+
+  /** Needs no source: the link fails over before it has copied anything. */
+  private void createPromotedTopic(ClusterAdmin admin, String name) {
+    UUID linkId = UUID.randomUUID();
+    UUID topicId = UUID.randomUUID();
+    var options = new Link.Options(cluster.getBootstrap(), name, 0, false, Set.of());
+    var topic = new LinkCommand.SourceTopic(topicId, name, 1, Map.of(), 1, 1_000_000, 0, List.of());
+    var promotion = new TopicLink.Promotion(List.of(0L), List.of(100L));
+    for (LinkCommand command :
+        List.of(
+            new LinkCommand.CreateLink(linkId, name, "source", options, LinkCredentials.NONE),
+            new LinkCommand.MirrorTopics(linkId, List.of(topic)),
+            new LinkCommand.PromoteTopics(name, 0, Map.of(topicId, promotion), true))) {
+      assertEquals(CommandResult.Status.OK, admin.submitCommand(command).status());
     }
   }
 

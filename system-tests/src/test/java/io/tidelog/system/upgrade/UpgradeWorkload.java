@@ -61,6 +61,11 @@ final class UpgradeWorkload implements AutoCloseable {
     admin = Admin.create(createProperties("admin", Map.of()));
   }
 
+  void createShareGroup() {
+    getResult(
+        admin.alterShareGroupOffsets("workers", Map.of(new TopicPartition("events", 0), 0L)).all());
+  }
+
   void createResources() {
     getResult(
         admin
@@ -143,6 +148,18 @@ final class UpgradeWorkload implements AutoCloseable {
         IntStream.range(0, sentCount).mapToObj(String::valueOf).toList(),
         readRecords(partition, "read_committed").stream().map(record -> record.value()).toList());
     getResult(admin.deleteTopics(List.of(partition.topic())).all());
+  }
+
+  /** The release gave that id a producer id which a link's source may have too. */
+  void verifyStoredTransactionalIdWritesTo(String topic) {
+    try (var producer = startTransactionalProducer("transactions-objects")) {
+      producer.beginTransaction();
+      getResult(producer.send(new ProducerRecord<>(topic, "committed")));
+      producer.commitTransaction();
+    }
+    var partition = new TopicPartition(topic, 0);
+    TestCluster.waitUntil(
+        "the transaction is visible", () -> readRecords(partition, "read_committed").size() == 1);
   }
 
   /** Returns sorted lines that cover everything but the open transaction, which may time out. */

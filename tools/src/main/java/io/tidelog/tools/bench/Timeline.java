@@ -1,5 +1,6 @@
 package io.tidelog.tools.bench;
 
+import io.tidelog.common.StealMeter;
 import io.tidelog.tools.bench.BenchResult.CpuUsage;
 import io.tidelog.tools.bench.BenchResult.Latency;
 import io.tidelog.tools.bench.BenchResult.Pauses;
@@ -7,7 +8,6 @@ import io.tidelog.tools.bench.BenchResult.Sample;
 import io.tidelog.tools.bench.measure.CpuMeter;
 import io.tidelog.tools.bench.measure.LatencyRecorder;
 import io.tidelog.tools.bench.measure.RunMetrics;
-import io.tidelog.tools.bench.measure.StealMeter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,7 +62,7 @@ final class Timeline {
           cores.put(name, cpuSeconds / seconds);
           residentBytes.put(name, meter.readResidentBytes());
         });
-    double stealSeconds = stealMeter.takeStealSeconds();
+    double stealSeconds = stealMeter.takeTimes().stealSeconds();
     if (!warmup) {
       measuredStealSeconds += stealSeconds;
       measuredSeconds += seconds;

@@ -32,6 +32,10 @@ public enum Anomaly {
   TORN_TRANSACTION,
   /** A group's position is older than an acknowledged commit, or was never committed. */
   WRONG_COMMITTED_OFFSET,
+  /** A share group lost a confirmed acknowledgement, or its start offset decreased. */
+  LOST_ACKNOWLEDGEMENT,
+  /** A move counted against a record's delivery limit. */
+  WRONG_DELIVERY_COUNT,
   /** The latest offset is below one that was already visible, or beyond the log. */
   WRONG_END_OFFSET,
   /** Records were deleted without a request or before their retention, or reappeared. */
@@ -67,6 +71,8 @@ public enum Anomaly {
   NODE_CRASH,
   /** The load generator that runs beside the recorded clients failed its own verification. */
   UNVERIFIED_LOAD,
+  /** A long-lived node's memory, threads or files, or the cluster's storage, did not level off. */
+  RESOURCE_GROWTH,
   /** The run proves less than it claims: a fault command failed, or a limit was not reached. */
   INVALID_RUN
 }

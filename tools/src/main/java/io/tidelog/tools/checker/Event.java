@@ -77,6 +77,37 @@ public sealed interface Event {
   record OffsetFetch(String group, TopicPartition partition, long offset, long startNs, long endNs)
       implements Event {}
 
+  /**
+   * Declares that a share group must have accepted every committed record when the run ends.
+   *
+   * @param keepsConnections whether its requests outlast any move, so that only a fault ends a
+   *     session
+   */
+  record ShareSubscription(String group, List<TopicPartition> partitions, boolean keepsConnections)
+      implements Event {}
+
+  /**
+   * A record that a member of a share group received, and then released or accepted.
+   *
+   * @param earliestNs the record was acquired after this time
+   * @param outcome of the acknowledgement, which ended at {@code endNs}
+   */
+  record ShareDelivery(
+      String group,
+      TopicPartition partition,
+      Entry entry,
+      int deliveryCount,
+      long earliestNs,
+      long receiptNs,
+      boolean released,
+      Outcome outcome,
+      long endNs)
+      implements Event {}
+
+  /** A share group's first unfinished offset as the cluster reported it, or -1 for none. */
+  record ShareStartOffset(String group, TopicPartition partition, long offset, long timeNs)
+      implements Event {}
+
   /** The earliest and the latest offset of a partition, as the cluster reported them. */
   record OffsetQuery(
       TopicPartition partition, long earliestOffset, long latestOffset, long startNs, long endNs)

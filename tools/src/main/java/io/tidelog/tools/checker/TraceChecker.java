@@ -57,6 +57,7 @@ public final class TraceChecker {
     List<ObservedLog> logs = checker.createLogs();
     checker.checkLogs(logs);
     checker.checkTransactionsAndOffsets(logs);
+    checker.checkShareGroups(logs);
     checker.checkAppendTimes();
     checker.checkClientDefects(logs);
     checker.checkLimitsWereReached();
@@ -170,6 +171,26 @@ public final class TraceChecker {
                 transactionChecks
                     .createOffsetChecks(commitsByPosition.getOrDefault(position, List.of()))
                     .checkFetches(fetches, retentionNs));
+  }
+
+  private void checkShareGroups(List<ObservedLog> logs) {
+    var deliveries =
+        groupEvents(
+            Event.ShareDelivery.class, event -> new Position(event.group(), event.partition()));
+    var startOffsets =
+        groupEvents(
+            Event.ShareStartOffset.class, event -> new Position(event.group(), event.partition()));
+    List<FaultFreePeriod> periods = trace.getEvents(FaultFreePeriod.class);
+    for (Event.ShareSubscription subscription : trace.getEvents(Event.ShareSubscription.class)) {
+      for (ObservedLog log : logs) {
+        if (subscription.partitions().contains(log.partition())) {
+          var position = new Position(subscription.group(), log.partition());
+          var checks = new ShareGroupChecks(subscription, log, violations);
+          checks.checkDeliveries(deliveries.getOrDefault(position, List.of()), periods);
+          checks.checkStartOffsets(startOffsets.getOrDefault(position, List.of()));
+        }
+      }
+    }
   }
 
   private void checkAppendTimes() {

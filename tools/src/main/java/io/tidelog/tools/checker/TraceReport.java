@@ -59,6 +59,7 @@ public final class TraceReport {
         Records received: %d
         Transactions: %s
         Offset commits: %s
+        Acknowledgements in share groups: %s
         Offset fetches: %d, offset queries: %d, deletions: %d
         Records in the final logs: %d, with %d bytes of values
         Limits reached: %s
@@ -72,6 +73,7 @@ public final class TraceReport {
         trace.getEvents(Poll.class).stream().mapToLong(poll -> poll.entries().size()).sum(),
         countBy(trace.getEvents(Transaction.class), Transaction::outcome),
         countBy(trace.getEvents(OffsetCommit.class), OffsetCommit::outcome),
+        countBy(trace.getEvents(Event.ShareDelivery.class), Event.ShareDelivery::outcome),
         trace.getEvents(OffsetFetch.class).size(),
         trace.getEvents(OffsetQuery.class).size(),
         trace.getEvents(Deletion.class).size(),

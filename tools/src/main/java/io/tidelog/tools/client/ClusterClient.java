@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -135,6 +136,29 @@ public final class ClusterClient implements AutoCloseable {
                         .map(partition -> partition.leader() == null ? -1 : partition.leader().id())
                         .toList()));
     return layout;
+  }
+
+  /** Returns the leaders of all partitions of the given partitions' topics that have one. */
+  public CompletionStage<Map<TopicPartition, Integer>> fetchLeaderIds(
+      Collection<TopicPartition> partitions) {
+    return admin
+        .describeTopics(partitions.stream().map(TopicPartition::topic).distinct().toList())
+        .allTopicNames()
+        .toCompletionStage()
+        .thenApply(
+            topics -> {
+              Map<TopicPartition, Integer> leaderIds = new HashMap<>();
+              topics.forEach(
+                  (name, topic) ->
+                      topic.partitions().stream()
+                          .filter(partition -> partition.leader() != null)
+                          .forEach(
+                              partition ->
+                                  leaderIds.put(
+                                      new TopicPartition(name, partition.partition()),
+                                      partition.leader().id())));
+              return leaderIds;
+            });
   }
 
   public void deleteRecords(Map<TopicPartition, RecordsToDelete> deletions) {

@@ -50,7 +50,7 @@ record IdlePartitions(ScenarioOptions options) {
     }
     ClusterView view = harness.getAdmin().fetchView();
     Map<Long, Integer> ownerIds = new HashMap<>();
-    view.topicsByNumber().values().stream()
+    view.streamVisibleTopics()
         .filter(topic -> topic.topic().name().startsWith(TOPIC_PREFIX))
         .flatMap(topic -> topic.partitions().stream())
         .filter(partition -> view.getLeaderId(partition) != getOwnerId(partition))

@@ -1,18 +1,19 @@
 package io.tidelog.tools.failover;
 
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.common.Address;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.tools.harness.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * HAProxy between the clients and the brokers, configured as in docs/failover.md. It closes the
- * connections of a broker that stops answering. The process ends with its {@link Sandbox}.
+ * HAProxy between the clients and the brokers, configured as in docs/internals/failover.md. It
+ * closes the connections of a broker that stops answering. The process ends with its {@link
+ * Sandbox}.
  */
 final class ResettingProxy {
   // The sandbox has its own network, so these ports are free.
@@ -40,7 +41,7 @@ final class ResettingProxy {
     var configuration = new StringBuilder(DEFAULTS);
     var bootstrapServers = new StringBuilder();
     for (LocalNode broker : cluster.getNodes(Role.BROKER)) {
-      Address httpAddress = broker.getAddress(ProcessSettings.HTTP_PORT);
+      Address httpAddress = broker.getAddress(NodeSettings.HTTP_PORT);
       String frontend = "127.0.0.1:" + (FIRST_FRONTEND_PORT + broker.getId().id());
       String backend = httpAddress.host() + ":" + (FIRST_BACKEND_PORT + broker.getId().id());
       cluster.setOverride(broker + "/kafka.listeners", "PROXIED://" + backend);

@@ -80,7 +80,7 @@ record ResizeScenario(ScenarioOptions options) implements Scenario {
 
   /** Returns the counts by broker id. A resize does not move these partitions. */
   private static Map<Integer, Long> countInternalPartitions(ClusterView view) {
-    return view.topicsByNumber().values().stream()
+    return view.streamVisibleTopics()
         .filter(topic -> topic.topic().isInternal())
         .flatMap(topic -> topic.partitions().stream())
         .collect(Collectors.groupingBy(view::getLeaderId, Collectors.counting()));

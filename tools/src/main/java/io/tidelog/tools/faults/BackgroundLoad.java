@@ -16,22 +16,25 @@ import org.slf4j.LoggerFactory;
 final class BackgroundLoad implements Benchmark.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoad.class);
 
-  /** The mean that a run must reach. The offered rate is higher, since the load ends unflushed. */
-  private static final int MIN_MB_PER_SECOND = 20;
+  /** The offered rate over the mean that a run must reach, since the load ends unflushed. */
+  private static final double OFFERED_RATE_FACTOR = 1.1;
 
   private static final String ARGUMENTS =
-      "--rate 22 --partitions 1000 --warmup 0 --duration 1000000 --timeout 300"
+      "--partitions 1000 --warmup 0 --duration 1000000 --timeout 300"
           + " --producers 8 --consumers 2 --topic-prefix load"
           + " --topic-config retention.ms=180000 --topic-config message.timestamp.after.max.ms="
           + Long.MAX_VALUE;
 
   private final CompletableFuture<Void> firstSample = new CompletableFuture<>();
   private final CompletableFuture<BenchResult> result;
+  private final int minMbPerSecond;
   private volatile boolean stopRequested;
 
   /** Returns once the load is running. */
-  BackgroundLoad(String bootstrap) {
-    BenchOptions options = BenchOptions.parseArguments(ARGUMENTS.split(" ", -1));
+  BackgroundLoad(String bootstrap, int minMbPerSecond) {
+    this.minMbPerSecond = minMbPerSecond;
+    String arguments = ARGUMENTS + " --rate " + minMbPerSecond * OFFERED_RATE_FACTOR;
+    BenchOptions options = BenchOptions.parseArguments(arguments.split(" ", -1));
     result =
         CompletableFuture.supplyAsync(
             () -> Benchmark.runLoad(bootstrap, options, Map.of(), this),
@@ -47,13 +50,13 @@ final class BackgroundLoad implements Benchmark.Listener {
       outcome
           .violationExamples()
           .forEach(example -> trace.addFailure(Anomaly.UNVERIFIED_LOAD, example));
-      if (outcome.inMbPerSecond() < MIN_MB_PER_SECOND) {
+      if (outcome.inMbPerSecond() < minMbPerSecond) {
         trace.addFailure(
             Anomaly.INVALID_RUN,
             "the load had inMbPerSecond="
                 + outcome.inMbPerSecond()
                 + ", expected "
-                + MIN_MB_PER_SECOND);
+                + minMbPerSecond);
       }
       return ResultFormatter.formatResult(outcome);
     } catch (CompletionException e) {

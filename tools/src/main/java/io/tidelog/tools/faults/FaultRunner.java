@@ -14,6 +14,7 @@ import io.tidelog.tools.workload.Workload;
 import io.tidelog.tools.workload.WorkloadOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults in rounds. In each round one or more threads inject and heal faults independently,
@@ -47,6 +50,11 @@ final class FaultRunner {
 
   private static final int SESSION_FAULT_PERIOD = 60;
 
+  /** The ordinary faults of a soak run. The others need all nodes, or stop every client. */
+  private static final Pattern SOAK_FAULT_TYPES =
+      Pattern.compile(
+          "(kill|pause|restart) (broker|controller|volume-service)|power loss broker|kill volume-service with broker");
+
   private final SandboxCluster cluster;
   private final ClusterControl control;
   private final FaultTestOptions options;
@@ -57,6 +65,7 @@ final class FaultRunner {
   private final ControllerDiskFaults diskFaults;
   private final ReplicaFaults replicaFaults;
   private final OwnershipChanges ownershipChanges;
+  private final @Nullable ResourceSampler sampler;
   private final PrintWriter output;
   private final PrintWriter faultLog;
   private final AtomicInteger faultCount = new AtomicInteger();
@@ -67,6 +76,7 @@ final class FaultRunner {
       SandboxCluster cluster,
       ClusterControl control,
       FaultTestOptions options,
+      Path outputDirectory,
       PrintWriter output,
       PrintWriter faultLog) {
     this.cluster = cluster;
@@ -74,12 +84,23 @@ final class FaultRunner {
     this.options = options;
     this.output = output;
     this.faultLog = faultLog;
-    monitor = new NodeMonitor(cluster.getNodes(), trace);
+    // A restart would hide a leak.
+    List<LocalNode> longLivedNodes =
+        cluster.getNodes().stream().filter(node -> isSoak() && node.getId().id() == 0).toList();
+    monitor = new NodeMonitor(cluster.getNodes(), longLivedNodes, trace);
+    sampler =
+        isSoak()
+            ? new ResourceSampler(cluster, control, longLivedNodes, trace, outputDirectory)
+            : null;
     networkFaults = new NetworkFaults(cluster);
     processFaults = new ProcessFaults(cluster, monitor, networkFaults);
     diskFaults = new ControllerDiskFaults(cluster, control, monitor);
     replicaFaults = new ReplicaFaults(cluster, monitor);
-    ownershipChanges = new OwnershipChanges(cluster, control, trace);
+    ownershipChanges = new OwnershipChanges(cluster, control, monitor, trace);
+  }
+
+  private boolean isSoak() {
+    return options.profile == Profile.SOAK;
   }
 
   /** Runs until both the fault count and the duration are reached, or progress ends. */
@@ -94,10 +115,15 @@ final class FaultRunner {
               200,
               TimeUnit.MILLISECONDS);
       BackgroundLoad load =
-          options.profile == Profile.LOAD ? new BackgroundLoad(cluster.getBootstrap()) : null;
+          options.profile.hasBackgroundLoad()
+              ? new BackgroundLoad(cluster.getBootstrap(), isSoak() ? 5 : 20)
+              : null;
       Workload workload =
           Workload.startWorkload(
               cluster.getBootstrap(), trace, workloadOptions, options.getMaxOutage());
+      if (options.launcher == null) {
+        workload.startShareGroups();
+      }
       if (options.profile == Profile.AGED) {
         workload.startAgedClients(this::pauseOwnerOfDeletedTopic);
       }
@@ -106,6 +132,9 @@ final class FaultRunner {
               && runRounds(workload, faultTypes, new Random(workloadOptions.getSeed()));
       // With default settings, retention and compaction take minutes, and never leave brokers idle.
       boolean checksMaintenance = recovered && load == null;
+      if (sampler != null) {
+        output.print(sampler.reportGrowth());
+      }
       if (load != null) {
         output.print(load.finishLoad(trace));
       }
@@ -160,7 +189,7 @@ final class FaultRunner {
     Collections.shuffle(longTypes, seeds);
     boolean recovered = true;
     try (ownershipChanges) {
-      ownershipChanges.startChanges(seeds);
+      ownershipChanges.startChanges(seeds, Duration.ofSeconds(isSoak() ? 40 : 7));
       runFaultFreePeriod();
       for (int round = 0; recovered && isUnfinished(); round++) {
         try {
@@ -168,6 +197,10 @@ final class FaultRunner {
         } catch (OperationException e) {
           trace.addFailure(Anomaly.NO_PROGRESS, e + "; " + describeCluster());
           return false;
+        }
+        if (sampler != null) {
+          Thread.sleep(FAULT_FREE_DURATION);
+          runCommand("sampling resources", sampler::takeSample);
         }
         diskFaults.startRound();
         Runnable shortFaults = () -> runShortFaults(weightedTypes, seeds);
@@ -223,7 +256,9 @@ final class FaultRunner {
   private void runShortFaults(List<FaultType> faultTypes, Random seeds) {
     roundEndNs = trace.getTimeNs() + ROUND_DURATION_NS;
     try (var threads = Executors.newCachedThreadPool()) {
-      for (int count = FaultType.chooseElement(seeds, THREAD_COUNTS); count > 0; count--) {
+      for (int count = isSoak() ? 1 : FaultType.chooseElement(seeds, THREAD_COUNTS);
+          count > 0;
+          count--) {
         var random = new Random(seeds.nextLong());
         threads.execute(
             () -> {
@@ -266,7 +301,8 @@ final class FaultRunner {
   }
 
   private boolean isSelected(FaultType faultType) {
-    return options.typePattern.matcher(faultType.name()).find();
+    return options.typePattern.matcher(faultType.name()).find()
+        && (!isSoak() || SOAK_FAULT_TYPES.matcher(faultType.name()).matches());
   }
 
   /** The fault is the only one until its last seconds, which {@code shortFaults} overlap. */

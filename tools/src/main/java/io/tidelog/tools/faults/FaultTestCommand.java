@@ -77,7 +77,8 @@ public final class FaultTestCommand implements Callable<Integer> {
                 ? new RpcControl(cluster.getCluster())
                 : new LauncherControl(cluster, testOptions.launcher)) {
       ClientTrace trace =
-          new FaultRunner(cluster, control, testOptions, output, faultLog).runTest(options);
+          new FaultRunner(cluster, control, testOptions, outputDirectory, output, faultLog)
+              .runTest(options);
       cluster.getCluster().stopCluster();
       return TraceReport.writeReport(trace, outputDirectory, output) ? 0 : 1;
     }

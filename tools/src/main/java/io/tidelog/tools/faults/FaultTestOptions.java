@@ -25,14 +25,20 @@ final class FaultTestOptions {
     /** Also short expiries and small budgets, with the clients of {@link AgedWorkload}. */
     AGED,
     /** Default settings, with a {@link BackgroundLoad}. */
-    LOAD
+    LOAD,
+    /** A lower {@link BackgroundLoad}, single faults, and a {@link ResourceSampler}. */
+    SOAK;
+
+    boolean hasBackgroundLoad() {
+      return this == LOAD || this == SOAK;
+    }
   }
 
   @Option(
       names = "--profile",
       paramLabel = "PROFILE",
       description =
-          "small (small WALs and caches), aged (also reaches every expiry and budget) or load (default settings, over 20 MB/s into 1,000 partitions). Default: small")
+          "small (small WALs and caches), aged (also reaches every expiry and budget), load (default settings, over 20 MB/s into 1,000 partitions) or soak (checks that memory, files and storage level off; give it --duration 3600). Default: small")
   Profile profile = Profile.SMALL;
 
   @Option(
@@ -110,8 +116,8 @@ final class FaultTestOptions {
     OptionChecks.checkRange("--volume-services", volumeServiceCount, 2, 6);
     OptionChecks.checkRange("--long-faults", longFaultSeconds, 0, 600);
     OptionChecks.checkOption(
-        longFaultSeconds == 0 || profile != Profile.LOAD,
-        "--long-faults cannot be combined with --profile load, whose producers have default timeouts.");
+        longFaultSeconds == 0 || !profile.hasBackgroundLoad(),
+        "--long-faults cannot be combined with --profile load or soak, whose producers have default timeouts.");
     OptionChecks.checkOption(
         launcher == null || (Files.isRegularFile(launcher) && Files.isExecutable(launcher)),
         "Invalid --launcher " + launcher + ": expected an executable file.");
@@ -135,7 +141,8 @@ final class FaultTestOptions {
     if (profile != Profile.LOAD) {
       var properties = new Properties();
       try (InputStream input =
-          FaultTestOptions.class.getResourceAsStream("fault-test.properties")) {
+          FaultTestOptions.class.getResourceAsStream(
+              profile == Profile.SOAK ? "soak-test.properties" : "fault-test.properties")) {
         properties.load(input);
       }
       properties

@@ -55,9 +55,7 @@ record IdleMove(SandboxCluster cluster, ClientTrace trace) {
       Polling.sleepFor(SETTLING_DURATION);
       ClusterView view = admin.fetchView();
       List<Partition> partitions =
-          view.topicsByNumber().values().stream()
-              .flatMap(topic -> topic.partitions().stream())
-              .toList();
+          view.streamVisibleTopics().flatMap(topic -> topic.partitions().stream()).toList();
       int brokerCount = cluster.getNodes(Role.BROKER).size();
       Sample start = takeSample();
       double idleBytesPerNs = Double.MAX_VALUE;

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  */
 final class NodeMonitor {
   private final List<LocalNode> nodes;
+  private final List<LocalNode> longLivedNodes;
   private final ClientTrace trace;
 
   @GuardedBy("this")
@@ -29,13 +30,24 @@ final class NodeMonitor {
   @GuardedBy("this")
   private int retirementCount;
 
-  NodeMonitor(List<LocalNode> nodes, ClientTrace trace) {
+  /** Faults may pause {@code longLivedNodes}, but not end their processes. */
+  NodeMonitor(List<LocalNode> nodes, List<LocalNode> longLivedNodes, ClientTrace trace) {
+    this.longLivedNodes = longLivedNodes;
     this.nodes = nodes;
     this.trace = trace;
   }
 
   /** Returns whether the caller now has the exclusive right to stop the node's process. */
-  synchronized boolean tryClaim(LocalNode node) {
+  boolean tryClaim(LocalNode node) {
+    return !isLongLived(node) && tryClaimForPause(node);
+  }
+
+  boolean isLongLived(LocalNode node) {
+    return longLivedNodes.stream().anyMatch(longLived -> longLived.getId().equals(node.getId()));
+  }
+
+  /** Returns whether the caller now has the exclusive right to pause the node's process. */
+  synchronized boolean tryClaimForPause(LocalNode node) {
     restartExitedNodes();
     return claimedIds.add(node.getId());
   }

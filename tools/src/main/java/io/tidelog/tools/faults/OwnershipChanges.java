@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientTrace;
 import java.time.Duration;
@@ -23,31 +24,30 @@ import org.slf4j.LoggerFactory;
 final class OwnershipChanges implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipChanges.class);
   private static final Duration MOVE_INTERVAL = Duration.ofMillis(300);
-  private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(7);
   private static final int MAX_PARTITIONS_PER_MOVE = 5;
 
   private final SandboxCluster cluster;
   private final ClusterControl control;
+  private final NodeMonitor monitor;
   private final ClientTrace trace;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger requestedMoveCount = new AtomicInteger();
   private volatile boolean suspended;
 
-  OwnershipChanges(SandboxCluster cluster, ClusterControl control, ClientTrace trace) {
+  OwnershipChanges(
+      SandboxCluster cluster, ClusterControl control, NodeMonitor monitor, ClientTrace trace) {
+    this.monitor = monitor;
     this.cluster = cluster;
     this.control = control;
     this.trace = trace;
   }
 
-  void startChanges(Random seeds) {
+  void startChanges(Random seeds, Duration drainInterval) {
     var moveRandom = new Random(seeds.nextLong());
     var drainRandom = new Random(seeds.nextLong());
     threads.execute(() -> repeatOperation("move", MOVE_INTERVAL, () -> movePartitions(moveRandom)));
     // Other faults may hit a broker during its drain. The monitor restarts it once it has retired.
-    threads.execute(
-        () ->
-            repeatOperation(
-                "drain", DRAIN_INTERVAL, () -> control.requestDrain(chooseBrokerId(drainRandom))));
+    threads.execute(() -> repeatOperation("drain", drainInterval, () -> drainBroker(drainRandom)));
   }
 
   void setSuspended(boolean suspended) {
@@ -94,6 +94,12 @@ final class OwnershipChanges implements AutoCloseable {
     }
     control.requestMoves(partitions, chooseBrokerId(random));
     requestedMoveCount.addAndGet(partitions.size());
+  }
+
+  private void drainBroker(Random random) {
+    List<LocalNode> brokers =
+        cluster.getNodes(Role.BROKER).stream().filter(node -> !monitor.isLongLived(node)).toList();
+    control.requestDrain(FaultType.chooseElement(random, brokers).getId().id());
   }
 
   private int chooseBrokerId(Random random) {

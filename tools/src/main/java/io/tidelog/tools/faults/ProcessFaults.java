@@ -109,7 +109,9 @@ final class ProcessFaults {
   }
 
   @Nullable ActiveFault injectPause(LocalNode node) throws IOException {
-    return injectFault(node, ProcessFaults::pauseNode);
+    return monitor.tryClaimForPause(node)
+        ? injectIntoClaimed(node, ProcessFaults::pauseNode)
+        : null;
   }
 
   private FaultType createFaultType(String name, int weight, Role role, NodeFault fault) {
@@ -118,9 +120,10 @@ final class ProcessFaults {
   }
 
   private @Nullable ActiveFault injectFault(LocalNode node, NodeFault fault) throws IOException {
-    if (!monitor.tryClaim(node)) {
-      return null;
-    }
+    return monitor.tryClaim(node) ? injectIntoClaimed(node, fault) : null;
+  }
+
+  private ActiveFault injectIntoClaimed(LocalNode node, NodeFault fault) throws IOException {
     Action heal = fault.injectFault(node);
     return new ActiveFault(
         node.toString(),

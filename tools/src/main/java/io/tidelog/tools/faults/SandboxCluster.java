@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 
 /**
  * A local cluster inside a {@link Sandbox}. Each node has its own network namespace, its own wall
- * clock and, unless it is a broker, its own file system in memory, except under the load profile,
+ * clock and, unless it is a broker, its own file system in memory, except under a background load,
  * whose data is too large.
  */
 final class SandboxCluster {
@@ -36,7 +36,7 @@ final class SandboxCluster {
   private final List<LocalNode> nodes;
 
   SandboxCluster(Path directory, FaultTestOptions options) throws IOException {
-    hasMemoryDisks = options.profile != FaultTestOptions.Profile.LOAD;
+    hasMemoryDisks = !options.profile.hasBackgroundLoad();
     // libfaketime leaves shared memory behind when its process is killed.
     Sandbox.mountMemoryFileSystem(Path.of("/dev/shm"));
     cluster =

@@ -102,7 +102,9 @@ public final class ClusterHarness implements AutoCloseable {
 
   /** Returns the partitions of the selected topics, in the order of their names and indexes. */
   public List<Long> listPartitionIds(Predicate<Topic> isSelected) {
-    return admin.fetchView().topicsByNumber().values().stream()
+    return admin
+        .fetchView()
+        .streamVisibleTopics()
         .filter(topic -> isSelected.test(topic.topic()))
         .sorted(Comparator.comparing(topic -> topic.topic().name()))
         .flatMap(topic -> topic.partitions().stream())

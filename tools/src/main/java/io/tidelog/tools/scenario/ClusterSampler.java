@@ -2,7 +2,6 @@ package io.tidelog.tools.scenario;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
-import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.http.NodeHttpClient;
@@ -11,6 +10,7 @@ import io.tidelog.cli.local.NodeId;
 import io.tidelog.cloud.s3.ObjectServiceAdmin;
 import io.tidelog.cloud.s3.ObjectUsage;
 import io.tidelog.common.Address;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.metadata.model.ClusterStatus;
@@ -144,8 +144,8 @@ final class ClusterSampler implements AutoCloseable {
     }
     Address address =
         localCluster == null
-            ? new Address(host, settings.getValue(ProcessSettings.HTTP_PORT))
-            : localCluster.getNode(node.role(), node.id()).getAddress(ProcessSettings.HTTP_PORT);
+            ? new Address(host, settings.getValue(NodeSettings.HTTP_PORT))
+            : localCluster.getNode(node.role(), node.id()).getAddress(NodeSettings.HTTP_PORT);
     httpAddressByNode.put(node, address);
     repeatTask(
         () -> {

@@ -187,7 +187,7 @@ final class Operator {
     try (var admin = new ClusterAdmin(settings)) {
       ClusterView view = admin.fetchView();
       List<TopicView> topics =
-          view.topicsByNumber().values().stream()
+          view.streamVisibleTopics()
               .filter(topic -> topic.topic().name().startsWith(Loads.TOPIC_PREFIX))
               .sorted(
                   Comparator.comparing(

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -75,9 +76,35 @@ final class AdminOperations implements AutoCloseable {
   /** Makes one attempt, and returns whether it was acknowledged. */
   @CanIgnoreReturnValue
   boolean setTopicConfig(String topic, String key, String value) throws InterruptedException {
-    var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    return awaitSuccess(admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
+    return setConfigs(new ConfigResource(ConfigResource.Type.TOPIC, topic), Map.of(key, value));
+  }
+
+  /** Makes one attempt, and returns whether it was acknowledged. */
+  boolean setConfigs(ConfigResource resource, Map<String, String> configs)
+      throws InterruptedException {
+    List<AlterConfigOp> changes =
+        configs.entrySet().stream()
+            .map(
+                config ->
+                    new AlterConfigOp(
+                        new ConfigEntry(config.getKey(), config.getValue()),
+                        AlterConfigOp.OpType.SET))
+            .toList();
+    return awaitSuccess(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
+  }
+
+  /** Makes one attempt, and records what it is told. */
+  void queryShareStartOffsets(String group) throws InterruptedException {
+    var result =
+        admin
+            .listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()))
+            .partitionsToOffsetInfo(group);
+    awaitResult(result)
+        .orElse(Map.of())
+        .forEach(
+            (partition, offsets) ->
+                context.addShareStartOffset(
+                    group, partition, offsets == null ? -1 : offsets.startOffset()));
   }
 
   /** Commits offset 0 for every partition, so that a consumer never has a reason to reset. */

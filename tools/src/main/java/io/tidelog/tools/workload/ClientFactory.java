@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Creates the clients of a checked workload, with short request timeouts. Thread-safe.
@@ -53,6 +55,16 @@ record ClientFactory(String bootstrap, Duration maxOutage) {
     config.put("isolation.level", committedOnly ? "read_committed" : "read_uncommitted");
     config.putAll(overrides);
     return library.createConsumer(config);
+  }
+
+  KafkaShareConsumer<byte[], byte[]> createShareConsumer(String group, int requestTimeoutMs) {
+    Map<String, Object> config = createConfig(ClientLibrary.JAVA, group);
+    config.put("group.id", group);
+    config.put("request.timeout.ms", requestTimeoutMs);
+    config.put("share.acknowledgement.mode", "explicit");
+    config.put("max.poll.records", 1_000_000);
+    return new KafkaShareConsumer<>(
+        config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
   Admin createAdmin() {

@@ -12,6 +12,7 @@ import io.tidelog.tools.client.ClientLibrary;
 import io.tidelog.tools.client.Librdkafka;
 import io.tidelog.tools.client.ProducerClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** Drives real Java and librdkafka clients against a cluster, and records what they observe. */
 public final class Workload {
@@ -89,6 +91,12 @@ public final class Workload {
             .startClients(deletionListener));
   }
 
+  /** Adds two share groups, for a cluster that supports them. */
+  public void startShareGroups() throws InterruptedException {
+    startShareGroup("share", 2, ClientFactory.REQUEST_TIMEOUT_MS);
+    startShareGroup("share-long-timeout", 1, LONG_REQUEST_TIMEOUT_MS);
+  }
+
   /** Waits until every client has completed new work on every partition, or records a failure. */
   public boolean waitForProgress() throws InterruptedException {
     List<String> stalledActivities = context.waitForActivities();
@@ -135,7 +143,10 @@ public final class Workload {
           });
     }
     finalReaders.stopActors(PROGRESS_TIMEOUT.multipliedBy(3));
-    List<Subscription> subscriptions = trace.getEvents(Subscription.class);
+    List<Subscription> subscriptions = new ArrayList<>(trace.getEvents(Subscription.class));
+    trace
+        .getEvents(Event.ShareSubscription.class)
+        .forEach(share -> subscriptions.add(new Subscription(share.group(), share.partitions())));
     // The checker reports whatever a subscriber has still not received.
     var _ =
         context.pollUntil(
@@ -184,6 +195,36 @@ public final class Workload {
       readers.startActor(
           name + "-" + memberIndex, new GroupMember(context, library, group, config));
     }
+  }
+
+  private void startShareGroup(String name, int memberCount, int requestTimeoutMs)
+      throws InterruptedException {
+    String group = context.qualifyName(name);
+    var configs =
+        Map.of(
+            "share.auto.offset.reset",
+            "earliest",
+            "share.isolation.level",
+            "read_committed",
+            "share.delivery.count.limit",
+            "25",
+            "share.record.lock.duration.ms",
+            String.valueOf(requestTimeoutMs + 2000),
+            "share.heartbeat.interval.ms",
+            "500",
+            "share.session.timeout.ms",
+            "6000");
+    context.waitUntil(
+        "group " + group + " is configured",
+        () -> admin.setConfigs(new ConfigResource(ConfigResource.Type.GROUP, group), configs));
+    trace.addEvent(
+        new Event.ShareSubscription(
+            group, context.getRetainedPartitions(), requestTimeoutMs == LONG_REQUEST_TIMEOUT_MS));
+    for (int memberIndex = 0; memberIndex < memberCount; memberIndex++) {
+      readers.startActor(
+          name + "-" + memberIndex, new ShareGroupMember(context, group, requestTimeoutMs));
+    }
+    readers.startPeriodicTask(name + "-offsets", 200, () -> admin.queryShareStartOffsets(group));
   }
 
   /** Initializes a group's offsets, keeps observing them, and returns its id. */

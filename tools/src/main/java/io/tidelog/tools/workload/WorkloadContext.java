@@ -191,6 +191,19 @@ final class WorkloadContext {
         new Reader(poll.reader(), poll.partition()), poll.entries().getLast().offset(), Math::max);
   }
 
+  void addShareDelivery(Event.ShareDelivery delivery) {
+    trace.addEvent(delivery);
+    if (delivery.outcome() == Outcome.SUCCEEDED) {
+      updateExpectedProgress(delivery.group(), delivery.partition(), delivery.entry().valueId());
+    }
+  }
+
+  /** Everything below a share group's start offset counts as received. */
+  void addShareStartOffset(String group, TopicPartition partition, long offset) {
+    trace.addEvent(new Event.ShareStartOffset(group, partition, offset, getTimeNs()));
+    highestOffsets.put(new Reader(group, partition), offset - 1);
+  }
+
   long getHighestReceivedOffset(String reader, TopicPartition partition) {
     return highestOffsets.getOrDefault(new Reader(reader, partition), -1L);
   }

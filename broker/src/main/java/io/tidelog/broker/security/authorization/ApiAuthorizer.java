@@ -23,6 +23,7 @@ public final class ApiAuthorizer {
     ClusterRules.addRules(rules);
     TopicRules.addRules(rules);
     StreamsGroupRules.addRules(rules);
+    ShareGroupRules.addRules(rules);
     GroupRules.addRules(rules);
     TransactionRules.addRules(rules);
   }

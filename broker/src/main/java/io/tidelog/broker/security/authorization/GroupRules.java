@@ -30,6 +30,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for the APIs of groups and their offsets. */
 final class GroupRules {
@@ -107,12 +108,17 @@ final class GroupRules {
   private static CompletableFuture<? extends ApiMessage> processConsumerHeartbeat(
       AuthorizedRequest call) {
     ConsumerGroupHeartbeatRequestData data = call.getData(ConsumerGroupHeartbeatRequestData.class);
-    requireMember(call, data.groupId());
-    if (data.subscribedTopicNames() != null) {
-      data.subscribedTopicNames()
-          .forEach(name -> call.requireAccess(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
+    return requireSubscriber(call, data.groupId(), data.subscribedTopicNames()).callHandler();
+  }
+
+  static AuthorizedRequest requireSubscriber(
+      AuthorizedRequest call, String groupId, @Nullable List<String> topicNames) {
+    requireMember(call, groupId);
+    if (topicNames != null) {
+      topicNames.forEach(
+          name -> call.requireAccess(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
     }
-    return call.callHandler();
+    return call;
   }
 
   private static CompletableFuture<? extends ApiMessage> listGroups(AuthorizedRequest call) {

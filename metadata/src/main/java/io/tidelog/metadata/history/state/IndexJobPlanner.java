@@ -8,6 +8,7 @@ import io.tidelog.metadata.history.HistoryHost;
 import io.tidelog.metadata.history.IndexRoot.FirstExtent;
 import io.tidelog.metadata.history.JobInputs;
 import io.tidelog.metadata.history.JobKey;
+import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.MaintenanceJob.IndexUpdate;
 import io.tidelog.metadata.history.MaintenanceJob.IndexedPartition;
 import io.tidelog.metadata.history.MaintenancePolicy;
@@ -90,7 +91,10 @@ final class IndexJobPlanner {
                 .anyMatch(change -> change.liveBytes() <= 0 || change.releasedBytes() > 0)
             || unreserved.stream()
                 .anyMatch(
-                    index -> hasExpiredExtent(index, policies.getPolicy(index.history()), timeMs));
+                    index ->
+                        hasExpiredExtent(index, policies.getPolicy(index.history()), timeMs)
+                            || (appliesRetention
+                                && mayHideExtent(index, policies.findVisibleLog(index), timeMs)));
     if (!due) {
       return null;
     }
@@ -105,7 +109,9 @@ final class IndexJobPlanner {
           new IndexedPartition(
               index,
               appliesRetention ? retention : retention.withoutRetentionLimits(),
-              folded.size()));
+              folded.size(),
+              policies.getGraceMs(index.history()),
+              appliesRetention ? policies.findVisibleLog(index) : null));
     }
     return new IndexUpdate(
         new JobInputs(
@@ -146,6 +152,14 @@ final class IndexJobPlanner {
     return first.endOffset() <= index.logStartOffset()
         || (first.endOffset() <= index.getUploadedOffset()
             && policy.isExpired(first, totalSizeBytes, timeMs));
+  }
+
+  /** Only the root page says whether an extent that follows hidden ones has expired. */
+  private static boolean mayHideExtent(
+      PartitionIndex index, MaintenanceJob.@Nullable VisibleLog visible, long timeMs) {
+    return visible != null
+        && (visible.startOffset() >= requireNonNull(index.history().findFirstExtent()).endOffset()
+            || hasExpiredExtent(index, visible.policy(), timeMs));
   }
 
   /** Stops at a staged extent, unless it blocks too many others or is the one to trim. */

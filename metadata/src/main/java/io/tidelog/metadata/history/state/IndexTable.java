@@ -95,6 +95,8 @@ final class IndexTable {
     return partition == null
         ? new PartitionIndex(getHistory(partitionId), Long.MAX_VALUE, List.of())
         : new PartitionIndex(
-            getHistory(partitionId), partition.logStartOffset(), List.copyOf(partition.tails()));
+            getHistory(partitionId),
+            partition.getRetainedStartOffset(),
+            List.copyOf(partition.tails()));
   }
 }

@@ -14,8 +14,11 @@ import io.tidelog.metadata.history.PartitionIndex;
 import io.tidelog.metadata.history.ShardHeader;
 import io.tidelog.metadata.history.UsageEntry;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.protocol.CommandResult.Item;
 import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitIndex;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitKeyCompaction;
 import io.tidelog.metadata.protocol.HistoryCommand.CommitMerge;
@@ -28,7 +31,9 @@ import io.tidelog.metadata.protocol.HistoryCommand.RootCopy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the results of jobs. Each changes the index and the objects' live bytes together. */
@@ -102,7 +107,7 @@ final class JobResults {
         List<Extent> parts = findParts(recent, merged, inputs);
         if (!parts.isEmpty()
             && (reservation == null || merged.startOffset() >= reservation.endOffset())) {
-          releaseExtents(parts, timeMs);
+          releaseExtents(parts, /* ageMs= */ 0, timeMs);
           parts.add(merged);
           references.addExtent(partition.partitionId(), merged);
         }
@@ -145,6 +150,7 @@ final class JobResults {
     command.usageChanges().forEach(change -> objects.applyChange(change, timeMs));
     command.unlinkedObjectIds().forEach(objectId -> objects.unlinkObject(objectId, timeMs));
     command.partitions().forEach(change -> replaceRoot(change, timeMs));
+    hideExpiredRecords(command.partitions());
     command.copiedRoots().forEach(this::moveRoot);
     if (header.usageTable() != null) {
       objects.unlinkObject(header.usageTable().objectId(), timeMs);
@@ -156,6 +162,21 @@ final class JobResults {
             ? header
             : header.withFold(command.truncated() ? 0 : command.timeMs(), command.trimmed()));
     return HistoryTransitions.SUCCESS;
+  }
+
+  private void hideExpiredRecords(List<IndexChange> changes) {
+    Map<Long, Long> offsets = new TreeMap<>();
+    for (IndexChange change : changes) {
+      HistoryCommand.ExpiredRange range = change.expired();
+      Partition partition = range == null ? null : host.findPartition(change.partitionId());
+      if (range != null
+          && partition != null
+          && partition.logStartOffset() >= range.startOffset()
+          && partition.logStartOffset() < range.endOffset()) {
+        offsets.put(change.partitionId(), range.endOffset());
+      }
+    }
+    host.hideExpiredRecords(offsets);
   }
 
   private void moveRoot(RootCopy copy) {
@@ -213,6 +234,7 @@ final class JobResults {
     recent.subList(0, IndexEntries.findFirstEndingAfter(recent, change.foldedOffset())).clear();
     releaseExtents(
         recent.subList(0, IndexEntries.findFirstEndingAfter(recent, index.logStartOffset())),
+        host.getGraceMs(PartitionIds.getTopicNumber(partitionId)),
         timeMs);
     indexes.putHistory(
         new PartitionHistory(
@@ -223,8 +245,9 @@ final class JobResults {
   }
 
   /** Releases the blocks of {@code extents} and clears that list. */
-  private void releaseExtents(List<Extent> extents, long timeMs) {
-    extents.forEach(extent -> objects.applyChange(UsageEntry.ofRelease(extent.location()), timeMs));
+  private void releaseExtents(List<Extent> extents, long ageMs, long timeMs) {
+    extents.forEach(
+        extent -> objects.applyChange(UsageEntry.ofRelease(extent.location(), ageMs), timeMs));
     extents.clear();
   }
 }

@@ -74,7 +74,12 @@ final class KeyCompactionPlanner {
                     indexes.getHeader(indexes.getShard(history.partitionId())).revision(),
                     objects.listStagedIds(foldable),
                     index.getUploadedOffset()),
-                new MaintenanceJob.IndexedPartition(index, policy, foldable.size()),
+                new MaintenanceJob.IndexedPartition(
+                    index,
+                    policy,
+                    foldable.size(),
+                    policies.getGraceMs(history),
+                    /* visible= */ null),
                 computeTimeoutMs(history, request, jobs.getFailureCount(key)),
                 /* outageMs= */ 0);
       }

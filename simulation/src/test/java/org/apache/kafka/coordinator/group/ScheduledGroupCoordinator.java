@@ -61,7 +61,8 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
           Time time,
           GroupBudget budget,
           IntSupplier featureLevel,
-          Function<String, Uuid> topicIdLookup) {
+          Function<String, Uuid> topicIdLookup,
+          OffsetNames offsetNames) {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
@@ -76,7 +77,9 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
                 time,
                 budget,
                 featureLevel,
-                topicIdLookup)
+                topicIdLookup,
+                (_, _) -> {},
+                offsetNames)
             .createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
                     .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))

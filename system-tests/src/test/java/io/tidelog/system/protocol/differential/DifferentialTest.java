@@ -1,5 +1,6 @@
 package io.tidelog.system.protocol.differential;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.system.TestCluster;
@@ -11,10 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,11 +34,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Sends the same seeded requests to Tidelog and to Apache Kafka, at every version that Tidelog
- * advertises, and compares the responses. docs/protocol.md says how to run it.
+ * advertises, and compares the responses. docs/reference/protocol.md says how to run it.
  */
 class DifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
   private static final int SEQUENCE_COUNT = Integer.getInteger("differential.sequences", 25);
+  private static final int SHARE_SEQUENCE_COUNT =
+      Integer.getInteger("differential.share.sequences", 3);
   private static final boolean TRACE = Boolean.getBoolean("differential.trace");
   private static final int STEP_COUNT = 200;
   private static final int INVALID_PERCENT = 6;
@@ -102,7 +107,9 @@ class DifferentialTest {
       for (var api : tidelog.getApiVersions()) {
         ApiKeys apiKey = ApiKeys.forId(api.apiKey());
         api.setMinVersion((short) Math.max(api.minVersion(), apiKey.oldestVersion()));
-        apis.addAll(Collections.nCopies(WEIGHTS.getOrDefault(apiKey, 1), api));
+        if (!apiKey.name().contains("SHARE_")) {
+          apis.addAll(Collections.nCopies(WEIGHTS.getOrDefault(apiKey, 1), api));
+        }
         IntStream.rangeClosed(api.minVersion(), api.maxVersion())
             .forEach(version -> untestedVersions.add(apiKey + " " + version));
       }
@@ -110,6 +117,9 @@ class DifferentialTest {
       int versionCount = untestedVersions.size();
       for (long seed = FIRST_SEED; seed < FIRST_SEED + SEQUENCE_COUNT; seed++) {
         runSequence(seed, apis, List.of(tidelog, kafka));
+      }
+      for (long seed = FIRST_SEED; seed < FIRST_SEED + SHARE_SEQUENCE_COUNT; seed++) {
+        runShareSequence(seed, List.of(tidelog, kafka));
       }
       System.out.printf(
           "%d requests, %d with an error, at %d of %d versions%n",
@@ -142,10 +152,7 @@ class DifferentialTest {
   private void runSequence(
       long seed, List<ApiVersionsResponseData.ApiVersion> apis, List<ServerUnderTest> servers) {
     var random = new SplittableRandom(seed);
-    long nowMs = System.currentTimeMillis();
-    var names =
-        new Namespace(
-            "s" + seed + "-" + Long.toString(nowMs, Character.MAX_RADIX) + "-", nowMs - 10_000);
+    Namespace names = createNamespace(seed);
     List<AclBinding> acls = seed % 3 == 0 ? generateAcls(random, names) : List.of();
     servers.forEach(server -> server.beginSequence(names, acls));
     awaitPropagation(servers);
@@ -155,15 +162,40 @@ class DifferentialTest {
       if (api.apiKey() == ApiKeys.WRITE_TXN_MARKERS.id && step < STEP_COUNT * 3 / 4) {
         continue; // Kafka writes markers that Tidelog refuses, which ends the sequence.
       }
-      statesMatch =
-          runStep(
-              ApiKeys.forId(api.apiKey()),
-              selectVersion(api, random),
-              random.nextLong(),
-              names,
-              servers);
+      short version = selectVersion(api, random);
+      long requestSeed = random.nextLong();
+      Function<ServerState, ApiMessage> createRequest =
+          server ->
+              RequestGenerator.generateRequest(
+                  ApiKeys.forId(api.apiKey()),
+                  version,
+                  requestSeed,
+                  INVALID_PERCENT,
+                  names,
+                  server);
+      statesMatch = compareResponses(version, createRequest, names, servers).isPresent();
     }
     servers.forEach(ServerUnderTest::endSequence);
+  }
+
+  private void runShareSequence(long seed, List<ServerUnderTest> servers) {
+    Namespace names = createNamespace(seed);
+    servers.forEach(server -> server.beginSequence(names, List.of()));
+    servers.forEach(server -> server.setGroupConfigs(ShareSequence.GROUP_CONFIGS));
+    awaitPropagation(servers);
+    new ShareSequence(
+            new Choices(new SplittableRandom(seed), INVALID_PERCENT),
+            names,
+            servers,
+            (version, createRequest) -> compareResponses(version, createRequest, names, servers))
+        .runSequence();
+    servers.forEach(ServerUnderTest::endSequence);
+  }
+
+  private static Namespace createNamespace(long seed) {
+    long nowMs = System.currentTimeMillis();
+    return new Namespace(
+        "s" + seed + "-" + Long.toString(nowMs, Character.MAX_RADIX) + "-", nowMs - 10_000);
   }
 
   /**
@@ -176,16 +208,17 @@ class DifferentialTest {
     return (short) (api.minVersion() + position % (api.maxVersion() - api.minVersion() + 1));
   }
 
-  /** Returns whether the servers still have the same state. */
-  private boolean runStep(
-      ApiKeys apiKey, short version, long seed, Namespace names, List<ServerUnderTest> servers) {
+  /**
+   * Returns Tidelog's response, or its request if it disconnected, while the servers' states agree.
+   */
+  private Optional<ApiMessage> compareResponses(
+      short version,
+      Function<ServerState, ApiMessage> createRequest,
+      Namespace names,
+      List<ServerUnderTest> servers) {
     List<ApiMessage> requests =
-        servers.stream()
-            .map(
-                server ->
-                    RequestGenerator.generateRequest(
-                        apiKey, version, seed, INVALID_PERCENT, names, server.getState()))
-            .toList();
+        servers.stream().map(ServerUnderTest::getState).map(createRequest).toList();
+    ApiKeys apiKey = ApiKeys.forId(requests.getFirst().apiKey());
     List<ApiMessage> responses =
         IntStream.range(0, 2)
             .mapToObj(
@@ -229,10 +262,17 @@ class DifferentialTest {
     }
     if (apiKey == ApiKeys.INIT_PRODUCER_ID
         && expected.get("errorCode").matches("INVALID_PRODUCER_EPOCH|PRODUCER_FENCED")) {
-      return false; // Kafka has aborted any open transaction although it refused the request.
+      // Kafka has aborted any open transaction although it refused the request.
+      return Optional.empty();
     }
-    return READ_ONLY_API.matcher(apiKey.name()).matches()
-        || listSuccesses(actual).equals(listSuccesses(expected));
+    boolean statesMatch =
+        apiKey == ApiKeys.SHARE_FETCH
+            ? differences.isEmpty()
+            : READ_ONLY_API.matcher(apiKey.name()).matches()
+                || listSuccesses(actual).equals(listSuccesses(expected));
+    return statesMatch
+        ? Optional.of(requireNonNullElse(responses.getFirst(), requests.getFirst()))
+        : Optional.empty();
   }
 
   /** Reports only the error codes if any differs, since the other fields follow from them. */

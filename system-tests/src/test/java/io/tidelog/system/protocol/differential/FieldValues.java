@@ -180,7 +180,7 @@ final class FieldValues {
           apiKey == ApiKeys.INIT_PRODUCER_ID && !resumesProducer ? -1 : producer.epoch();
       // A group never gets a second member, whose arrival would make the results depend on timing.
       case "memberId" ->
-          apiKey.name().endsWith("_GROUP_HEARTBEAT")
+          apiKey.name().matches(".*_GROUP_HEARTBEAT|SHARE_.*")
               ? "member"
               : apiKey == ApiKeys.OFFSET_FETCH
                   ? DEFAULT

@@ -2,7 +2,7 @@ package io.tidelog.system.protocol.differential;
 
 import java.util.List;
 
-/** The differences from Kafka that are intended. docs/protocol.md explains each. */
+/** The differences from Kafka that are intended. docs/reference/protocol.md explains each. */
 final class KnownDifferences {
   private record Difference(String pattern, String reason) {}
 
@@ -11,6 +11,15 @@ final class KnownDifferences {
           new Difference(
               "(DESCRIBE_TOPIC_PARTITIONS|LIST_OFFSETS|METADATA) .*leaderEpoch: Tidelog 1, Kafka 0",
               "a new topic starts at leader epoch 1"),
+          new Difference(
+              "DESCRIBE_SHARE_GROUP_OFFSETS .*leaderEpoch: Tidelog 1, Kafka 0",
+              "a new topic starts at leader epoch 1"),
+          new Difference(
+              "DESCRIBE_SHARE_GROUP_OFFSETS .*(startOffset: Tidelog \\d+, .*|lag: Tidelog \\d+, Kafka -1)",
+              "a share group's start offset is stored at once, and also within a batch"),
+          new Difference(
+              "SHARE_ACKNOWLEDGE .*Tidelog INVALID_RECORD_STATE, Kafka INVALID_REQUEST",
+              "an offset that was never acquired counts as one without a lock"),
           new Difference(
               "CONSUMER_GROUP_DESCRIBE .*assignorName: Tidelog locality, Kafka uniform",
               "the default assignor keeps a consumer on few brokers"),

@@ -43,6 +43,9 @@ public final class ReferenceKafka implements AutoCloseable {
         offsets.topic.replication.factor=1
         transaction.state.log.replication.factor=1
         transaction.state.log.min.isr=1
+        share.coordinator.state.topic.replication.factor=1
+        share.coordinator.state.topic.min.isr=1
+        share.coordinator.state.topic.num.partitions=2
         log.index.size.max.bytes=65536
         """
                     .formatted(

@@ -15,6 +15,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.record.internal.Record;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ShareFetchResponse;
 
 /**
  * Flattens a response into paths and values. It leaves out what servers are free to choose: the
@@ -68,6 +70,10 @@ public final class ResponseFields {
               .orElse(0L);
       partition.abortedTransactions().removeIf(aborted -> aborted.firstOffset() >= endOffset);
     }
+    if (message instanceof ShareFetchResponseData.PartitionData partition) {
+      addDeliveries(path, partition);
+      return;
+    }
     for (Field field : MessageFields.listFields(message)) {
       String name = field.getName();
       Object value = MessageFields.getValue(message, field);
@@ -83,6 +89,32 @@ public final class ResponseFields {
         valuesByPath.put(path + name, formatValue(name, value));
       }
     }
+  }
+
+  /**
+   * Servers may split the acquired ranges differently, add other records, and omit an idle
+   * partition.
+   */
+  private void addDeliveries(String path, ShareFetchResponseData.PartitionData partition) {
+    List<String> deliveries = new ArrayList<>();
+    for (Record record : ShareFetchResponse.recordsOrFail(partition).records()) {
+      partition.acquiredRecords().stream()
+          .filter(
+              range ->
+                  range.firstOffset() <= record.offset() && record.offset() <= range.lastOffset())
+          .forEach(
+              range ->
+                  deliveries.add(
+                      "%d#%d:%x"
+                          .formatted(
+                              record.offset(), range.deliveryCount(), record.value().hashCode())));
+    }
+    long acquiredCount =
+        partition.acquiredRecords().stream()
+            .mapToLong(range -> range.lastOffset() - range.firstOffset() + 1)
+            .sum();
+    valuesByPath.put(path + "errorCode", formatValue("errorCode", partition.errorCode()));
+    valuesByPath.put(path + "deliveries", acquiredCount + " " + deliveries);
   }
 
   /** Elements without a key are numbered in the order of their content. */
@@ -108,6 +140,9 @@ public final class ResponseFields {
 
   /** A server may echo or omit a topic of which the request names no partition. */
   private static boolean isEmpty(Message element) {
+    if (element instanceof ShareFetchResponseData.PartitionData partition) {
+      return partition.errorCode() == 0 && partition.acquiredRecords().isEmpty();
+    }
     List<Field> fields = MessageFields.listFields(element);
     return fields.stream().noneMatch(field -> field.getName().endsWith("rrorCode"))
         && fields.stream()

@@ -137,19 +137,24 @@ final class ServerUnderTest implements AutoCloseable {
                                 .configs(Namespace.TOPIC_CONFIGS.get(index)))
                     .toList())
             .all());
-    disableAssignmentInterval();
+    // Two heartbeats could be within that interval on one server, and beyond it on the other.
+    setGroupConfigs(Map.of("consumer.assignment.interval.ms", "0"));
     client = connectClient();
   }
 
-  /** Two heartbeats could be within that interval on one server, and beyond it on the other. */
-  private void disableAssignmentInterval() {
-    var operation =
-        new AlterConfigOp(
-            new ConfigEntry("consumer.assignment.interval.ms", "0"), AlterConfigOp.OpType.SET);
+  /** Applies to every group of the sequence. */
+  void setGroupConfigs(Map<String, String> configs) {
+    List<AlterConfigOp> changes =
+        configs.entrySet().stream()
+            .map(
+                config ->
+                    new AlterConfigOp(
+                        new ConfigEntry(config.getKey(), config.getValue()),
+                        AlterConfigOp.OpType.SET))
+            .toList();
     Map<ConfigResource, Collection<AlterConfigOp>> operations = new HashMap<>();
     for (int index = 0; index < Namespace.NAME_COUNT; index++) {
-      operations.put(
-          new ConfigResource(ConfigResource.Type.GROUP, names.getGroup(index)), List.of(operation));
+      operations.put(new ConfigResource(ConfigResource.Type.GROUP, names.getGroup(index)), changes);
     }
     getResult(admin.incrementalAlterConfigs(operations).all());
   }

@@ -20,6 +20,7 @@ public final class StockClientPool implements ClientPool {
   private final Assignment assignment;
   private final StockClientFactory factory;
   private final boolean manualAssignment;
+  private final PendingSendMonitor pendingSends;
   private final List<ProducerClient> producers = new ArrayList<>();
   private final List<StockConsumer> consumers = new ArrayList<>();
   private final List<Future<?>> sendTasks = new ArrayList<>();
@@ -39,6 +40,7 @@ public final class StockClientPool implements ClientPool {
     this.cluster = cluster;
     this.assignment = assignment;
     this.manualAssignment = manualAssignment;
+    pendingSends = new PendingSendMonitor(cluster, assignment.traffic().layout());
   }
 
   @Override
@@ -89,13 +91,14 @@ public final class StockClientPool implements ClientPool {
 
   @Override
   public void startLoad(LoadPeriod period) {
+    pendingSends.startMonitoring();
     for (ProducerClient producer : producers) {
       var schedule = assignment.traffic().createSchedule(period, 1.0 / producers.size());
       sendTasks.add(
           producerThreads.submit(
               () ->
                   new StockProducer(producer, assignment.traffic(), assignment.metrics())
-                      .sendRecords(schedule)));
+                      .sendRecords(schedule, pendingSends)));
     }
   }
 
@@ -106,6 +109,7 @@ public final class StockClientPool implements ClientPool {
 
   @Override
   public void close() {
+    pendingSends.close();
     consumers.forEach(StockConsumer::requestStop);
     producerThreads.shutdownNow();
     producerThreads.close();

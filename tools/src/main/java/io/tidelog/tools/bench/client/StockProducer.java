@@ -10,6 +10,7 @@ import io.tidelog.tools.client.TopicLayout;
 import java.time.Duration;
 import java.util.Arrays;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a share of the traffic through a client library's producer. Confined to one thread. */
 public final class StockProducer {
@@ -18,6 +19,7 @@ public final class StockProducer {
   private final ProducerClient client;
   private final Traffic traffic;
   private final AcknowledgementRecorder recorder;
+  private @Nullable PendingSendMonitor monitor;
   private long sendCount;
 
   public StockProducer(ProducerClient client, Traffic traffic, RunMetrics metrics) {
@@ -27,7 +29,8 @@ public final class StockProducer {
   }
 
   /** Sends on schedule, and then waits for the pending sends. An interrupt ends it. */
-  void sendRecords(ArrivalSchedule schedule) {
+  void sendRecords(ArrivalSchedule schedule, PendingSendMonitor monitor) {
+    this.monitor = monitor;
     var generator = new RecordGenerator(traffic);
     try {
       schedule.runAll(
@@ -54,19 +57,20 @@ public final class StockProducer {
         sizeBytes == generator.getValue().length
             ? generator.getValue()
             : Arrays.copyOf(generator.getValue(), sizeBytes);
+    if (monitor != null) {
+      monitor.recordSend(partitionIndex);
+    }
     client.sendRecord(
         new ProducerRecord<>(
             topic.name(), partitionIndex - topic.firstIndex(), generator.getKey(), value),
         (offset, error) -> {
+          long nowNs = System.nanoTime();
+          if (monitor != null) {
+            monitor.recordCompletion(partitionIndex, nowNs);
+          }
           if (error == null) {
             recorder.recordAcknowledgement(
-                partitionIndex,
-                sendNumber,
-                offset,
-                checksum,
-                sizeBytes,
-                intendedTimeNs,
-                System.nanoTime());
+                partitionIndex, sendNumber, offset, checksum, sizeBytes, intendedTimeNs, nowNs);
           } else {
             recorder.recordFailure(partitionIndex, error);
           }

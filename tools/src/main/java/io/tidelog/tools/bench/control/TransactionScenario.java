@@ -62,7 +62,7 @@ final class TransactionScenario {
       // The commit fails if a send does.
       producer.sendRecord(new ProducerRecord<>(topicName, partition, null, value), (_, _) -> {});
     }
-    // Java 4.4 can otherwise send EndTxn ahead of the records; see docs/compatibility.md.
+    // Java 4.4 can otherwise send EndTxn ahead of the records; see docs/reference/compatibility.md.
     producer.flushRecords();
     producer.commitTransaction();
   }

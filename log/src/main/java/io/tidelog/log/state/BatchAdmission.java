@@ -1,0 +1,166 @@
+package io.tidelog.log.state;
+
+import io.netty.buffer.ByteBuf;
+import io.tidelog.history.api.RecordBatches;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.AppendResult.DuplicateEvidence;
+import io.tidelog.log.api.AppendResult.Status;
+import io.tidelog.log.api.BatchDigests;
+
+/**
+ * Decides whether a producer's batch may be appended to a {@link PartitionState}, on whose thread
+ * it runs.
+ */
+final class BatchAdmission {
+  /** A producer with a lower id may skip sequences. */
+  long minContinuousProducerId;
+
+  private final PartitionState state;
+  private final ProducerTable producers;
+
+  BatchAdmission(PartitionState state, ProducerTable producers) {
+    this.state = state;
+    this.producers = producers;
+  }
+
+  void checkProducer(
+      ByteBuf buffer,
+      int index,
+      boolean oldest,
+      long digest,
+      ProducerBudget budget,
+      AppendResult result) {
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    int entry = producers.findEntry(producerId);
+    if (entry == ProducerEntries.NO_ENTRY && producers.isEvicted(producerId)) {
+      if (!state.needsRecords(buffer, index)
+          && !budget.tryReserve(
+              state.getProducerBytesWithoutDetails(), ProducerEntries.ENTRY_SIZE_BYTES, true)) {
+        result.setOutcome(Status.PRODUCER_STATE_FULL, -1, 0);
+        return;
+      }
+      entry = producers.findOrReadmitEntry(producerId);
+    }
+    if (RecordBatches.getProducerEpoch(buffer, index) < producers.getEpoch(entry)) {
+      result.setOutcome(Status.INVALID_PRODUCER_EPOCH, -1, 0);
+    } else if (RecordBatches.isControl(buffer, index)) {
+      if (PartitionState.getCoordinatorEpoch(RecordBatches.wrapBatch(buffer, index))
+          < producers.getCoordinatorEpoch(entry)) {
+        result.setOutcome(Status.COORDINATOR_FENCED, -1, 0);
+      }
+    } else if (!state.isInternal()) { // A coordinator's batches carry no sequence of their own.
+      checkSequence(buffer, index, entry, oldest, digest, result);
+      if (result.getStatus() == Status.APPENDED) {
+        boolean transactional = RecordBatches.isTransactional(buffer, index);
+        boolean needsDetails =
+            BatchDigests.isRetained(digest) || BatchTimestamps.hasLogAppendTime(buffer, index);
+        result.setOutcome(
+            admitBatch(producerId, entry, transactional, needsDetails, budget), -1, 0);
+      }
+    }
+  }
+
+  private void checkSequence(
+      ByteBuf buffer, int index, int entry, boolean oldest, long digest, AppendResult result) {
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    short epoch = RecordBatches.getProducerEpoch(buffer, index);
+    int baseSequence = RecordBatches.getBaseSequence(buffer, index);
+    int offsetCount = RecordBatches.getOffsetCount(buffer, index);
+    int hash = BatchDigests.getHash(digest);
+    producers.checkSequence(entry, producerId, epoch, baseSequence, offsetCount, hash, result);
+    Status status = result.getStatus();
+    if (status == Status.UNKNOWN_SEQUENCE && oldest) {
+      result.setOutcome(Status.APPENDED, -1, 0);
+    } else if (status == Status.OUT_OF_ORDER_SEQUENCE
+        && entry == ProducerEntries.NO_ENTRY
+        && !oldest) {
+      // Sequence 0 may be in flight to the leader of a deleted topic of the same name.
+      result.setOutcome(Status.UNKNOWN_SEQUENCE, -1, 0);
+    } else if (status == Status.OLD_DUPLICATE || status == Status.OUT_OF_ORDER_SEQUENCE) {
+      HandoffBatches.Batch stored =
+          state.getHandoffBatches().findBatch(producerId, epoch, baseSequence, offsetCount);
+      // After more offsets, the producer may be about to reach the same sequence again.
+      if (stored != null
+          && state.getEndOffset() - stored.baseOffset() < ProducerEntry.MAX_SEQUENCE_DISTANCE) {
+        result.setOutcome(Status.DUPLICATE, stored.baseOffset(), 0);
+        result.setAppendTimeMs(stored.appendTimeMs());
+        // So long after sequence 0, equal records may be a restart, and only the checksum counts.
+        result.setDuplicateEvidence(
+            ProducerEntry.compareHashes(
+                baseSequence == 0 ? 0 : stored.hash(), hash, DuplicateEvidence.OLD_SEQUENCE));
+      }
+    }
+    if (result.getStatus() == Status.OUT_OF_ORDER_SEQUENCE
+        && producerId < minContinuousProducerId
+        && !producers.isEarlierSequence(entry, epoch, baseSequence)) {
+      // The missing sequences went to the topic that had this one's name while it was deleted.
+      result.setOutcome(oldest ? Status.APPENDED : Status.UNKNOWN_SEQUENCE, -1, 0);
+    }
+    if (RecordBatches.isTransactional(buffer, index)
+        && producers.isEarlierSequence(entry, epoch, baseSequence)
+        && !isDuplicateInOpenTransaction(producerId, entry, baseSequence, result)) {
+      result.setOutcome(Status.REUSED_SEQUENCE, -1, 0);
+      result.setDuplicateEvidence(DuplicateEvidence.NONE);
+    }
+    if (baseSequence == 0 && result.getDuplicateEvidence() != DuplicateEvidence.NONE) {
+      result.setDuplicateEvidence(
+          producers.compareFirstChecksum(
+              entry,
+              PartitionState.computeContentChecksum(buffer, index, digest),
+              PartitionState.computeContentChecksum(buffer, index, BatchDigests.NONE),
+              result.getDuplicateEvidence()));
+    }
+  }
+
+  /** A client that aborts with unacknowledged batches may reuse their sequences for new records. */
+  private boolean isDuplicateInOpenTransaction(
+      long producerId, int entry, int baseSequence, AppendResult result) {
+    long startOffset = state.getTransactionStartOffset(producerId);
+    long maxOffset =
+        result.getStatus() == Status.OLD_DUPLICATE
+            ? producers.computeMaxOffset(entry, baseSequence)
+            : result.getBaseOffset();
+    return startOffset >= 0 && maxOffset >= startOffset;
+  }
+
+  /** Checks a batch that has the right sequence against the transaction and the budget. */
+  private Status admitBatch(
+      long producerId,
+      int entry,
+      boolean transactional,
+      boolean needsDetails,
+      ProducerBudget budget) {
+    boolean inTransaction = state.getTransactionStartOffset(producerId) >= 0;
+    if (inTransaction && !transactional) {
+      return Status.INVALID_TRANSACTION_STATE;
+    }
+    boolean newProducer = entry == ProducerEntries.NO_ENTRY;
+    int detailBytes =
+        needsDetails && !producers.hasDetails(producerId) ? ProducerEntries.ENTRY_SIZE_BYTES : 0;
+    int addedBytes =
+        (newProducer ? ProducerEntries.ENTRY_SIZE_BYTES : 0)
+            + (transactional && !inTransaction ? TransactionIndex.TRANSACTION_SIZE_BYTES : 0)
+            + detailBytes;
+    return addedBytes == 0
+            || budget.tryReserve(
+                state.getProducerBytesWithoutDetails() - detailBytes, addedBytes, newProducer)
+        ? Status.APPENDED
+        : Status.PRODUCER_STATE_FULL;
+  }
+
+  /** The source has decided the batch, so only the budget can delay it. */
+  Status admitMirroredBatch(ByteBuf buffer, int index, long digest, ProducerBudget budget) {
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    boolean inTransaction = state.getTransactionStartOffset(producerId) >= 0;
+    boolean control = RecordBatches.isControl(buffer, index);
+    if (producerId < 0 || BatchDigests.isUntracked(digest) || (control && inTransaction)) {
+      return Status.APPENDED;
+    }
+    return admitBatch(
+        producerId,
+        producers.findEntry(producerId),
+        inTransaction || (!control && RecordBatches.isTransactional(buffer, index)),
+        BatchTimestamps.hasLogAppendTime(buffer, index),
+        budget);
+  }
+}

@@ -1,0 +1,408 @@
+package io.tidelog.metadata.state;
+
+import static io.tidelog.metadata.state.CommandRefusedException.requireCondition;
+import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
+
+import io.tidelog.metadata.history.RetentionPolicy;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.RestorableDeletion;
+import io.tidelog.metadata.model.RestorableDeletion.Retention;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.CommandResult.Status;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes topics and records, undoes such deletions, and makes them final. A deletion first only
+ * hides: it marks the topic as deleted, or raises logStartOffset above the retained start. Uploads
+ * and maintenance follow the retained start, so they treat hidden records like any others.
+ *
+ * <p>Invariant: a partition's logStartOffset is the highest of its retained start and the end
+ * offsets of its topic's {@link RestorableDeletion}s. Only {@link #undoDeletion} reveals anything.
+ */
+final class DeletionTransitions {
+  private final Tables tables;
+  private final TopicTable topics;
+  private final PartitionTable partitions;
+  private final DeletionTable deletions;
+
+  DeletionTransitions(Tables tables) {
+    this.tables = tables;
+    topics = tables.topics;
+    partitions = tables.partitions;
+    deletions = tables.deletions;
+  }
+
+  /** Returns the grace period of {@code topic}. A link's source decides what its copy keeps. */
+  static long selectGraceMs(@Nullable Topic topic, long graceMs) {
+    return topic == null || topic.isCopied() || topic.isInternal() ? 0 : graceMs;
+  }
+
+  private boolean hasGracePeriod(Topic topic) {
+    return selectGraceMs(topic, deletions.getGraceMs()) > 0;
+  }
+
+  void deleteTopic(UUID topicId) {
+    Topic topic = topics.findTopicById(topicId);
+    if (topic == null) {
+      return;
+    }
+    if (topic.isDeleting()) {
+      tables
+          .getRows(topic)
+          .forEach(row -> topics.raiseFirstLeaderEpoch(topic, row.partition().leaderEpoch() + 1));
+    }
+    if (topic.isDeleting() && hasGracePeriod(topic)) {
+      deletions.addDeletion(
+          topic.topicNumber(),
+          RestorableDeletion.of(
+              tables.changes.getVersion(), null, topics.getFirstLeaderEpoch(topic.name())));
+      tables
+          .getRows(topic)
+          .forEach(row -> partitions.pinPartition(row.partition().partitionId(), Broker.NO_BROKER));
+      tables.replaceTopic(topic, topic.markDeleted());
+    } else {
+      removeTopic(topic);
+    }
+  }
+
+  private void removeTopic(Topic topic) {
+    tables.getRows(topic).forEach(row -> partitions.removePartition(row.partition().partitionId()));
+    topics.removeTopic(topic);
+    deletions.setDeletions(topic.topicNumber(), List.of());
+  }
+
+  void deleteRecords(Map<Long, Long> offsetByPartitionId) {
+    Map<Long, Long> hiddenOffsets = new TreeMap<>();
+    new TreeMap<>(offsetByPartitionId)
+        .forEach(
+            (partitionId, offset) -> {
+              Partition partition = partitions.findPartition(partitionId);
+              if (partition == null || offset <= partition.logStartOffset()) {
+                return;
+              }
+              // The recovery of a lost tail may depend on this deletion.
+              if (hasGracePeriod(getTopic(PartitionIds.getTopicNumber(partitionId)))
+                  && !partition.lacksAbortedTransactions(0)) {
+                hiddenOffsets.put(partitionId, offset);
+              } else {
+                partitions.raiseLogStartOffset(partitionId, offset);
+              }
+            });
+    groupByTopic(hiddenOffsets)
+        .forEach(
+            (topicNumber, offsets) -> {
+              deletions.addDeletion(
+                  topicNumber,
+                  RestorableDeletion.of(tables.changes.getVersion(), null, 0)
+                      .withEndOffsets(offsets));
+            });
+    hiddenOffsets.forEach(partitions::setVisibleStartOffset);
+  }
+
+  /** Records a deletion if {@code next} has lower retention limits. */
+  void compareRetention(Topic previous, Topic next) {
+    if (!hasGracePeriod(next)) {
+      return;
+    }
+    RetentionPolicy before = RetentionPolicy.of(previous);
+    RetentionPolicy after = RetentionPolicy.of(next);
+    if (before.retentionMs() > after.retentionMs()
+        || before.retentionBytes() > after.retentionBytes()) {
+      String cleanupPolicy = getCleanupPolicy(previous);
+      var retention =
+          new Retention(
+              before.retentionMs(),
+              before.retentionBytes(),
+              cleanupPolicy.contains("delete") ? "" : cleanupPolicy);
+      if (next.deleted()) {
+        // A default has changed. The topic's deletion stays the last one, and is undone with it.
+        List<RestorableDeletion> pending =
+            new ArrayList<>(deletions.getDeletions(next.topicNumber()));
+        pending.add(pending.removeLast().withPreviousRetention(retention));
+        deletions.setDeletions(next.topicNumber(), pending);
+      } else {
+        deletions.addDeletion(
+            next.topicNumber(), RestorableDeletion.of(tables.changes.getVersion(), retention, 0));
+      }
+    }
+  }
+
+  /**
+   * Hides the records that have expired under a topic's current limits, as part of the latest
+   * deletion that shortened them. Without one, their expiry is final.
+   */
+  void hideExpiredRecords(Map<Long, Long> offsetByPartitionId) {
+    groupByTopic(offsetByPartitionId)
+        .forEach(
+            (topicNumber, offsets) -> {
+              List<RestorableDeletion> pending =
+                  new ArrayList<>(deletions.getDeletions(topicNumber));
+              int causeIndex = pending.size() - 1;
+              while (causeIndex >= 0 && pending.get(causeIndex).previousRetention() == null) {
+                causeIndex--;
+              }
+              if (causeIndex < 0) {
+                discardRecords(topicNumber, offsets);
+              } else {
+                pending.set(causeIndex, pending.get(causeIndex).withEndOffsets(offsets));
+                deletions.setDeletions(topicNumber, pending);
+              }
+            });
+    offsetByPartitionId.forEach(
+        (partitionId, offset) ->
+            partitions.setVisibleStartOffset(
+                partitionId,
+                Math.max(offset, partitions.getPartition(partitionId).logStartOffset())));
+  }
+
+  /** Returns the number of topics removed. */
+  int advanceClock(SupervisorCommand.AdvanceDeletionClock command) {
+    deletions.advanceClock(command.clockMs(), command.graceMs());
+    int topicCount = topics.getTopics().size();
+    for (int topicNumber : deletions.listTopicNumbers()) {
+      finalizeDeletions(
+          getTopic(topicNumber),
+          deletion -> deletions.getAgeMs(deletion.timeMs()) >= command.graceMs());
+    }
+    return topicCount - topics.getTopics().size();
+  }
+
+  void purgeDeletions(OperatorCommand.PurgeDeletions command) {
+    command
+        .lastDeletionIdByTopicNumber()
+        .forEach(
+            (topicNumber, lastDeletionId) -> {
+              Topic topic = topics.findTopic(topicNumber);
+              if (topic != null) {
+                finalizeDeletions(topic, deletion -> deletion.deletionId() <= lastDeletionId);
+              }
+            });
+  }
+
+  /** {@code isFinal} must hold for a prefix of the topic's deletions. */
+  private void finalizeDeletions(Topic topic, Predicate<RestorableDeletion> isFinal) {
+    List<RestorableDeletion> pending = deletions.getDeletions(topic.topicNumber());
+    List<RestorableDeletion> finalized = pending.stream().takeWhile(isFinal).toList();
+    if (finalized.stream().anyMatch(RestorableDeletion::deletesTopic)) {
+      removeTopic(topic);
+    } else {
+      finalized.forEach(deletion -> discardRecords(topic.topicNumber(), deletion.endOffsets()));
+      deletions.setDeletions(
+          topic.topicNumber(), pending.subList(finalized.size(), pending.size()));
+    }
+  }
+
+  private void discardRecords(int topicNumber, long[] endOffsets) {
+    for (int index = 0; index < endOffsets.length; index++) {
+      partitions.raiseLogStartOffset(PartitionIds.of(topicNumber, index), endOffsets[index]);
+    }
+  }
+
+  void undoDeletion(OperatorCommand.UndoDeletion command) {
+    List<RestorableDeletion> pending = deletions.getDeletions(command.topicNumber());
+    List<RestorableDeletion> kept =
+        pending.stream()
+            .takeWhile(deletion -> deletion.deletionId() != command.deletionId())
+            .toList();
+    requireCondition(
+        kept.size() < pending.size(),
+        Status.NOT_FOUND,
+        "Deletion %d is final or already undone",
+        command.deletionId());
+    requireCondition(
+        pending.getLast().lastVersion() <= command.listVersion(),
+        Status.INVALID,
+        "The topic has had another deletion meanwhile, so list its deletions again");
+    Topic topic = getTopic(command.topicNumber());
+    requireCondition(
+        topic.deleted() || !topic.isDeleting(),
+        Status.INVALID,
+        "Topic '%s' is being deleted",
+        topic.name());
+    requireCondition(
+        !topic.isCopied(),
+        Status.INVALID,
+        "A link copies topic '%s' from another cluster",
+        topic.name());
+    List<RestorableDeletion> undone = pending.subList(kept.size(), pending.size());
+    if (topic.deleted()) {
+      restoreTopic(topic, command.newName(), pending.getLast().nextLeaderEpoch());
+    }
+    deletions.setDeletions(command.topicNumber(), kept);
+    undone.stream()
+        .map(RestorableDeletion::previousRetention)
+        .filter(Objects::nonNull)
+        .reduce(Retention::mergeLimits)
+        .ifPresent(retention -> restoreRetention(getTopic(command.topicNumber()), retention));
+    for (int index = 0; index < topic.partitionCount(); index++) {
+      int partitionIndex = index;
+      partitions.setVisibleStartOffset(
+          PartitionIds.of(topic.topicNumber(), index),
+          kept.stream()
+              .mapToLong(deletion -> deletion.getEndOffset(partitionIndex))
+              .max()
+              .orElse(0));
+    }
+    tables.changes.notifyAllBrokers();
+  }
+
+  private void restoreTopic(Topic topic, String name, int nextLeaderEpoch) {
+    requireCondition(
+        name.matches("[a-zA-Z0-9._-]{1,249}")
+            && !name.matches("\\.\\.?")
+            && !Topic.isInternalName(name),
+        Status.INVALID,
+        "A topic's name has 1 to 249 letters, digits, periods, underscores and hyphens, and is not reserved");
+    // A client that still knows the id would otherwise write to the renamed topic under the old
+    // name.
+    UUID topicId =
+        name.equals(topic.name())
+            ? topic.topicId()
+            : UUID.nameUUIDFromBytes(
+                (topic.topicId() + "/" + tables.changes.getVersion())
+                    .getBytes(StandardCharsets.UTF_8));
+    for (Topic other : topics.getTopics()) {
+      if (!other.deleted()) {
+        // As in Kafka, names that differ only in '.' and '_' exclude each other.
+        requireCondition(
+            !other.name().replace('.', '_').equals(name.replace('.', '_')),
+            Status.ALREADY_EXISTS,
+            "Topic '%s' exists",
+            other.name());
+        requireCondition(
+            !other.topicId().equals(topicId),
+            Status.ALREADY_EXISTS,
+            "A link has created topic '%s' with the deleted topic's id",
+            other.name());
+      }
+    }
+    int minLeaderEpoch = topics.getFirstLeaderEpoch(name);
+    boolean mayFollowOtherTopic = minLeaderEpoch > nextLeaderEpoch || !name.equals(topic.name());
+    tables.replaceTopic(
+        topic,
+        topic.markRestored(
+            topicId,
+            name,
+            mayFollowOtherTopic
+                ? tables.fleet.allocateProducerIds(0)
+                : topic.minContinuousProducerId()));
+    if (mayFollowOtherTopic) {
+      raiseLeaderEpochs(topic, minLeaderEpoch);
+    }
+  }
+
+  /**
+   * Another topic has had the name, and librdkafka ignores a leader epoch below one that it has
+   * seen. Only a handoff changes the epoch, so each partition that needs it moves to the next
+   * broker.
+   */
+  private void raiseLeaderEpochs(Topic topic, int minLeaderEpoch) {
+    List<Long> targets = tables.fleet.getTargetWals().stream().map(Wal::walEpoch).toList();
+    List<SupervisorCommand.Move> moves = new ArrayList<>();
+    for (PartitionTable.Row row : tables.getRows(topic)) {
+      Partition partition = row.partition();
+      if (partition.leaderEpoch() < minLeaderEpoch - 1) {
+        partitions.raiseNextLeaderEpoch(partition.partitionId(), minLeaderEpoch);
+        if (!targets.isEmpty()) {
+          moves.add(
+              new SupervisorCommand.Move(
+                  partition.partitionId(),
+                  partition.walEpoch(),
+                  targets.get((targets.indexOf(partition.walEpoch()) + 1) % targets.size())));
+        }
+      }
+    }
+    new HandoffTransitions(tables).beginHandoffs(moves);
+  }
+
+  /** Overrides the configs that would remove the restored records again. */
+  private void restoreRetention(Topic topic, Retention previous) {
+    RetentionPolicy current = RetentionPolicy.of(topic);
+    Map<String, String> updates = new TreeMap<>();
+    if (!previous.cleanupPolicy().isEmpty()) {
+      updates.put("cleanup.policy", previous.cleanupPolicy());
+    } else {
+      if (previous.retentionMs() > current.retentionMs()) {
+        updates.put("retention.ms", formatLimit(previous.retentionMs()));
+      }
+      if (previous.retentionBytes() > current.retentionBytes()) {
+        updates.put("retention.bytes", formatLimit(previous.retentionBytes()));
+      }
+    }
+    tables.replaceTopic(
+        topic, topic.withConfigs(TopicTransitions.mergeMaps(topic.configs(), updates, List.of())));
+  }
+
+  ClusterQuery.Deletions listDeletions() {
+    List<ClusterQuery.DeletionStatus> statuses = new ArrayList<>();
+    for (int topicNumber : deletions.listTopicNumbers()) {
+      Topic topic = getTopic(topicNumber);
+      long[] startOffsets =
+          tables.getRows(topic).stream()
+              .mapToLong(row -> row.partition().getRetainedStartOffset())
+              .toArray();
+      for (RestorableDeletion deletion : deletions.getDeletions(topicNumber)) {
+        long offsetCount = 0;
+        for (int index = 0; index < startOffsets.length; index++) {
+          long endOffset = Math.max(startOffsets[index], deletion.getEndOffset(index));
+          offsetCount += endOffset - startOffsets[index];
+          startOffsets[index] = endOffset;
+        }
+        statuses.add(
+            new ClusterQuery.DeletionStatus(
+                topicNumber,
+                topic.topicId(),
+                topic.name(),
+                topic.partitionCount(),
+                deletion.deletionId(),
+                deletion.deletesTopic(),
+                deletion.previousRetention(),
+                offsetCount,
+                deletions.getAgeMs(deletion.startTimeMs()),
+                Math.max(0, deletions.getGraceMs() - deletions.getAgeMs(deletion.timeMs()))));
+      }
+    }
+    return new ClusterQuery.Deletions(
+        tables.changes.getVersion(), deletions.getGraceMs(), statuses);
+  }
+
+  /** Returns the offsets of each topic number by partition index. */
+  private Map<Integer, long[]> groupByTopic(Map<Long, Long> offsetByPartitionId) {
+    Map<Integer, long[]> offsetsByTopicNumber = new TreeMap<>();
+    offsetByPartitionId.forEach(
+        (partitionId, offset) ->
+            offsetsByTopicNumber
+                    .computeIfAbsent(
+                        PartitionIds.getTopicNumber(partitionId),
+                        topicNumber -> new long[getTopic(topicNumber).partitionCount()])[
+                    PartitionIds.getPartitionIndex(partitionId)] =
+                offset);
+    return offsetsByTopicNumber;
+  }
+
+  private Topic getTopic(int topicNumber) {
+    return requireFound(topics.findTopic(topicNumber), "topicNumber", topicNumber);
+  }
+
+  private static String getCleanupPolicy(Topic topic) {
+    return topic.resolveConfigs().getOrDefault("cleanup.policy", "delete");
+  }
+
+  private static String formatLimit(long limit) {
+    return String.valueOf(limit == Long.MAX_VALUE ? -1 : limit);
+  }
+}
