@@ -32,7 +32,7 @@ public final class FeatureLevel {
   public static final int REQUEST_FORWARDING = 2;
 
   /** Consumers get no racks. Brokers that disagree on a rack stall a Java consumer's fetches. */
-  public static final int OMITTED_RACKS = 2;
+  public static final int OMITTED_RACKS = 3;
 
   /** A WAL entry may start with its batch's digest. */
   public static final int BATCH_DIGESTS = 2;
@@ -80,28 +80,28 @@ public final class FeatureLevel {
   public static final int LINKS = 2;
 
   /** The records of share groups in the offsets topic, which an older broker would not delete. */
-  public static final int SHARE_GROUPS = 2;
+  public static final int SHARE_GROUPS = 3;
 
   /** The controllers' state may have volume services that the settings do not list. */
   public static final int VOLUME_SERVICE_LIST = 2;
 
   /** The controllers' state has an audit log. */
-  public static final int AUDIT_LOG = 2;
+  public static final int AUDIT_LOG = 3;
 
   /** Deleted topics and records can be restored during a grace period. */
-  public static final int RESTORABLE_DELETIONS = 2;
+  public static final int RESTORABLE_DELETIONS = 3;
 
   /**
    * The Admin API may override the settings of replays, deletions, logging and the controller
    * leader.
    */
-  public static final int INCIDENT_SETTINGS = 2;
+  public static final int INCIDENT_SETTINGS = 3;
 
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */
   public static int getSupportedLevel() {
-    return 2;
+    return 3;
   }
 
   static int getRequiredLevel(AnnotatedElement element) {
