@@ -53,8 +53,8 @@ final class LinkOperator {
             configs,
             1,
             1_000_000,
-            cluster.getScheduler().getWallTimeMs(),
-            List.of());
+            List.of(),
+            cluster.getScheduler().getWallTimeMs());
     runCommand(new LinkCommand.MirrorTopics(linkId, List.of(topic)));
     return getTopic(name);
   }

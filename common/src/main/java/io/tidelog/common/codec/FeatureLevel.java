@@ -32,7 +32,7 @@ public final class FeatureLevel {
   public static final int REQUEST_FORWARDING = 2;
 
   /** Consumers get no racks. Brokers that disagree on a rack stall a Java consumer's fetches. */
-  public static final int OMITTED_RACKS = 3;
+  public static final int OMITTED_RACKS = 2;
 
   /** A WAL entry may start with its batch's digest. */
   public static final int BATCH_DIGESTS = 2;

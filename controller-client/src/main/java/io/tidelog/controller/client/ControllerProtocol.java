@@ -29,7 +29,7 @@ public final class ControllerProtocol {
   public static final RpcMethod<Command, CommandResult> SUBMIT =
       new RpcMethod<>("controller.submit.v1", Command.class, CommandResult.class);
 
-  /** As {@link #SUBMIT}, with the actor for the audit log. Release 0.3.0 lacks it. */
+  /** As {@link #SUBMIT}, with the actor for the audit log. Release 0.4.0 lacks it. */
   public static final RpcMethod<Submission, CommandResult> SUBMIT_AS =
       new RpcMethod<>("controller.submitAs.v1", Submission.class, CommandResult.class);
 

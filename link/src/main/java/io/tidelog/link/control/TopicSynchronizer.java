@@ -250,10 +250,10 @@ final class TopicSynchronizer {
                   layout.replicationFactor(),
                   offsets.stream().mapToInt(EpochOffset::leaderEpoch).max().orElse(0)
                       + LEADER_EPOCH_MARGIN,
-                  context.time().milliseconds(),
                   startsAtEnd.test(name) && !isCompacted(context, overrides)
                       ? offsets.stream().map(EpochOffset::offset).toList()
-                      : List.of()));
+                      : List.of(),
+ context.time().milliseconds()));
         });
     return changes;
   }

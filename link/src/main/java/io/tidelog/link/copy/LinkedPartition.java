@@ -54,13 +54,13 @@ final class LinkedPartition {
     this.scheduler = scheduler;
     relayEndTimeNs = scheduler.getTimeNs();
     // Only the wall clock counts the time without an owner. If it is behind, the owners' time still
-    // counts, and if it is ahead, a topic can only fail too early.
+    // counts, and if it is ahead, a topic can only fail too early. Release 0.4.0 stored no wall time.
     long completeWallTimeMs =
         Math.max(mirror.getCompleteWallTimeMs(), requireNonNull(topic.link()).createTimeMs());
     long lagMs =
         Math.max(
             TimeUnit.SECONDS.toMillis(mirror.getLagSeconds()),
-            scheduler.getWallTimeMs() - completeWallTimeMs);
+            completeWallTimeMs == 0 ? 0 : scheduler.getWallTimeMs() - completeWallTimeMs);
     completeTimeNs = scheduler.getTimeNs() - TimeUnit.MILLISECONDS.toNanos(lagMs);
   }
 

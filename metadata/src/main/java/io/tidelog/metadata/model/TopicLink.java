@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param stateVersion the version of the command that set {@code state}
  * @param failure why the topic is FAILED, or empty
  * @param minProducerId see {@link Link#minProducerId}. A client must not write with a lower id
- * @param createTimeMs a wall time before the copy of the first batch
  * @param startOffsets by partition index: the copy skips the offsets below. Missing ones are 0
  * @param promotion null unless the topic is PROMOTED
+ * @param createTimeMs a wall time before the copy of the first batch, or 0 if release 0.4.0 wrote
+ *     this record
  */
 @Since(FeatureLevel.LINKS)
 public record TopicLink(
@@ -28,9 +29,9 @@ public record TopicLink(
     long stateVersion,
     String failure,
     long minProducerId,
-    long createTimeMs,
     List<Long> startOffsets,
-    @Nullable Promotion promotion) {
+    @Nullable Promotion promotion,
+    long createTimeMs) {
 
   /** Who writes to the topic. */
   public enum State {
@@ -79,12 +80,12 @@ public record TopicLink(
 
   public TopicLink withState(State newState, long version) {
     return new TopicLink(
-        linkName, newState, version, "", minProducerId, createTimeMs, startOffsets, null);
+        linkName, newState, version, "", minProducerId, startOffsets, null, createTimeMs);
   }
 
   public TopicLink withFailure(String reason, long version) {
     return new TopicLink(
-        linkName, State.FAILED, version, reason, minProducerId, createTimeMs, startOffsets, null);
+        linkName, State.FAILED, version, reason, minProducerId, startOffsets, null, createTimeMs);
   }
 
   public TopicLink withPromotion(Promotion newPromotion, long version) {
@@ -94,9 +95,9 @@ public record TopicLink(
         version,
         "",
         minProducerId,
-        createTimeMs,
         startOffsets,
-        newPromotion);
+        newPromotion,
+        createTimeMs);
   }
 
   private static long getOffset(List<Long> offsets, int partitionIndex) {

@@ -60,8 +60,8 @@ public sealed interface LinkCommand extends Command {
       Map<String, String> configs,
       int replicationFactor,
       int firstLeaderEpoch,
-      long createTimeMs,
-      List<Long> startOffsets) {}
+      List<Long> startOffsets,
+      long createTimeMs) {}
 
   /** Moves a MIRRORING or DRAINING topic to FAILED. Ignores any other. */
   @Tag(535)

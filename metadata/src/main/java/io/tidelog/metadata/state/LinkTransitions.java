@@ -169,9 +169,9 @@ final class LinkTransitions {
         version,
         "",
         link.minProducerId(),
-        createTimeMs,
         startOffsets,
-        null);
+        null,
+        createTimeMs);
   }
 
   private void failTopic(UUID topicId, String reason) {

@@ -111,7 +111,7 @@ class UpgradeTest {
     UUID linkId = UUID.randomUUID();
     UUID topicId = UUID.randomUUID();
     var options = new Link.Options(cluster.getBootstrap(), name, 0, false, Set.of());
-    var topic = new LinkCommand.SourceTopic(topicId, name, 1, Map.of(), 1, 1_000_000, 0, List.of());
+    var topic = new LinkCommand.SourceTopic(topicId, name, 1, Map.of(), 1, 1_000_000, List.of(), 0);
     var promotion = new TopicLink.Promotion(List.of(0L), List.of(100L));
     for (LinkCommand command :
         List.of(
