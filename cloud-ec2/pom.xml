@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidelog</groupId>
     <artifactId>tidelog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidelog-cloud-ec2</artifactId>
   <description>EBS Multi-Attach volumes, managed through the EC2 API</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidelog</groupId>
     <artifactId>tidelog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidelog-controller-client</artifactId>
   <description>RPC client and broker session for the controller quorum</description>

@@ -1,4 +1,4 @@
-# Build from the root of the unpacked archive: docker build -f deploy/Dockerfile -t tidelog:0.4.0 .
+# Build from the root of the unpacked archive: docker build -f deploy/Dockerfile -t tidelog:0.5.0 .
 FROM eclipse-temurin:25-jre
 RUN apt-get update && apt-get install -y --no-install-recommends librbd1 && rm -rf /var/lib/apt/lists/*
 COPY tidelog /opt/tidelog/tidelog

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidelog</groupId>
     <artifactId>tidelog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidelog-emulator</artifactId>
   <description>A cloud's delays, limits and faults for the volume service, and the object service</description>

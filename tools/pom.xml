@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidelog</groupId>
     <artifactId>tidelog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidelog-tools</artifactId>
   <description>The load generator, the checker and the fault test. Also builds the archive</description>

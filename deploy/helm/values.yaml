@@ -1,5 +1,5 @@
 # See docs/guides/kubernetes.md. Install one release per namespace.
-image: tidelog:0.4.0
+image: tidelog:0.5.0
 # The names of existing Secrets for the image's registry.
 imagePullSecrets: []
 
