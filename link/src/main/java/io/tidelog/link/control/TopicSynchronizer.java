@@ -253,7 +253,7 @@ final class TopicSynchronizer {
                   startsAtEnd.test(name) && !isCompacted(context, overrides)
                       ? offsets.stream().map(EpochOffset::offset).toList()
                       : List.of(),
- context.time().milliseconds()));
+                  context.time().milliseconds()));
         });
     return changes;
   }

@@ -54,7 +54,8 @@ final class LinkedPartition {
     this.scheduler = scheduler;
     relayEndTimeNs = scheduler.getTimeNs();
     // Only the wall clock counts the time without an owner. If it is behind, the owners' time still
-    // counts, and if it is ahead, a topic can only fail too early. Release 0.4.0 stored no wall time.
+    // counts, and if it is ahead, a topic can only fail too early. Release 0.4.0 stored no wall
+    // time.
     long completeWallTimeMs =
         Math.max(mirror.getCompleteWallTimeMs(), requireNonNull(topic.link()).createTimeMs());
     long lagMs =
