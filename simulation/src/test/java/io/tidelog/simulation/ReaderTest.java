@@ -113,13 +113,25 @@ class ReaderTest {
   }
 
   @Test
-  void asksForNoPartitionWhileAConsumerLagsAndTheOwnersViewIsUnchanged() {
+  void reportsTheCurrentHighWatermarkToALaggingConsumer() {
     appendRecords(4);
     waitUntilUploaded();
-    assertEquals(listOffsets(0, 4), readOffsets(0, 4));
-    long polledCount = cluster.getTrace().getCounts().get("reader.polled_partition");
-    assertEquals(listOffsets(1, 4), readOffsets(1, 4));
-    assertEquals(polledCount, cluster.getTrace().getCounts().get("reader.polled_partition"));
+    assertEquals(4, fetchPartition(0).highWatermark());
+    appendRecords(3);
+    assertEquals(7, fetchPartition(1).highWatermark());
+  }
+
+  @Test
+  void reportsNoEarlierHighWatermarkWhileTheOwnerDoesNotAnswer() {
+    appendRecords(1);
+    SimulatedConnection connection = reader.openConnection();
+    assertEquals(1, cluster.getScheduler().awaitResult(sendFetch(connection, 0)).highWatermark());
+    cluster.getNetwork().blockLink("broker-0", READER_NAME);
+    appendRecords(2);
+    var response = sendFetch(connection, 1);
+    cluster.getScheduler().runFor(900);
+    cluster.getNetwork().unblockLink("broker-0", READER_NAME);
+    assertEquals(3, cluster.getScheduler().awaitResult(response).highWatermark());
   }
 
   @Test

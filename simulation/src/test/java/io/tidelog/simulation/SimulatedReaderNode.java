@@ -153,7 +153,6 @@ final class SimulatedReaderNode {
   }
 
   private CompletableFuture<OwnerPoll.Answer> pollOwner(Broker broker, OwnerPoll poll) {
-    cluster.getTrace().addCount("reader.polled_partition", poll.partitions().size());
     SimulatedBroker owner = cluster.getBroker(broker.brokerId());
     return cluster
         .getNetwork()

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * needs. Confined to one network loop.
  */
 final class FetchEvaluator {
-  /** How long a reader's poll of one owner delays the records of the others. */
+  /** How long a reader's poll of one owner delays a response that can omit its partitions. */
   private static final long REFRESH_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final PartitionDirectory directory;
@@ -176,7 +176,11 @@ final class FetchEvaluator {
       CompletableFuture<?> refresh) {
     Connection connection = request.connection;
     var _ = refresh.thenRun(connection::wakeUp);
-    long waitEndNs = partition.getPauseStartNs() + REFRESH_WAIT_NS;
+    // A response that lists the partition would report its offsets from before the request.
+    long waitEndNs =
+        request.isFull() || entry.hasNewOffsets
+            ? directory.getPauseDeadlineNs(partition)
+            : partition.getPauseStartNs() + REFRESH_WAIT_NS;
     if (connection.getTimeNs() - waitEndNs < 0) {
       request.awaitsRefresh = true;
       connection.wakeUpAt(waitEndNs);

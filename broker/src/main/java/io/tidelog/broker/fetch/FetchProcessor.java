@@ -150,7 +150,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     List<FetchEntry> entries = sessionError == Errors.NONE ? session.getCandidates() : List.of();
     loop.plan.evaluateEntries(
         this, entries, throttleMs > 0, request.isFull() && lastResponseTruncated);
-    if (throttleMs == 0 && (request.awaitsRefresh || !isComplete(entries, nowNs))) {
+    if (request.awaitsRefresh || (throttleMs == 0 && !isComplete(entries, nowNs))) {
       if (defersChanges && !request.awaitsRefresh) {
         connection.wakeUp();
       }

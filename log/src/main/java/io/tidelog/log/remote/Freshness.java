@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How new a reader's copy of a broker's state is, and the polls that will renew it. Times are those
+ * How new a reader's copy of a partition is, and the polls that will renew it. Times are those
  * at which polls were sent, so an answer that was delayed proves nothing about later requests.
  * Thread-safe.
  */

@@ -29,7 +29,8 @@ public record OwnerPoll(List<KnownState> partitions, boolean readsFence) {
    * The state of the partitions at a time between the request and this answer.
    *
    * @param confirmed false if the broker may have been taken over. The lists are then empty
-   * @param viewVersion that of the broker's view, before the states were read
+   * @param viewVersion that of the broker's view, before the states were read. Only readers of
+   *     0.4.0 use it
    * @param policyVersion a version at which the ACLs, entries and topics were those of the broker's
    *     view
    * @param refusedPartitionIds those that are not ACTIVE on the broker

@@ -39,9 +39,6 @@ final class OwnerPoller {
   /** {@code refresh} is null if the partition is only watched. */
   private record Item(RemotePartition partition, @Nullable Refresh refresh) {}
 
-  /** That of {@link #getViewVersion}, which every poll renews. */
-  final Freshness viewFreshness;
-
   private final RemoteLog log;
   private final Scheduler scheduler;
   private final int brokerId;
@@ -49,8 +46,6 @@ final class OwnerPoller {
   private final Set<RemotePartition> watched = new LinkedHashSet<>();
   private @Nullable CompletableFuture<Answer> runningPoll;
   private Scheduler.Timer timer = () -> {};
-  private volatile long viewVersion = Answer.UNCONFIRMED.viewVersion();
-  private boolean viewRefreshQueued;
   private long sendTimeNs;
   private long watchTimeNs;
   private long watchIntervalNs = MIN_WATCH_INTERVAL_NS;
@@ -59,14 +54,8 @@ final class OwnerPoller {
     this.log = log;
     this.brokerId = brokerId;
     scheduler = log.getScheduler();
-    viewFreshness = new Freshness(() -> scheduler.execute(this::addViewRefresh));
     watchTimeNs = scheduler.getTimeNs();
     sendTimeNs = watchTimeNs - MIN_INTERVAL_NS;
-  }
-
-  /** Returns the version of the broker's view in its last answer, or -1. Thread-safe. */
-  long getViewVersion() {
-    return viewVersion;
   }
 
   void addRefresh(RemotePartition partition) {
@@ -82,7 +71,7 @@ final class OwnerPoller {
   }
 
   boolean isIdle() {
-    return runningPoll == null && !hasQueuedRefresh() && watched.isEmpty();
+    return runningPoll == null && queued.isEmpty() && watched.isEmpty();
   }
 
   /** Ends the wait for a broker that has been fenced, and may be frozen. */
@@ -92,20 +81,11 @@ final class OwnerPoller {
     }
   }
 
-  private void addViewRefresh() {
-    viewRefreshQueued = true;
-    schedulePoll();
-  }
-
-  private boolean hasQueuedRefresh() {
-    return viewRefreshQueued || !queued.isEmpty();
-  }
-
   private void schedulePoll() {
     timer.cancelTask();
     if (runningPoll == null && !isIdle()) {
       long timeNs =
-          !hasQueuedRefresh() ? watchTimeNs + watchIntervalNs : sendTimeNs + MIN_INTERVAL_NS;
+          queued.isEmpty() ? watchTimeNs + watchIntervalNs : sendTimeNs + MIN_INTERVAL_NS;
       timer = scheduler.scheduleNs(Math.max(0, timeNs - scheduler.getTimeNs()), this::sendPoll);
     }
   }
@@ -131,8 +111,6 @@ final class OwnerPoller {
       }
     }
     queued.clear();
-    viewRefreshQueued = false;
-    Refresh viewRefresh = viewFreshness.takeRefresh(sendTimeNs);
     List<KnownState> states = new ArrayList<>(itemsByPartitionId.size());
     boolean readsFence = false;
     for (Item item : itemsByPartitionId.values()) {
@@ -143,8 +121,8 @@ final class OwnerPoller {
     runningPoll = log.sendPoll(brokerId, new OwnerPoll(states, readsFence)).copy();
     scheduler.onCompletion(
         runningPoll,
-        answer -> applyAnswer(itemsByPartitionId, viewRefresh, answer),
-        _ -> applyAnswer(itemsByPartitionId, viewRefresh, Answer.UNCONFIRMED));
+        answer -> applyAnswer(itemsByPartitionId, answer),
+        _ -> applyAnswer(itemsByPartitionId, Answer.UNCONFIRMED));
   }
 
   private void removeUnusedWatches() {
@@ -159,8 +137,7 @@ final class OwnerPoller {
   }
 
   private void applyAnswer(
-      Map<Long, Item> itemsByPartitionId, @Nullable Refresh viewRefresh, Answer answer) {
-    viewVersion = answer.viewVersion();
+      Map<Long, Item> itemsByPartitionId, Answer answer) {
     List<Item> failed = new ArrayList<>();
     if (!answer.confirmed()) {
       failed.addAll(itemsByPartitionId.values());
@@ -168,7 +145,7 @@ final class OwnerPoller {
     answer.refusedPartitionIds().forEach(id -> failed.add(itemsByPartitionId.get(id)));
     for (OwnerState state : answer.partitions()) {
       Item item = requireNonNull(itemsByPartitionId.get(state.partition().partitionId()));
-      if (item.partition().applyState(state, this, answer.viewVersion())) {
+      if (item.partition().applyState(state)) {
         item.partition().freshness.recordAnswer(item.refresh(), sendTimeNs);
       } else {
         failed.add(item);
@@ -176,11 +153,6 @@ final class OwnerPoller {
       if (state.batches().length > 0) {
         watchIntervalNs = MIN_WATCH_INTERVAL_NS;
       }
-    }
-    if (answer.confirmed()) {
-      viewFreshness.recordAnswer(viewRefresh, sendTimeNs);
-    } else {
-      viewFreshness.recordFailure(viewRefresh);
     }
     failItems(failed);
     log.signalChanges();

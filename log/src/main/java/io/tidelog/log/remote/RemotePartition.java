@@ -37,13 +37,8 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
   /** An outage that no consumer has noticed for this long counts from its next request. */
   private static final long PAUSE_RESET_NS = TimeUnit.SECONDS.toNanos(5);
 
-  /** What {@code owner} answered when its view had {@code viewVersion}. */
-  private record Copy(
-      Partition partition,
-      long highWatermark,
-      long lastStableOffset,
-      OwnerPoller owner,
-      long viewVersion) {}
+  /** What the owner answered last. */
+  private record Copy(Partition partition, long highWatermark, long lastStableOffset) {}
 
   final Freshness freshness;
 
@@ -82,33 +77,21 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
     requestTimeNs = getScheduler().getTimeNs();
   }
 
-  /**
-   * Below the copy's last stable offset, only the owner's view can change what a consumer may read.
-   * One check of its version then covers all of the owner's partitions.
-   */
   @Override
   public @Nullable CompletableFuture<Boolean> requestRefresh(long timeNs, long fetchOffset) {
     long nowNs = getScheduler().getTimeNs();
     boolean wasIdle = nowNs - requestTimeNs > PAUSE_RESET_NS;
     requestTimeNs = nowNs;
     boolean fresh = freshness.isNewerThan(timeNs);
-    Freshness required = freshness;
     Copy current = copy;
     if (current != null && fetchOffset >= current.lastStableOffset()) {
       watchTail();
-    } else if (current != null && !fresh) {
-      // The version is read second, so that it is not older than the answer.
-      boolean viewFresh = current.owner().viewFreshness.isNewerThan(timeNs);
-      if (current.owner().getViewVersion() == current.viewVersion()) {
-        fresh = viewFresh;
-        required = current.owner().viewFreshness;
-      }
     }
     if (!fresh && (!paused || wasIdle)) {
       pauseStartNs = nowNs;
     }
     paused = !fresh;
-    return fresh ? null : required.requestRefresh(timeNs);
+    return fresh ? null : freshness.requestRefresh(timeNs);
   }
 
   KnownState describeCopy(boolean onlyIfChanged) {
@@ -117,7 +100,7 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
   }
 
   /** Returns false if the copy cannot take {@code state}. */
-  boolean applyState(OwnerState state, OwnerPoller owner, long viewVersion) {
+  boolean applyState(OwnerState state) {
     long previousHighWatermark = getHighWatermark();
     Partition partition = state.partition();
     if (closed || partition.leaderEpoch() < getLeaderEpoch()) {
@@ -131,7 +114,7 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
         .abortedTransactions()
         .forEach(aborted -> abortedByMarkerOffset.put(aborted.markerOffset(), aborted));
     tail.addBatches(state.batches());
-    copy = new Copy(partition, state.highWatermark(), state.lastStableOffset(), owner, viewVersion);
+    copy = new Copy(partition, state.highWatermark(), state.lastStableOffset());
     // Key compaction rewrites only objects, so uploaded offsets are never read from the cache.
     long uploadedOffset = partition.tails().getFirst().startOffset();
     abortedByMarkerOffset.headMap(uploadedOffset).clear();
