@@ -1,32 +1,23 @@
 package io.tidelog.broker.forwarding;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
 import io.tidelog.broker.network.ClientState;
-import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Broker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The tunnels of one client connection, each opened by its first request. Confined to its loop. */
 final class ClientTunnels implements PeerTransport {
   private static final long OPEN_TIMEOUT_MS = 5000;
 
-  /** A response up to this size is read even if memory is exhausted. */
-  private static final int SMALL_RESPONSE_BYTES = 32 << 10;
-
   private final RequestForwarder forwarder;
   private final ForwardingLoop loop;
   private final ClientState client;
   private final Map<Integer, Tunnel> tunnelsByBrokerId = new HashMap<>();
-
-  /** The size of the responses that have not been released. Any thread may release one. */
-  private final AtomicLong responseBytes = new AtomicLong();
 
   private boolean clientClosed;
 
@@ -103,24 +94,7 @@ final class ClientTunnels implements PeerTransport {
     return tunnel;
   }
 
-  /** A client that holds a response may need its other responses before it can release that one. */
   private @Nullable ByteBuf tryAllocateResponse(int sizeBytes) {
-    MemoryBudget memory = forwarder.getResponseMemory();
-    if (sizeBytes > SMALL_RESPONSE_BYTES
-        && responseBytes.get() <= SMALL_RESPONSE_BYTES
-        && memory.isExhausted()) {
-      return null;
-    }
-    ByteBuf buffer = loop.allocator().directBuffer(sizeBytes, sizeBytes).writerIndex(sizeBytes);
-    memory.addUsage(sizeBytes);
-    responseBytes.addAndGet(sizeBytes);
-    return new CompositeByteBuf(loop.allocator(), true, 2, buffer) {
-      @Override
-      protected void deallocate() {
-        super.deallocate();
-        memory.addUsage(-sizeBytes);
-        responseBytes.addAndGet(-sizeBytes);
-      }
-    }.clear();
+    return forwarder.getResponseMemory().tryAllocateBuffer(client, loop.allocator(), sizeBytes);
   }
 }

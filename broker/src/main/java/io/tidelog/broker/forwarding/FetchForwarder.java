@@ -1,15 +1,10 @@
 package io.tidelog.broker.forwarding;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.util.ReferenceCountUtil;
-import io.tidelog.broker.forwarding.ForwardedFetch.Offsets;
 import io.tidelog.broker.forwarding.ForwardedFetch.Position;
 import io.tidelog.broker.forwarding.ForwardedFetch.Result;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,36 +12,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the Fetch requests of one client connection from several owners. One request waits at
- * each of them, and the first with records or an error ends the client's wait. The others stay
- * where they are: the client's next request normally repeats their positions, and takes them over.
- * Confined to the connection's forwarding loop.
+ * each of them, and the first with records or an error ends the wait at the others. A response has
+ * only what an owner was asked for after the client's request arrived, because anything earlier may
+ * lack an acknowledged record or have a deleted one. Confined to the connection's forwarding loop.
  */
 final class FetchForwarder {
-  /** How long the owners' responses and offsets remain valid for the client's next request. */
-  private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+  /** How long a response waits for a partition that has already failed. */
+  private static final long FAILED_HOLD_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** How long after its deadline a request waits for the records below an owner's min.bytes. */
-  private static final long DEADLINE_GRACE_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** How long records wait for the other owners' answers while memory is exhausted. */
+  private static final long RECORD_HOLD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long RESPONSE_GRACE_MS = 10_000;
 
-  /** A request to one owner, and then its response until the client has been given that. */
+  /** An unanswered request to one owner. */
   private static final class OwnerFetch {
     final ForwardedFetch source;
     final List<Position> positions;
-
-    /** The results that have records, or an error for the client. */
-    final Map<Position, Result> results = new HashMap<>();
-
-    @Nullable ByteBuf frame;
-    int recordBytes;
     boolean waitEnded;
+
+    /** Whether further partitions are sent to this owner once it has answered. */
+    boolean blocksPositions;
 
     OwnerFetch(ForwardedFetch source, List<Position> positions) {
       this.source = source;
@@ -55,72 +48,90 @@ final class FetchForwarder {
   }
 
   private final ForwardingContext context;
+  private final BooleanSupplier isMemoryExhausted;
+  private final BooleanSupplier isClientClosed;
+
+  /** The fetch of an earlier request remains only if its owner has not answered in time. */
   private final Map<Integer, OwnerFetch> fetchesByOwnerId = new LinkedHashMap<>();
-
-  /** The latest offsets of the partitions of the last request. */
-  private Long2ObjectHashMap<Offsets> offsetsByPartitionId = new Long2ObjectHashMap<>();
-
-  private long lastResponseNs;
-  private int responseCount;
-  private boolean retryScheduled;
-
-  // The state of the current request.
-  private @Nullable ForwardedFetch request;
 
   /** The partitions whose outage has lasted too long to be hidden. */
   private final Set<Long> failedPartitionIds = new HashSet<>();
 
-  private boolean waitEnded;
+  /** The number of the last response with each owner's records. The lowest goes first. */
+  private final Map<Integer, Long> responseNumbersByOwnerId = new HashMap<>();
+
+  private long responseCount;
+  private boolean retryScheduled;
+
+  // The state of the current request.
+  private @Nullable ForwardedFetch request;
+  private OwnerResults results = new OwnerResults();
+
+  /** When the wait for records ends, or has ended. Only missing results delay the response then. */
+  private long waitEndNs;
+
   private Scheduler.Timer timer = () -> {};
 
-  FetchForwarder(ForwardingContext context) {
+  FetchForwarder(
+      ForwardingContext context,
+      BooleanSupplier isMemoryExhausted,
+      BooleanSupplier isClientClosed) {
     this.context = context;
-    lastResponseNs = context.scheduler().getTimeNs();
+    this.isMemoryExhausted = isMemoryExhausted;
+    this.isClientClosed = isClientClosed;
   }
 
   /** The previous request must have been answered. */
   void startRequest(ForwardedFetch newRequest) {
-    discardIdleState();
     request = newRequest;
-    waitEnded = newRequest.throttled || newRequest.isIncremental();
-    failedPartitionIds.clear();
-    Long2ObjectHashMap<Offsets> previousOffsets = offsetsByPartitionId;
-    offsetsByPartitionId = new Long2ObjectHashMap<>();
-    for (Position position : newRequest.positions) {
-      Offsets offsets = previousOffsets.get(position.getPartitionId());
-      if (offsets != null && position.fetchOffset() <= offsets.highWatermark()) {
-        offsetsByPartitionId.put(position.getPartitionId(), offsets);
-      }
-    }
+    waitEndNs =
+        newRequest.throttled || newRequest.isIncremental()
+            ? context.scheduler().getTimeNs()
+            : newRequest.deadlineNs;
     routeRequest(newRequest);
   }
 
   /** Answers {@code waitingRequest} as soon as possible, since another request waits behind it. */
   void endWait(ForwardedFetch waitingRequest) {
     if (waitingRequest.equals(request)) {
-      waitEnded = true;
+      endRecordWait();
       evaluateRequest();
     }
   }
 
-  /** Releases the memory of a client that has stopped fetching. Called periodically. */
-  void discardIdleState() {
-    if (request == null && context.scheduler().getTimeNs() - lastResponseNs > MAX_IDLE_NS) {
-      discardState();
+  /**
+   * Keeps one owner's outage from blocking the consumers of the others. Called periodically while
+   * memory is exhausted.
+   */
+  void releaseScarceMemory() {
+    if (context.scheduler().getTimeNs() - waitEndNs > RECORD_HOLD_NS) {
+      results.discardRecords();
     }
   }
 
+  /** Follows the close of the client's connection. */
   void discardState() {
     request = null;
     timer.cancelTask();
-    List.copyOf(fetchesByOwnerId.keySet()).forEach(this::discardFetch);
-    offsetsByPartitionId.clear();
+    fetchesByOwnerId.clear();
+    results.discardRecords();
   }
 
-  /** Ensures that each current owner has a request for exactly its partitions. */
+  /** Asks the current owner for each partition that lacks a result, or may still get records. */
   private void routeRequest(ForwardedFetch current) {
+    Set<Position> sentPositions = new HashSet<>();
+    for (OwnerFetch fetch : fetchesByOwnerId.values()) {
+      if (fetch.source.equals(current)) {
+        sentPositions.addAll(fetch.positions);
+      }
+    }
+    boolean awaitsRecords = awaitsRecords(current);
     Map<Integer, List<Position>> positionsByOwnerId = new LinkedHashMap<>();
     for (Position position : current.positions) {
+      if (sentPositions.contains(position)
+          || (!awaitsRecords && results.findResult(position) != null)) {
+        continue;
+      }
       PartitionRoute route = findRoute(position);
       if (route == null || route.hasOwner()) {
         // This broker answers for an unknown partition, with an error that depends on the ACLs.
@@ -132,27 +143,26 @@ final class FetchForwarder {
         recordFailure(position);
       }
     }
-    for (int ownerId : List.copyOf(fetchesByOwnerId.keySet())) {
-      OwnerFetch fetch = requireNonNull(fetchesByOwnerId.get(ownerId));
-      if (!current.continuesRequest(fetch.source)
-          || !haveSameElements(
-              fetch.positions, positionsByOwnerId.getOrDefault(ownerId, List.of()))) {
-        discardFetch(ownerId);
-      }
-    }
-    int ownerMaxBytes = Math.ceilDiv(current.maxBytes, Math.max(1, positionsByOwnerId.size()));
+    Set<Integer> ownerIds = new HashSet<>(fetchesByOwnerId.keySet());
+    ownerIds.addAll(positionsByOwnerId.keySet());
+    int ownerMaxBytes = Math.ceilDiv(current.maxBytes, Math.max(1, ownerIds.size()));
     positionsByOwnerId.forEach(
         (ownerId, positions) -> {
-          if (!fetchesByOwnerId.containsKey(ownerId)) {
+          OwnerFetch unanswered = fetchesByOwnerId.get(ownerId);
+          if (unanswered == null) {
             sendFetch(ownerId, new OwnerFetch(current, positions), ownerMaxBytes);
+          } else {
+            unanswered.blocksPositions = true;
+            endOwnerWait(ownerId, unanswered);
           }
         });
     evaluateRequest();
   }
 
   private void sendFetch(int ownerId, OwnerFetch fetch, int maxBytes) {
-    long remainingNs = Math.max(0, fetch.source.deadlineNs - context.scheduler().getTimeNs());
+    long remainingNs = Math.max(0, waitEndNs - context.scheduler().getTimeNs());
     int maxWaitMs = (int) Math.ceilDiv(remainingNs, TimeUnit.MILLISECONDS.toNanos(1));
+    fetch.waitEnded = maxWaitMs == 0;
     ByteBuf encoded =
         fetch.source.encodeRequest(
             fetch.positions, maxWaitMs, maxBytes, this::translateLeaderEpoch);
@@ -163,14 +173,17 @@ final class FetchForwarder {
             .sendRequest(
                 ownerId, encoded, maxWaitMs + RESPONSE_GRACE_MS, /* outlivesClient= */ false),
         frame -> {
-          if (fetch.equals(fetchesByOwnerId.get(ownerId))) {
-            handleResponse(ownerId, fetch, frame);
-          } else {
+          try {
+            if (fetchesByOwnerId.remove(ownerId, fetch)) {
+              handleResponse(ownerId, fetch, frame);
+            }
+          } finally {
             frame.release();
           }
         },
         _ -> {
-          if (fetchesByOwnerId.remove(ownerId, fetch)) {
+          // A client's close also closes its tunnels, which is no outage of the partitions.
+          if (fetchesByOwnerId.remove(ownerId, fetch) && !isClientClosed.getAsBoolean()) {
             fetch.positions.forEach(this::recordFailure);
             evaluateRequest();
           }
@@ -178,36 +191,48 @@ final class FetchForwarder {
   }
 
   private void handleResponse(int ownerId, OwnerFetch fetch, ByteBuf frame) {
-    fetch.frame = frame;
-    List<Result> results = fetch.source.parseResults(frame, fetch.positions.size());
-    for (int index = 0; index < results.size(); index++) {
+    List<Result> parsed = fetch.source.parseResults(frame, fetch.positions.size());
+    Map<Position, Result> accepted = new HashMap<>();
+    boolean hasErrors = false;
+    boolean hasRecords = false;
+    for (int index = 0; index < parsed.size(); index++) {
       Position position = fetch.positions.get(index);
-      Result result = results.get(index);
+      Result result = parsed.get(index);
       if (result.error() != Errors.NONE && isRefusal(position, result.error())) {
         recordFailure(position);
         continue;
       }
       if (result.error() == Errors.NONE) {
-        offsetsByPartitionId.put(position.getPartitionId(), result.offsets());
-        failedPartitionIds.remove(position.getPartitionId());
         context.outages().recordSuccess(position.getPartitionId());
-      } else {
-        offsetsByPartitionId.remove(position.getPartitionId());
       }
-      if (result.error() != Errors.NONE || result.recordBytes() > 0) {
-        fetch.results.put(position, result);
-        fetch.recordBytes += result.recordBytes();
+      failedPartitionIds.remove(position.getPartitionId());
+      accepted.put(position, result);
+      hasErrors |= result.error() != Errors.NONE;
+      hasRecords |= result.recordBytes() > 0;
+    }
+    ForwardedFetch current = request;
+    if (current == null) {
+      return;
+    }
+    if (fetch.source.equals(current)) {
+      results.addResults(ownerId, frame, accepted);
+      results.limitRecords(
+          isMemoryExhausted.getAsBoolean() ? 0 : current.maxBytes,
+          id -> responseNumbersByOwnerId.getOrDefault(id, 0L));
+      // With a min.bytes of 0, an owner waits only for the first batch from its history.
+      if ((hasErrors || hasRecords) && current.minBytes > 0) {
+        endRecordWait();
       }
     }
-    if (fetch.results.isEmpty()) {
-      discardFetch(ownerId);
+    if (fetch.blocksPositions) {
+      routeRequest(current);
+      return;
     }
-    if (fetch.results.isEmpty() && request != null && !request.equals(fetch.source)) {
-      // The wait of an earlier request has ended, and that of the current one continues.
-      routeRequest(request);
-    } else {
-      evaluateRequest();
+    if (awaitsRecords(current)) {
+      // The owner has answered early without records. A request at once could be a busy loop.
+      scheduleRetry();
     }
+    evaluateRequest();
   }
 
   /** Returns whether {@code error} says only that the two brokers' views differ. */
@@ -229,6 +254,10 @@ final class FetchForwarder {
                 position.getPartitionId(), route.leaderEpoch(), context.scheduler().getTimeNs())) {
       failedPartitionIds.add(position.getPartitionId());
     }
+    scheduleRetry();
+  }
+
+  private void scheduleRetry() {
     if (!retryScheduled) {
       retryScheduled = true;
       context.scheduleRetry(
@@ -249,11 +278,7 @@ final class FetchForwarder {
     }
     timer.cancelTask();
     long nowNs = context.scheduler().getTimeNs();
-    long answerTimeNs = waitEnded ? nowNs : getWaitEndNs(current, nowNs);
-    if (answerTimeNs - nowNs <= 0 && requestMissingOffsets(current)) {
-      // An outage normally ends this wait earlier, through failedPartitionIds.
-      answerTimeNs = current.deadlineNs + PartitionOutages.MAX_HOLD_NS;
-    }
+    long answerTimeNs = getAnswerTimeNs(current, nowNs);
     if (answerTimeNs - nowNs <= 0) {
       answerRequest(current);
     } else {
@@ -261,95 +286,56 @@ final class FetchForwarder {
     }
   }
 
-  private long getWaitEndNs(ForwardedFetch current, long nowNs) {
-    long unansweredCount =
-        fetchesByOwnerId.values().stream().filter(fetch -> fetch.frame == null).count();
-    boolean hasResults = unansweredCount < fetchesByOwnerId.size();
-    boolean ownersAnswerAtOnce = current.minBytes <= 0 || nowNs - current.deadlineNs >= 0;
-    if (unansweredCount > 0 && (ownersAnswerAtOnce || !hasResults)) {
-      return current.deadlineNs + DEADLINE_GRACE_NS;
+  private long getAnswerTimeNs(ForwardedFetch current, long nowNs) {
+    if (awaitsRecords(current)) {
+      return waitEndNs;
     }
-    return !hasResults && (current.minBytes > 0 || retryScheduled) ? current.deadlineNs : nowNs;
+    if (results.getResultCount() < current.positions.size()
+        && !listMissingPartitionIds(current).allMatch(failedPartitionIds::contains)) {
+      // An outage normally ends this wait earlier, through failedPartitionIds.
+      return waitEndNs + PartitionOutages.MAX_HOLD_NS;
+    }
+    return fetchesByOwnerId.values().stream().anyMatch(fetch -> fetch.source.equals(current))
+        ? waitEndNs + FAILED_HOLD_NS
+        : nowNs;
   }
 
-  /** Returns whether a partition's offsets are unknown, and ends the wait at its owner. */
-  private boolean requestMissingOffsets(ForwardedFetch current) {
-    Set<Position> missing = new HashSet<>();
-    for (Position position : current.positions) {
-      if (!offsetsByPartitionId.containsKey(position.getPartitionId())
-          && !failedPartitionIds.contains(position.getPartitionId())) {
-        missing.add(position);
-      }
-    }
-    if (!missing.isEmpty()) {
-      fetchesByOwnerId.forEach(
-          (ownerId, fetch) -> {
-            if (fetch.positions.stream().anyMatch(missing::contains)) {
-              endOwnerWait(ownerId, fetch);
-            }
-            missing.removeAll(fetch.results.keySet());
-          });
-    }
-    return !missing.isEmpty();
+  private Stream<Long> listMissingPartitionIds(ForwardedFetch current) {
+    return current.positions.stream()
+        .filter(position -> results.findResult(position) == null)
+        .map(Position::getPartitionId);
   }
 
-  /**
-   * An owner's first batch may exceed its share of max.bytes. It then waits for a later response.
-   */
   private void answerRequest(ForwardedFetch current) {
-    List<Integer> ownerIds = new ArrayList<>(fetchesByOwnerId.keySet());
-    Collections.sort(ownerIds);
-    Collections.rotate(ownerIds, responseCount++);
-    Map<Position, Result> results = new HashMap<>();
-    List<Integer> servedOwnerIds = new ArrayList<>();
-    long recordBytes = 0;
-    for (int ownerId : ownerIds) {
-      OwnerFetch fetch = requireNonNull(fetchesByOwnerId.get(ownerId));
-      boolean fits =
-          fetch.recordBytes == 0
-              || (!current.throttled
-                  && (recordBytes == 0 || recordBytes + fetch.recordBytes <= current.maxBytes));
-      fetch.results.forEach(
-          (position, result) -> {
-            if (fits || result.recordBytes() == 0) {
-              results.put(position, result);
-            }
-          });
-      if (fits && fetch.frame != null) {
-        recordBytes += fetch.recordBytes;
-        fetch.results.clear();
-        servedOwnerIds.add(ownerId);
-      }
+    failedPartitionIds.clear();
+    if (results.getResultCount() < current.positions.size()) {
+      listMissingPartitionIds(current).forEach(failedPartitionIds::add);
     }
-    ByteBuf response = current.encodeResponse(results, this::findOffsets);
-    servedOwnerIds.forEach(this::discardFetch);
+    responseCount++;
+    results.listOwnersWithRecords().forEach(id -> responseNumbersByOwnerId.put(id, responseCount));
+    OwnerResults completed = results;
+    results = new OwnerResults();
     request = null;
-    lastResponseNs = context.scheduler().getTimeNs();
-    current.response.complete(response);
+    current.results.complete(completed);
   }
 
-  private void discardFetch(int ownerId) {
-    OwnerFetch fetch = requireNonNull(fetchesByOwnerId.remove(ownerId));
-    endOwnerWait(ownerId, fetch);
-    ReferenceCountUtil.release(fetch.frame);
-    // The next response then waits for this owner, so that faster owners cannot starve it.
-    fetch
-        .results
-        .keySet()
-        .forEach(position -> offsetsByPartitionId.remove(position.getPartitionId()));
+  private boolean awaitsRecords(ForwardedFetch current) {
+    return current.minBytes > 0 && context.scheduler().getTimeNs() - waitEndNs < 0;
+  }
+
+  private void endRecordWait() {
+    long nowNs = context.scheduler().getTimeNs();
+    if (nowNs - waitEndNs < 0) {
+      waitEndNs = nowNs;
+      fetchesByOwnerId.forEach(this::endOwnerWait);
+    }
   }
 
   private void endOwnerWait(int ownerId, OwnerFetch fetch) {
-    if (fetch.frame == null && !fetch.waitEnded) {
+    if (!fetch.waitEnded) {
       fetch.waitEnded = true;
       context.transport().endWait(ownerId);
     }
-  }
-
-  private @Nullable Offsets findOffsets(Position position) {
-    return failedPartitionIds.contains(position.getPartitionId())
-        ? null
-        : offsetsByPartitionId.get(position.getPartitionId());
   }
 
   private int translateLeaderEpoch(Position position) {
@@ -361,11 +347,5 @@ final class FetchForwarder {
 
   private @Nullable PartitionRoute findRoute(Position position) {
     return context.findRoute().apply(position.getPartitionId());
-  }
-
-  /** Several clients shuffle their partitions in each request. */
-  private static boolean haveSameElements(List<Position> first, List<Position> second) {
-    return first.size() == second.size()
-        && (first.equals(second) || new HashSet<>(first).containsAll(second));
   }
 }

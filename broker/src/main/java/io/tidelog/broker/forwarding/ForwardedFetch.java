@@ -3,6 +3,7 @@ package io.tidelog.broker.forwarding;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.RequestOrigin;
@@ -14,14 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.jspecify.annotations.Nullable;
 
 /** A client's Fetch request. A home grants no session, so each request lists all its partitions. */
 final class ForwardedFetch {
@@ -52,9 +51,19 @@ final class ForwardedFetch {
     static final Offsets UNKNOWN = new Offsets(ABSENT, ABSENT, ABSENT);
   }
 
-  /** A partition's part of an owner's response, without its tagged fields. */
+  /**
+   * A partition's part of an owner's response, without its tagged fields. {@code frame} is used only
+   * if there are records.
+   */
   record Result(
-      Errors error, Offsets offsets, int recordBytes, ByteBuf frame, int index, int sizeBytes) {}
+      Errors error, Offsets offsets, int recordBytes, ByteBuf frame, int index, int sizeBytes) {
+    static final Result UNANSWERED =
+        new Result(Errors.NOT_LEADER_OR_FOLLOWER, Offsets.UNKNOWN, 0, Unpooled.EMPTY_BUFFER, 0, 0);
+
+    Result removeRecords() {
+      return new Result(error, offsets, 0, Unpooled.EMPTY_BUFFER, 0, 0);
+    }
+  }
 
   private record PartitionKey(WireTopic topic, int partitionIndex) {}
 
@@ -67,8 +76,8 @@ final class ForwardedFetch {
   /** Whether the client is over its quota, and gets no records. */
   final boolean throttled;
 
-  /** Completes with the response and its size field. */
-  final CompletableFuture<ByteBuf> response = new CompletableFuture<>();
+  /** The receiver must discard the records. */
+  final CompletableFuture<OwnerResults> results = new CompletableFuture<>();
 
   private final ClientProfile profile;
   private final short version;
@@ -107,19 +116,6 @@ final class ForwardedFetch {
 
   boolean isIncremental() {
     return sessionEpoch != FetchMetadata.INITIAL_EPOCH && sessionEpoch != FetchMetadata.FINAL_EPOCH;
-  }
-
-  /**
-   * Returns whether an owner's answer to {@code earlier} is one to this request too, for equal
-   * positions.
-   */
-  boolean continuesRequest(ForwardedFetch earlier) {
-    return version == earlier.version
-        && minBytes == earlier.minBytes
-        && maxBytes >= earlier.maxBytes
-        && isolationLevel == earlier.isolationLevel
-        && sessionEpoch == earlier.sessionEpoch
-        && deadlineNs - earlier.deadlineNs >= 0;
   }
 
   ByteBuf encodeRequest(
@@ -175,11 +171,10 @@ final class ForwardedFetch {
   }
 
   /**
-   * Lists every partition, because Sarama fails one that is missing. A partition without a result
-   * has no records, and NOT_LEADER_OR_FOLLOWER unless {@code findOffsets} knows it.
+   * Returns the response with its size field. It lists every partition, because Sarama fails one
+   * that is missing. A partition without a result gets NOT_LEADER_OR_FOLLOWER.
    */
-  ByteBuf encodeResponse(
-      Map<Position, Result> results, Function<Position, @Nullable Offsets> findOffsets) {
+  ByteBuf encodeResponse(OwnerResults ownerResults) {
     FrameBuilder builder = FrameBuilder.beginResponse(header);
     builder.buffer.writeInt(0);
     if (version >= FIRST_SESSION_VERSION) {
@@ -192,9 +187,9 @@ final class ForwardedFetch {
         positions,
         Position::topic,
         position -> {
-          Result result = results.get(position);
-          if (result == null) {
-            writeEmptyResult(builder, position, findOffsets.apply(position));
+          Result result = requireNonNullElse(ownerResults.findResult(position), Result.UNANSWERED);
+          if (result.recordBytes() == 0) {
+            writeEmptyResult(builder, position, result);
           } else {
             builder.writeBytes(result.frame(), result.index(), result.sizeBytes());
           }
@@ -256,11 +251,12 @@ final class ForwardedFetch {
   }
 
   private void writeEmptyResult(
-      FrameBuilder builder, Position position, @Nullable Offsets knownOffsets) {
+      FrameBuilder builder, Position position, Result result) {
     boolean readCommitted = isolationLevel == IsolationLevel.READ_COMMITTED.id();
-    Offsets offsets = requireNonNullElse(knownOffsets, Offsets.UNKNOWN);
-    Errors error = knownOffsets == null ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.NONE;
-    if (position.fetchOffset()
+    Offsets offsets = result.offsets();
+    Errors error = result.error();
+    if (error == Errors.NONE
+        && position.fetchOffset()
             < (readCommitted ? offsets.lastStableOffset() : offsets.highWatermark())
         && sessionEpoch == FetchMetadata.FINAL_EPOCH
         && position.leaderEpoch() < 0

@@ -3,7 +3,6 @@ package io.tidelog.broker.forwarding;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.fetch.FetchEntryBudget;
 import io.tidelog.broker.network.Connection;
-import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.ResponseOutput;
 import io.tidelog.broker.partition.WireTopicTable;
@@ -17,7 +16,7 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
 
   /** What the forwarded Fetch requests of all connections share. */
   record SharedLimits(
-      int maxResponseBytes, MemoryBudget responseMemory, FetchEntryBudget entryBudget) {}
+      int maxResponseBytes, ResponseMemory responseMemory, FetchEntryBudget entryBudget) {}
 
   private final Connection connection;
   private final DataRequestAuthorizer quota;
@@ -38,7 +37,7 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
     this.traffic = traffic;
     this.context = context;
     this.limits = limits;
-    forwarder = new FetchForwarder(context);
+    forwarder = new FetchForwarder(context, limits.responseMemory()::isExhausted, () -> !connection.getChannel().isActive());
     connection.getClient().markAsConsumer();
   }
 
@@ -63,18 +62,28 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
                 throttleMs > 0),
             connection.getTimeNs());
     setReservedBlockCount(request.positions.size() / FetchEntryBudget.BLOCK_ENTRY_COUNT);
-    var _ = request.response.thenRun(connection::wakeUp);
+    var _ = request.results.thenRun(connection::wakeUp);
     context.submitTask(() -> forwarder.startRequest(request));
     return new PendingResponse() {
       @Override
       public boolean tryWrite(ResponseOutput output) {
-        ByteBuf response = request.response.getNow(null);
-        if (response == null) {
+        OwnerResults results = request.results.getNow(null);
+        if (results == null) {
           return false;
         }
+        // The client's other connections may have used up its quota during the wait.
+        int currentThrottleMs = throttleMs > 0 ? throttleMs : quota.checkThrottleTimeMs();
+        if (currentThrottleMs > 0) {
+          results.discardRecords();
+        }
+        ByteBuf response = request.encodeResponse(results);
+        results.discardRecords();
         traffic.recordFetch(response.readableBytes());
         request.setThrottleTime(
-            response, throttleMs > 0 ? throttleMs : quota.chargeBytes(response.readableBytes()));
+            response,
+            currentThrottleMs > 0
+                ? currentThrottleMs
+                : quota.chargeBytes(response.readableBytes()));
         output.addResponse(response);
         return true;
       }
@@ -86,15 +95,18 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
 
       @Override
       public void cancelRequest() {
-        var _ = request.response.thenAccept(ByteBuf::release);
+        var _ = request.results.thenAccept(OwnerResults::discardRecords);
       }
     };
   }
 
   @Override
   public void onPeriodicCheck(long nowNs) {
-    context.submitTask(forwarder::discardIdleState);
-    if (limits.responseMemory().isExhausted() && connection.isReadingSlowly(nowNs)) {
+    if (!limits.responseMemory().isExhausted()) {
+      return;
+    }
+    context.submitTask(forwarder::releaseScarceMemory);
+    if (connection.isReadingSlowly(nowNs)) {
       connection.closeChannel(
           "it reads its response slowly while the memory for forwarded responses is exhausted");
     }

@@ -16,7 +16,6 @@ import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.ListenerSettings;
-import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.NetworkLoop;
 import io.tidelog.broker.network.RequestProcessor;
 import io.tidelog.broker.network.SocketServer;
@@ -59,7 +58,7 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
   private final Supplier<ClusterView> viewSupplier;
   private final RpcServer rpcServer;
   private final HomeSelector homeSelector;
-  private final MemoryBudget responseMemory;
+  private final ResponseMemory responseMemory;
   private final EventLoopGroup group;
   private final List<ForwardingLoop> loops = new ArrayList<>();
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
@@ -81,7 +80,7 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
     this.rpcServer = rpcServer;
     this.homeSelector = homeSelector;
     responseMemory =
-        new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES) / 2);
+        new ResponseMemory(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES) / 2);
     int loopCount =
         Math.ceilDiv(
             Math.min(
@@ -210,7 +209,7 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
    * Returns the memory for the responses of peers. With the listener's own budget, two brokers
    * could each wait for the other to read.
    */
-  MemoryBudget getResponseMemory() {
+  ResponseMemory getResponseMemory() {
     return responseMemory;
   }
 

@@ -27,49 +27,79 @@ class FetchForwarderTest {
       new RequestHeader(ApiKeys.FETCH, (short) 11, "client", 0);
 
   private final FakePeers peers = new FakePeers();
-  private final FetchForwarder forwarder = new FetchForwarder(peers.context);
+  private boolean memoryExhausted;
+  private boolean clientClosed;
+  private final FetchForwarder forwarder =
+      new FetchForwarder(peers.context, () -> memoryExhausted, () -> clientClosed);
 
   @Test
-  void leavesTheRequestToAnIdleOwnerWaitingAcrossTheRequestsOfTheClient() {
-    startWithKnownOffsets();
-    ForwardedFetch second = startRequest(1, 0);
-    answerRequest(1, 2, 10);
-    assertResponse(second, "NONE 2 records", "NONE 0");
-
-    ForwardedFetch third = startRequest(2, 0);
-    assertEquals(1, peers.getCalls(2).size());
-    answerRequest(2, 1, 10);
-
-    assertResponse(third, "NONE 2", "NONE 1 records");
-    assertEquals(List.of(), peers.endedWaitBrokerIds);
+  void endsTheWaitAtAnIdleOwnerForEachResponse() {
+    for (int offset = 0; offset < 3; offset++) {
+      ForwardedFetch request = startRequest(offset, 7);
+      answerRequest(1, offset + 1, 10);
+      assertFalse(request.results.isDone());
+      assertEquals(2, peers.endedWaitBrokerIds.removeFirst());
+      answerRequest(2, new PartitionData().setHighWatermark(7 + offset));
+      assertResponse(request, "NONE " + (offset + 1) + " records", "NONE " + (7 + offset));
+    }
   }
 
   @Test
-  void keepsAResponseThatExceedsMaxBytesForTheNextRequest() {
+  void reportsNoEarlierHighWatermarkWhileAnOwnerIsPaused() {
+    completeFirstRequest();
+    ForwardedFetch request = startRequest(1, 0);
+    peers.scheduler.runFor(500);
+    answerRequest(1, new PartitionData().setHighWatermark(1));
+    peers.scheduler.runFor(2000);
+    assertFalse(request.results.isDone());
+
+    answerRequest(2, 10, 10);
+
+    assertResponse(request, "NONE 1", "NONE 10 records");
+  }
+
+  @Test
+  void asksAgainForRecordsThatExceededMaxBytes() {
+    ForwardedFetch first = startRequest(0, 0);
+    answerRequest(1, 9, 700);
+    answerRequest(2, 9, 700);
+    assertResponse(first, "NONE 9 records", "NONE 9");
+
+    ForwardedFetch second = startRequest(1, 0);
+    answerRequest(1, 9, 700);
+    answerRequest(2, 9, 700);
+    assertResponse(second, "NONE 9", "NONE 9 records");
+  }
+
+  @Test
+  void servesNoRecordThatWasDeletedBeforeTheRequest() {
     ForwardedFetch first = startRequest(0, 0);
     answerRequest(1, 1, 700);
     answerRequest(2, 1, 700);
     assertResponse(first, "NONE 1 records", "NONE 1");
 
-    assertResponse(startRequest(1, 0), "NONE 1", "NONE 1 records");
+    ForwardedFetch second = startRequest(1, 0);
+    answerRequest(
+        2,
+        new PartitionData().setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code()).setHighWatermark(-1));
+    answerRequest(1, new PartitionData().setHighWatermark(1));
+
+    assertResponse(second, "NONE 1", "OFFSET_OUT_OF_RANGE -1");
   }
 
   @Test
-  void discardsAResponseAfterTheClientHasChangedItsPosition() {
-    startWithKnownOffsets();
-    var _ = startRequest(1, 0);
-    answerRequest(1, 2, 10);
-    answerRequest(2, 9, 10);
+  void usesThePositionOfTheCurrentRequest() {
+    completeFirstRequest();
 
-    ForwardedFetch afterSeek = startRequest(2, 9);
+    ForwardedFetch afterSeek = startRequest(1, 9);
 
-    assertFalse(afterSeek.response.isDone());
+    assertFalse(afterSeek.results.isDone());
     assertEquals(9, getPosition(2).fetchOffset());
   }
 
   @Test
   void followsAMoveWithTheCurrentLeaderEpoch() {
-    startWithKnownOffsets();
+    completeFirstRequest();
     ForwardedFetch request = startRequest(1, 0);
     answerRequest(2, new PartitionData().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
     peers.ownerIds[1] = 3;
@@ -78,28 +108,104 @@ class FetchForwarderTest {
 
     assertEquals(6, getPosition(3).currentLeaderEpoch());
     answerRequest(3, 1, 10);
+    answerRequest(1, new PartitionData().setHighWatermark(1));
     assertResponse(request, "NONE 1", "NONE 1 records");
   }
 
   @Test
-  void hidesOnlyTheFirstSecondsOfAnOutageAndServesTheOtherPartitions() {
-    startWithKnownOffsets();
+  void followsAMoveToAnOwnerAtWhichARequestWaits() {
+    var _ = startRequest(0, 0);
+    answerRequest(2, new PartitionData().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
+    peers.ownerIds[1] = 1;
+    peers.scheduler.runFor(30);
+    assertEquals(List.of(1), peers.endedWaitBrokerIds);
+
+    answerRequest(1, new PartitionData());
+
+    var repeated = (FetchRequestData) peers.getCalls(1).element().body();
+    assertEquals(2, repeated.topics().getFirst().partitions().size());
+    assertEquals(470, repeated.maxWaitMs());
+  }
+
+  @Test
+  void hidesOnlyTheFirstSecondsOfAnOutageAndThenServesTheOtherPartitions() {
+    completeFirstRequest();
     peers.ownerIds[1] = Broker.NO_BROKER;
-    for (int offset = 1; offset <= 20; offset++) {
+    ForwardedFetch held = startRequest(1, 0);
+    answerRequest(1, 100, 10);
+    peers.scheduler.runFor(7900);
+    assertFalse(held.results.isDone());
+    peers.scheduler.runFor(200);
+    assertResponse(held, "NONE 100 records", "NOT_LEADER_OR_FOLLOWER -1");
+
+    for (int offset = 2; offset <= 20; offset++) {
       ForwardedFetch request = startRequest(offset, 0);
       answerRequest(1, 100, 10);
-      assertResponse(
-          request, "NONE 100 records", offset <= 16 ? "NONE 0" : "NOT_LEADER_OR_FOLLOWER -1");
+      assertResponse(request, "NONE 100 records", "NOT_LEADER_OR_FOLLOWER -1");
       peers.scheduler.runFor(501);
     }
   }
 
-  /** A response lists every partition, so the first one ends the wait at the idle owner. */
-  private void startWithKnownOffsets() {
+  @Test
+  void waitsOnceForAnOwnerThatNeverAnswersAndIgnoresItsLateResponse() {
+    ForwardedFetch first = startRequest(0, 0);
+    answerRequest(1, 100, 10);
+    peers.scheduler.runFor(8001);
+    assertResponse(first, "NONE 100 records", "NOT_LEADER_OR_FOLLOWER -1");
+    ForwardedFetch second = startRequest(1, 0);
+    answerRequest(1, 100, 10);
+    assertResponse(second, "NONE 100 records", "NOT_LEADER_OR_FOLLOWER -1");
+
+    ForwardedFetch third = startRequest(2, 0);
+    answerRequest(2, 5, 10);
+    answerRequest(1, 100, 10);
+    assertFalse(third.results.isDone());
+    answerRequest(2, 6, 10);
+    assertResponse(third, "NONE 100 records", "NONE 6 records");
+  }
+
+  @Test
+  void keepsOneResponseWhileMemoryIsExhausted() {
+    memoryExhausted = true;
     ForwardedFetch request = startRequest(0, 0);
     answerRequest(1, 1, 10);
-    assertFalse(request.response.isDone());
-    assertEquals(2, peers.endedWaitBrokerIds.removeFirst());
+    answerRequest(2, 1, 10);
+    assertResponse(request, "NONE 1 records", "NONE 1");
+  }
+
+  @Test
+  void releasesScarceMemoryWhileAnotherOwnerIsPaused() {
+    ForwardedFetch request = startRequest(0, 0);
+    ByteBuf frame = answerRequest(1, 1, 10);
+    forwarder.releaseScarceMemory();
+    assertEquals(1, frame.refCnt());
+
+    peers.scheduler.runFor(1000);
+    forwarder.releaseScarceMemory();
+
+    assertEquals(0, frame.refCnt());
+    answerRequest(2, new PartitionData());
+    assertResponse(request, "NONE 1", "NONE 0");
+  }
+
+  @Test
+  void recordsNoOutageForTheTunnelsOfAClosedClient() {
+    long partitionId = startRequest(0).positions.getFirst().getPartitionId();
+    clientClosed = true;
+    peers.failTunnel(1);
+    forwarder.discardState();
+    peers.scheduler.runFor(10_000);
+
+    assertTrue(
+        peers
+            .context
+            .outages()
+            .recordFailure(partitionId, peers.leaderEpoch, peers.scheduler.getTimeNs()));
+  }
+
+  private void completeFirstRequest() {
+    ForwardedFetch request = startRequest(0, 0);
+    answerRequest(1, 1, 10);
     answerRequest(2, new PartitionData());
     assertResponse(request, "NONE 1 records", "NONE 0");
   }
@@ -141,8 +247,8 @@ class FetchForwarderTest {
         .getFirst();
   }
 
-  private void answerRequest(int brokerId, long highWatermark, int valueBytes) {
-    answerRequest(
+  private ByteBuf answerRequest(int brokerId, long highWatermark, int valueBytes) {
+    return answerRequest(
         brokerId,
         new PartitionData()
             .setHighWatermark(highWatermark)
@@ -151,21 +257,21 @@ class FetchForwarderTest {
                     Compression.NONE, new SimpleRecord(new byte[valueBytes]))));
   }
 
-  private void answerRequest(int brokerId, PartitionData result) {
+  private ByteBuf answerRequest(int brokerId, PartitionData result) {
     var topic =
         new FetchResponseData.FetchableTopicResponse()
             .setTopic(FakePeers.TOPIC)
             .setPartitions(List.of(result.setPartitionIndex(getPosition(brokerId).partition())));
-    peers
-        .getCalls(brokerId)
-        .remove()
-        .sendResponse(new FetchResponseData().setResponses(List.of(topic)));
+    FakePeers.Call call = peers.getCalls(brokerId).remove();
+    call.sendResponse(new FetchResponseData().setResponses(List.of(topic)));
+    return call.response().join();
   }
 
   /** Each partition is its error, its high watermark, and whether it has records. */
   private static void assertResponse(ForwardedFetch request, String... expected) {
-    assertTrue(request.response.isDone());
-    ByteBuf frame = request.response.join();
+    assertTrue(request.results.isDone());
+    ByteBuf frame = request.encodeResponse(request.results.join());
+    request.results.join().discardRecords();
     var response =
         (FetchResponseData)
             AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), HEADER)
