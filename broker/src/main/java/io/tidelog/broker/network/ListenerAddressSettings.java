@@ -1,5 +1,7 @@
 package io.tidelog.broker.network;
 
+import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
@@ -16,13 +18,21 @@ import org.apache.kafka.server.util.Csv;
 /** The settings of the Kafka listeners besides kafka.port. */
 public final class ListenerAddressSettings {
   private static final String NODE_ID_SUFFIX = "+id";
+  private static final int MAX_PORT = 65_535;
 
   /**
    * An address whose port may depend on the broker, so that brokers on one host can share settings.
    */
   public record ListenerAddress(Address base, boolean addsNodeId) {
     int getPort(Settings settings) {
-      return base.port() + (addsNodeId ? settings.getValue(NodeSettings.NODE_ID) : 0);
+      // A reader runs with its Kafka node id, which exceeds the configured one by FIRST_NODE_ID.
+      int nodeId = addsNodeId ? settings.getValue(NodeSettings.NODE_ID) % Reader.FIRST_NODE_ID : 0;
+      if (base.port() + nodeId > MAX_PORT) {
+        throw new ConfigurationException(
+            "The listener address %s+id has port=%d with node.id=%d; the maximum is %d"
+                .formatted(base, base.port() + nodeId, nodeId, MAX_PORT));
+      }
+      return base.port() + nodeId;
     }
   }
 
