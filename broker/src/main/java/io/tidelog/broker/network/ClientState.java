@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known about the client of one connection, and what it must be told. Thread-safe. */
 public final class ClientState {
-  static final String REVOCATION_REASON = "its password or certificate is no longer valid";
-
   /** After this time the client's own request timeout has had the same effect as a notice. */
   private static final long NOTICE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 
@@ -76,6 +74,7 @@ public final class ClientState {
   private volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
 
   private volatile BooleanSupplier revocationCheck = () -> false;
+  private volatile BooleanSupplier sessionExpiryCheck = () -> false;
   private volatile ApiHandler saslHandler =
       _ ->
           CompletableFuture.failedFuture(
@@ -156,13 +155,26 @@ public final class ClientState {
     this.saslHandler = saslHandler;
   }
 
-  /** {@code check} runs before each request, on any network thread. */
-  public void setRevocationCheck(BooleanSupplier check) {
-    revocationCheck = check;
+  /** The checks run before each request, on any network thread. */
+  public void setAccessChecks(BooleanSupplier isRevoked, BooleanSupplier isSessionExpired) {
+    revocationCheck = isRevoked;
+    sessionExpiryCheck = isSessionExpired;
   }
 
-  boolean isAccessRevoked() {
-    return revocationCheck.getAsBoolean();
+  /**
+   * Returns why the connection must close once its started requests are answered, or null.
+   *
+   * @param nextApiKey that of the next request, if any. An expired session may authenticate again
+   */
+  @Nullable String findAccessFailure(@Nullable ApiKeys nextApiKey) {
+    if (revocationCheck.getAsBoolean()) {
+      return "its password or certificate is no longer valid";
+    }
+    return sessionExpiryCheck.getAsBoolean()
+            && nextApiKey != ApiKeys.SASL_HANDSHAKE
+            && nextApiKey != ApiKeys.SASL_AUTHENTICATE
+        ? "its SASL session has expired"
+        : null;
   }
 
   /** Precedes the first request that needs authentication. */

@@ -295,6 +295,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     recentCost /= 2;
     processors.onPeriodicCheck(nowNs);
     mover.checkIsolation(nowNs);
+    if (client.findAccessFailure(null) != null) {
+      pendingResponses.endWaits();
+      wakeUp();
+    }
     timeouts.checkTimeouts(
         nowNs,
         activeSinceCheck,
@@ -432,6 +436,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (apiKey == null) {
         return true;
       }
+      if (!checkAccess(apiKey)) {
+        return false;
+      }
       if (requiredBytes > MAX_INLINE_REQUEST_BYTES && targetLoop == null) {
         enterIsolation();
       }
@@ -450,6 +457,21 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a request may start. Otherwise throws once the earlier responses are sent, since
+   * a producer would repeat a stored batch whose acknowledgement was dropped.
+   */
+  private boolean checkAccess(ApiKeys apiKey) {
+    String failure = client.findAccessFailure(apiKey);
+    if (failure != null && pendingResponses.isEmpty()) {
+      recentCost += output.flushResponses();
+      if (!output.isDraining()) {
+        throw new AuthenticationException(failure);
+      }
+    }
+    return failure == null;
   }
 
   /** Consumes one complete request, unless it must start on the isolation loop. */

@@ -41,8 +41,9 @@ final class ConnectionTimeouts {
       receiveStartNs = nowNs;
     }
     ClientState client = connection.getClient();
-    if (client.isAccessRevoked()) {
-      connection.closeChannel(ClientState.REVOCATION_REASON);
+    String accessFailure = answered && !output.isDraining() ? client.findAccessFailure(null) : null;
+    if (accessFailure != null) {
+      connection.closeChannel(accessFailure);
     } else if (nowNs - lastActiveNs > connection.getResources().idleTimeoutNs()
         && ((answered && !client.isForwarded()) || output.isDraining())) {
       connection.closeChannel("idle for longer than " + ListenerSettings.IDLE_TIMEOUT_MS.key());

@@ -7,7 +7,6 @@ import io.tidelog.broker.protocol.WireReader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +34,6 @@ final class RequestProcessors {
   /** {@code reader} is at the start of a complete request of a supported API. */
   PendingResponse startRequest(ApiKeys apiKey, WireReader reader) {
     ClientState client = connection.getClient();
-    if (client.isAccessRevoked()) {
-      throw new AuthenticationException(ClientState.REVOCATION_REASON);
-    }
     reader.skipBytes(Short.BYTES);
     short version = reader.readShort();
     int correlationId = reader.readInt();

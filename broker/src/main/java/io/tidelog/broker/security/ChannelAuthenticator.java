@@ -28,7 +28,6 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -145,9 +144,9 @@ final class ChannelAuthenticator implements AutoCloseable {
             shared.handshakes().labelValues("success").inc();
             client.setIdentity(protocol, outcome.getNow());
             BooleanSupplier isCertificateRevoked =
-                requiresCertificate ? watchCertificate(channel, client) : () -> false;
-            client.setRevocationCheck(
-                () -> session.isCredentialRevoked() || isCertificateRevoked.getAsBoolean());
+                requiresCertificate ? createCertificateCheck(channel) : () -> false;
+            client.setAccessChecks(
+                () -> session.isCredentialRevoked() || isCertificateRevoked.getAsBoolean(), session::isExpired);
             channel.pipeline().remove(errorHandler);
             onAuthenticated.run();
           } else if (!outcome.isCancelled()) {
@@ -174,41 +173,28 @@ final class ChannelAuthenticator implements AutoCloseable {
                     "Refuse login", "listener " + client.getListenerName(), null, reason)));
   }
 
-  /** Closes the channel when its certificate expires, and returns the check for a revocation. */
-  private BooleanSupplier watchCertificate(Channel channel, ClientState client) {
+  /** Returns the check of whether the client's certificate has expired or was revoked. */
+  private BooleanSupplier createCertificateCheck(Channel channel) {
     try {
       Certificate[] presented =
           channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();
       X509Certificate[] chain = Arrays.copyOf(presented, presented.length, X509Certificate[].class);
-      createCloseTimer(channel, client)
-          .scheduleClose(
-              chain[0].getNotAfter().toInstant().toEpochMilli() - System.currentTimeMillis(),
-              "its certificate has expired");
-      return requireNonNull(certificates).createRevocationCheck(chain);
+      long expiryTimeMs = chain[0].getNotAfter().toInstant().toEpochMilli();
+      BooleanSupplier isRevoked = requireNonNull(certificates).createRevocationCheck(chain);
+      return () -> System.currentTimeMillis() >= expiryTimeMs || isRevoked.getAsBoolean();
     } catch (SSLPeerUnverifiedException e) {
       return () -> true;
     }
   }
 
   private static SaslSession.CloseTimer createCloseTimer(Channel channel, ClientState client) {
-    var timer = new AtomicReference<Future<?>>(channel.newSucceededFuture());
-    channel.closeFuture().addListener(_ -> requireNonNull(timer.get()).cancel(false));
-    return (delayMs, reason) ->
-        channel
-            .eventLoop()
-            .execute(
-                () -> {
-                  if (channel.isActive()) {
-                    Future<?> next =
-                        channel
-                            .eventLoop()
-                            .schedule(
-                                () -> closeChannel(channel, client, reason),
-                                delayMs,
-                                TimeUnit.MILLISECONDS);
-                    timer.getAndSet(next).cancel(false);
-                  }
-                });
+    return (delayMs, reason) -> {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> closeChannel(channel, client, reason), delayMs, TimeUnit.MILLISECONDS);
+    };
   }
 
   private static void closeChannel(Channel channel, ClientState client, String reason) {

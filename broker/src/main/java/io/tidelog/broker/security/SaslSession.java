@@ -1,5 +1,7 @@
 package io.tidelog.broker.security;
 
+import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.network.KafkaRequest;
@@ -39,7 +41,7 @@ final class SaslSession {
   record Configuration(
       List<String> mechanisms, Function<String, SaslMechanism> serverFactory, long maxLifetimeMs) {}
 
-  /** Closes the connection after a delay, and cancels the previous such request. */
+  /** Closes the connection after a delay. */
   @FunctionalInterface
   interface CloseTimer {
     void scheduleClose(long delayMs, String reason);
@@ -53,6 +55,7 @@ final class SaslSession {
   private @Nullable String failure;
   private volatile @Nullable String refusedUser;
   private long lifetimeMs;
+  private volatile OptionalLong expiryTimeNs = OptionalLong.empty();
   private volatile BooleanSupplier revocationCheck = () -> false;
 
   SaslSession(Configuration configuration, CloseTimer closeTimer) {
@@ -89,6 +92,12 @@ final class SaslSession {
   /** Returns whether the last accepted credential was changed or deleted. Thread-safe. */
   boolean isCredentialRevoked() {
     return revocationCheck.getAsBoolean();
+  }
+
+  /** Returns whether the last authentication's lifetime has passed. Thread-safe. */
+  boolean isExpired() {
+    OptionalLong timeNs = expiryTimeNs;
+    return timeNs.isPresent() && System.nanoTime() - timeNs.getAsLong() >= 0;
   }
 
   /** Answers a SaslHandshake or SaslAuthenticate request that {@link #expectsApi} allows. */
@@ -159,7 +168,7 @@ final class SaslSession {
       long maxLifetimeMs =
           configuration.maxLifetimeMs() > 0 ? configuration.maxLifetimeMs() : Integer.MAX_VALUE;
       lifetimeMs = Math.clamp(expirationTimeMs - System.currentTimeMillis(), 1, maxLifetimeMs);
-      closeTimer.scheduleClose(lifetimeMs, "its SASL session has expired");
+      expiryTimeNs = OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMs));
     }
   }
 }
