@@ -85,6 +85,18 @@ final class AclFinder {
         entry.permissionType().code());
   }
 
+  /** Returns the only ACL that {@code filter} can match. */
+  static Acl fromExactFilter(AclBindingFilter filter) {
+    return new Acl(
+        filter.patternFilter().resourceType().code(),
+        filter.patternFilter().patternType().code(),
+        filter.patternFilter().name(),
+        filter.entryFilter().principal(),
+        filter.entryFilter().host(),
+        filter.entryFilter().operation().code(),
+        filter.entryFilter().permissionType().code());
+  }
+
   private List<Acl> listCandidates(AclBindingFilter filter) {
     String name = filter.patternFilter().name();
     String principal = filter.entryFilter().principal();

@@ -114,8 +114,27 @@ final class AclHandlers {
       throw new InvalidRequestException(
           "The request has " + filters.size() + " filters; the maximum is " + MAX_FILTER_COUNT);
     }
-    return submitDeletion(
-        request, controller.createSubmitter(request), view -> findMatches(view.acls(), filters));
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+    return blockDelayedCreations(submitter, filters)
+        .thenCompose(
+            _ -> submitDeletion(request, submitter, view -> findMatches(view.acls(), filters)));
+  }
+
+  /** A pattern cannot name the absent ACLs that it matches, so it conflicts with all creations. */
+  private static CompletableFuture<Boolean> blockDelayedCreations(
+      ChangeSubmitter submitter, List<AclBindingFilter> filters) {
+    return filters.stream().allMatch(AclBindingFilter::matchesAtMostOne)
+        ? CompletableFuture.completedFuture(true)
+        : submitter.submitChange(
+            ControllerAccess.DEFAULT_TIMEOUT_MS,
+            view ->
+                Decision.createDecision(
+                    hasAclTable(view) ? new TopicCommand.UpdateAcls(List.of(), List.of()) : null,
+                    true));
+  }
+
+  private static boolean hasAclTable(ClusterView view) {
+    return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.ACL_TABLE;
   }
 
   /** Returns null if both lists are empty. */
@@ -124,7 +143,7 @@ final class AclHandlers {
     if (added.isEmpty() && removed.isEmpty()) {
       return null;
     }
-    return ActiveFeatureLevel.getLevel(view.entries()) >= FeatureLevel.ACL_TABLE
+    return hasAclTable(view)
         ? new TopicCommand.UpdateAcls(added, removed)
         : ENTRY_FORMAT.buildCommand(
             added.stream().map(AclHandlers::toRecord).toList(),
@@ -205,6 +224,11 @@ final class AclHandlers {
                                       AclFinder.toBinding(acl), ApiError.NONE))
                           .toList()));
     }
+    // The removal of an absent ACL conflicts with its delayed creation.
+    appliedFilters.stream()
+        .filter(AclBindingFilter::matchesAtMostOne)
+        .map(AclFinder::fromExactFilter)
+        .forEach(removed::add);
     // DENY ACLs go last, so that no state between two commands allows more.
     return new Deletion(
         response, removed.stream().sorted(Comparator.comparing(Acl::isDenial)).toList());

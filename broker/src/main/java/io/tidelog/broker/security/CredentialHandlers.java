@@ -78,6 +78,8 @@ final class CredentialHandlers {
           }
         };
     List<UserScramCredentialRecord> removals = new ArrayList<>();
+    // Their removal changes nothing, but conflicts with a delayed creation.
+    List<UserScramCredentialRecord> absentIdentities = new ArrayList<>();
     for (ScramCredentialDeletion deletion : data.deletions()) {
       applyAlteration.accept(
           deletion.name(),
@@ -85,6 +87,7 @@ final class CredentialHandlers {
             UserScramCredentialRecord identity =
                 validateIdentity(deletion.name(), deletion.mechanism(), altered);
             if (!existingIdentities.contains(identity)) {
+              absentIdentities.add(identity);
               throw new ResourceNotFoundException(
                   "Attempt to delete a user credential that does not exist");
             }
@@ -104,6 +107,7 @@ final class CredentialHandlers {
         record -> requireNonNull(errorsByUser.get(record.name())).isFailure();
     updates.removeIf(isRefused);
     removals.removeIf(isRefused);
+    removals.addAll(absentIdentities);
     return EntryStore.createDecision(
         Credentials.FORMAT, updates, removals, buildResponse(errorsByUser));
   }

@@ -1,5 +1,9 @@
 package io.tidelog.broker.admin;
 
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.common.codec.FeatureLevel;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.junit.jupiter.params.provider.Arguments;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -72,17 +76,8 @@ class StaleAdminRequestTest {
         deleteTopic(),
         addPartition(),
         createAcl(),
-        new DeleteAclsRequestData()
-            .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(ACL.toFilter()))),
-        new AlterUserScramCredentialsRequestData()
-            .setUpsertions(
-                List.of(
-                    new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion()
-                        .setName("a")
-                        .setMechanism((byte) 1)
-                        .setIterations(4096)
-                        .setSalt(new byte[1])
-                        .setSaltedPassword(new byte[1]))),
+        deleteAcls(ACL.toFilter()),
+        createCredential(),
         new AlterClientQuotasRequestData()
             .setEntries(
                 List.of(
@@ -155,6 +150,66 @@ class StaleAdminRequestTest {
     assertEquals(Map.of("retention.ms", "-1"), getTopic().configs());
     assertEquals(Set.of(Errors.NOT_CONTROLLER), errors.resultNow());
     assertEquals(SUCCESS, unrelatedErrors.resultNow());
+  }
+
+  static Stream<Arguments> listCreationsAndDeletions() {
+    var grant =
+        new AclBinding(
+            ACL.pattern(),
+            new AccessControlEntry("User:b", "*", AclOperation.READ, AclPermissionType.ALLOW));
+    var creation =
+        new CreateAclsRequestData().setCreations(List.of(CreateAclsRequest.aclCreation(grant)));
+    return Stream.of(
+        Arguments.of(creation, deleteAcls(grant.toFilter()), Errors.NOT_CONTROLLER),
+        Arguments.of(creation, deleteAcls(AclBindingFilter.ANY), Errors.NOT_CONTROLLER),
+        Arguments.of(creation, deleteAcls(ACL.toFilter()), Errors.NONE),
+        Arguments.of(
+            createCredential(),
+            new AlterUserScramCredentialsRequestData()
+                .setDeletions(
+                    List.of(
+                        new AlterUserScramCredentialsRequestData.ScramCredentialDeletion()
+                            .setName("a")
+                            .setMechanism((byte) 1))),
+            Errors.NOT_CONTROLLER));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCreationsAndDeletions")
+  void refusesADelayedCreationThatALaterDeletionWouldHaveMatched(
+      ApiMessage creation, ApiMessage deletion, Errors expected) {
+    fixture.applyCommand(
+        new TopicCommand.UpdateEntries(
+            ActiveFeatureLevel.createEntry(FeatureLevel.ACL_TABLE), List.of()));
+    fixture.updateLocalView();
+    long arrivalTimeNs = fixture.scheduler.getTimeNs();
+    fixture.scheduler.runFor(2000);
+    var deletionErrors = fixture.startRequest(deletion);
+    while (!deletionErrors.isDone()) {
+      fixture.deliverAllCalls();
+    }
+
+    var errors = fixture.startRequest(creation, arrivalTimeNs);
+    fixture.deliverAllCalls();
+
+    assertEquals(Set.of(expected), errors.resultNow());
+  }
+
+  private static ApiMessage deleteAcls(AclBindingFilter filter) {
+    return new DeleteAclsRequestData()
+        .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(filter)));
+  }
+
+  private static ApiMessage createCredential() {
+    return new AlterUserScramCredentialsRequestData()
+        .setUpsertions(
+            List.of(
+                new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion()
+                    .setName("a")
+                    .setMechanism((byte) 1)
+                    .setIterations(4096)
+                    .setSalt(new byte[1])
+                    .setSaltedPassword(new byte[1])));
   }
 
   static Stream<ApiMessage> listTopicChanges() {

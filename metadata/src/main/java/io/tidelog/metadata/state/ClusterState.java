@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import io.tidelog.metadata.model.Acl;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.common.VolumeServiceList;
@@ -87,6 +88,10 @@ public final class ClusterState {
   /** Returns the key-value entries that every broker receives. */
   public Map<String, byte[]> getEntries() {
     return tables.topics.getEntries();
+  }
+
+  public boolean containsAcl(Acl acl) {
+    return tables.acls.getAcls().containsAcl(acl);
   }
 
   public Homes getHomes() {

@@ -27,12 +27,16 @@ public record ConflictKey(Kind kind, int hash) {
     TOPIC_DEFAULTS,
     ENTRY,
     ACL,
+    ACL_CREATIONS,
     BROKER,
     DRAIN_CANCELLATION,
     WAL
   }
 
   public static final ConflictKey TOPIC_DEFAULTS = new ConflictKey(Kind.TOPIC_DEFAULTS, 0);
+
+  /** An empty UpdateAcls precedes a deletion by pattern, and conflicts with every ACL's creation. */
+  private static final ConflictKey ACL_CREATIONS = new ConflictKey(Kind.ACL_CREATIONS, 0);
 
   /** Matches TYPE/KEY/ of the entry TYPE/KEY/RESOURCE of a broker's or a group's config. */
   private static final Pattern CONFIG_ENTRY = Pattern.compile("^(config\\.v1\\.[^/]+/)[^/]*/");
@@ -68,6 +72,8 @@ public record ConflictKey(Kind kind, int hash) {
           Stream.concat(update.updates().keySet().stream(), update.removedKeys().stream())
               .map(ConflictKey::createEntryKey)
               .collect(Collectors.toSet());
+      case TopicCommand.UpdateAcls update when update.added().isEmpty() && update.removed().isEmpty() ->
+          Set.of(ACL_CREATIONS);
       case TopicCommand.UpdateAcls update ->
           // A record's hash code collides for names and principals that differ in a counter.
           createKeys(
@@ -106,6 +112,10 @@ public record ConflictKey(Kind kind, int hash) {
     if (command instanceof TopicCommand.AlterTopicConfigs
         || command instanceof TopicCommand.CreateTopics) {
       keys.add(TOPIC_DEFAULTS);
+    }
+    keys.remove(ACL_CREATIONS);
+    if (command instanceof TopicCommand.UpdateAcls update && !update.added().isEmpty()) {
+      keys.add(ACL_CREATIONS);
     }
     return keys;
   }
