@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import java.util.Set;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation.Cause;
@@ -201,9 +202,11 @@ final class DegradationDetector {
     peerFaultStartMsByBrokerId
         .keySet()
         .removeIf(brokerId -> !hasSlowIncomingPaths(brokerId, timesMsByPeerId, baselineMs));
+    Set<Integer> unreachableIds = PeerCuts.findUnreachableBrokerIds(samples, baselineMs);
     List<Sample> connected = new ArrayList<>();
     for (Sample sample : samples) {
-      if (hasSlowPeerPaths(sample, timesMsByPeerId, baselineMs)) {
+      if (unreachableIds.contains(sample.broker().brokerId())
+          || hasSlowPeerPaths(sample, timesMsByPeerId, baselineMs)) {
         long startTimeMs =
             peerFaultStartMsByBrokerId.computeIfAbsent(sample.broker().brokerId(), _ -> nowMs);
         symptoms.put(

@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.controller.supervisor.DegradationDetector.Sample;
 import io.tidelog.metadata.model.Broker;
 import java.util.Collections;
@@ -13,6 +14,33 @@ import java.util.Set;
 /** Selects the brokers whose evacuation leaves no cut between the others. */
 final class PeerCuts {
   private PeerCuts() {}
+
+  /**
+   * Returns the brokers that most of their probing peers do not reach, although those peers reach
+   * others. Such a broker's own connections may work, as behind a firewall, but no home can use it.
+   */
+  static Set<Integer> findUnreachableBrokerIds(List<Sample> samples, int baselineMs) {
+    Map<Integer, Integer> voteSumsByBrokerId = new HashMap<>();
+    for (Sample sample : samples) {
+      BrokerHealth health = sample.report().health();
+      boolean reachesAnyPeer =
+          health.roundTripMsByPeerId().values().stream()
+              .anyMatch(timeMs -> !DegradationDetector.isSlowPath(timeMs, baselineMs));
+      health
+          .roundTripMsByPeerId()
+          .forEach(
+              (peerId, timeMs) -> {
+                boolean isCut =
+                    reachesAnyPeer
+                        && health.unreachablePeerIds().contains(peerId)
+                        && DegradationDetector.isSlowPath(timeMs, baselineMs);
+                voteSumsByBrokerId.merge(peerId, isCut ? 1 : -1, Integer::sum);
+              });
+    }
+    // A single report cannot tell which end of its path has the fault.
+    voteSumsByBrokerId.values().removeIf(voteSum -> voteSum < 2);
+    return voteSumsByBrokerId.keySet();
+  }
 
   /**
    * Returns one end of each cut. A broker that reaches no peer, or that no peer reaches, has

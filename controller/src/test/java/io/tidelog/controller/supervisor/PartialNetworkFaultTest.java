@@ -310,6 +310,22 @@ class PartialNetworkFaultTest {
     assertNull(fleet.getDegradation(peerId));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void evacuatesABrokerThatAcceptsNoConnectionOfItsPeers(int brokerCount) {
+    startFleet(brokerCount);
+    fleet.getBroker(1).refusesPeers = true;
+    assertTrue(runUntilEvacuated(1) < 5_000);
+    runForSeconds(60);
+    assertEquals(Set.of(1), evacuatedIds);
+    assertEquals(new Degradation(Cause.PEER_NETWORK, 0), fleet.getDegradation(1));
+
+    fleet.getBroker(1).refusesPeers = false;
+    runForSeconds(60);
+
+    assertNull(fleet.getDegradation(1));
+  }
+
   @Test
   void doesNotRestartTheConfirmationForALossyBrokersDelayedReport() {
     startFleet(3);

@@ -74,6 +74,9 @@ final class SimulatedBroker {
   /** The brokers with which it exchanges no packets. */
   final Set<Integer> blockedPeerIds = new HashSet<>();
 
+  /** Whether a firewall drops the connections of its peers, while its own connections work. */
+  boolean refusesPeers;
+
   /** Whether coordinators append markers to its partitions while no client reaches it. */
   boolean receivesMarkers;
 
@@ -265,7 +268,7 @@ final class SimulatedBroker {
   }
 
   private boolean isCutFrom(SimulatedBroker peer) {
-    return blockedPeerIds.contains(peer.brokerId) || peer.blockedPeerIds.contains(brokerId);
+    return peer.refusesPeers || blockedPeerIds.contains(peer.brokerId) || peer.blockedPeerIds.contains(brokerId);
   }
 
   private Map<Integer, Integer> measurePeerRoundTrips() {
