@@ -247,6 +247,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
       AuthorizableRequestContext context, OffsetCommitRequestData request) {
+    DepartedMembers.requireNotReplaced(loadedTimers, request.groupId(), request.memberId());
     return runOperation(request.groupId(), () -> super.commitOffset(context, request));
   }
 
@@ -254,6 +255,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   public CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord>
       commitTransactionalOffset(
           AuthorizableRequestContext context, TxnOffsetCommitRequestData request) {
+    DepartedMembers.requireNotReplaced(loadedTimers, request.groupId(), request.memberId());
     return runOperation(request.groupId(), () -> super.commitTransactionalOffset(context, request));
   }
 
@@ -261,6 +263,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   @Override
   public CoordinatorResult<HeartbeatResponseData, CoordinatorRecord> classicGroupHeartbeat(
       AuthorizableRequestContext context, HeartbeatRequestData request) {
+    DepartedMembers.requireNotReplaced(loadedTimers, request.groupId(), request.memberId());
     return runOperation(request.groupId(), () -> super.classicGroupHeartbeat(context, request));
   }
 
@@ -270,6 +273,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
       AuthorizableRequestContext context,
       SyncGroupRequestData request,
       CompletableFuture<SyncGroupResponseData> response) {
+    DepartedMembers.requireNotReplaced(loadedTimers, request.groupId(), request.memberId());
     if (groups.groupIds().contains(request.groupId())
         && ClassicProtocols.hasOutdatedProtocol(groups.group(request.groupId()), request)) {
       throw Errors.REBALANCE_IN_PROGRESS.exception();
@@ -315,6 +319,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
       JoinGroupRequestData request,
       CompletableFuture<JoinGroupResponseData> response,
       boolean topologyCleanupHandled) {
+    DepartedMembers.requireNotReplaced(loadedTimers, request.groupId(), request.memberId());
     // Kafka restarts the timer of a joining member only when the rebalance completes.
     loadedTimers.removeTimer(
         GroupMetadataManager.classicGroupHeartbeatKey(request.groupId(), request.memberId()));

@@ -1,5 +1,6 @@
 package org.apache.kafka.coordinator.group;
 
+import org.apache.kafka.common.protocol.Errors;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -26,17 +27,22 @@ final class DepartedMembers {
     if (group == null) {
       return operation.get();
     }
-    List<String> memberIds =
+    List<ClassicGroupMember> present =
         members.stream()
             .map(member -> resolveMemberId(group, member))
             .filter(group::hasMember)
             .distinct()
+            .map(group::member)
             .toList();
     var result = operation.get();
-    if (result.records().isEmpty()) {
-      memberIds.stream()
-          .filter(memberId -> !group.hasMember(memberId))
-          .forEach(memberId -> timers.addDeparture(group.groupId(), memberId));
+    for (ClassicGroupMember member : present) {
+      if (result.records().isEmpty() && !group.hasMember(member.memberId())) {
+        timers.addDeparture(group.groupId(), getHeartbeatKey(group.groupId(), member.memberId()));
+        if (member.groupInstanceId().filter(group::hasStaticMember).isPresent()) {
+          timers.addDeparture(
+              group.groupId(), getReplacementKey(group.groupId(), member.memberId()));
+        }
+      }
     }
     return result;
   }
@@ -69,6 +75,10 @@ final class DepartedMembers {
   static void releaseInstanceIds(LoadedTimers timers, ClassicGroup group) {
     for (ClassicGroupMember member : List.copyOf(group.allMembers())) {
       if (member.isStaticMember() && isStoredAsExpired(timers, group, member)) {
+        String replacementKey = getReplacementKey(group.groupId(), member.memberId());
+        if (timers.getStoredElapsedMs(replacementKey) > 0) {
+          timers.addDeparture(group.groupId(), replacementKey);
+        }
         group.remove(member.memberId());
         group.add(
             new ClassicGroupMember(
@@ -85,6 +95,16 @@ final class DepartedMembers {
     }
   }
 
+  /**
+   * Throws FENCED_INSTANCE_ID for a replaced static member. A loaded group may lack its successor,
+   * and after UNKNOWN_MEMBER_ID the member would join again and fence that successor.
+   */
+  static void requireNotReplaced(LoadedTimers timers, String groupId, String memberId) {
+    if (timers.hasDeparture(groupId, getReplacementKey(groupId, memberId))) {
+      throw Errors.FENCED_INSTANCE_ID.exception();
+    }
+  }
+
   /** A conversion to a consumer group would give such a member a new session. */
   static boolean hasLoadedDeparture(LoadedTimers timers, ClassicGroup group) {
     return group.allMembers().stream().anyMatch(member -> isStoredAsExpired(timers, group, member));
@@ -92,7 +112,15 @@ final class DepartedMembers {
 
   private static boolean isStoredAsExpired(
       LoadedTimers timers, ClassicGroup group, ClassicGroupMember member) {
-    String key = GroupMetadataManager.classicGroupHeartbeatKey(group.groupId(), member.memberId());
-    return timers.getStoredElapsedMs(key) >= member.sessionTimeoutMs();
+    return timers.getStoredElapsedMs(getHeartbeatKey(group.groupId(), member.memberId()))
+        >= member.sessionTimeoutMs();
+  }
+
+  private static String getHeartbeatKey(String groupId, String memberId) {
+    return GroupMetadataManager.classicGroupHeartbeatKey(groupId, memberId);
+  }
+
+  private static String getReplacementKey(String groupId, String memberId) {
+    return "replaced/" + getHeartbeatKey(groupId, memberId);
   }
 }

@@ -124,9 +124,9 @@ final class LoadedTimers {
     return UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
-  void addDeparture(String groupId, String memberId) {
+  /** Stores {@code key} as expired until the current members of {@code groupId} are stored. */
+  void addDeparture(String groupId, String key) {
     if (timersByKey.size() < MAX_STORED_COUNT) {
-      String key = GroupMetadataManager.classicGroupHeartbeatKey(groupId, memberId);
       var departed = new LoadedTimer(key, Integer.MAX_VALUE);
       departed.elapsedMs = departed.timeoutMs;
       // The id of a departed member is in no memory budget, so only its hash is kept.
@@ -136,6 +136,11 @@ final class LoadedTimers {
       departedKeysByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(hashedKey);
       scheduleImmediateWrite();
     }
+  }
+
+  boolean hasDeparture(String groupId, String key) {
+    return departedKeysByGroupId.containsKey(groupId)
+        && timersByKey.containsKey(Long.toHexString(hashKey(key)));
   }
 
   /** Call this when the current members of {@code groupId} are stored. */

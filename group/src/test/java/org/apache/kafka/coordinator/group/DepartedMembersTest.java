@@ -1,5 +1,6 @@
 package org.apache.kafka.coordinator.group;
 
+import org.apache.kafka.common.errors.FencedInstanceIdException;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -29,6 +30,21 @@ class DepartedMembersTest {
 
     assertEquals(Errors.UNKNOWN_MEMBER_ID, getJoinError(memberId, "b"));
     assertEquals(Errors.FENCED_INSTANCE_ID, getJoinError("former", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void fencesAMemberThatWasReplacedInARebalanceBeforeAMove(int moveCount) {
+    client.loadGroup("a", "b");
+    var _ = client.joinGroup("a", "a", "range");
+    var _ = client.joinGroup("", "b", "range");
+
+    for (int index = 0; index < moveCount; index++) {
+      moveCoordinator();
+    }
+
+    assertEquals(Errors.FENCED_INSTANCE_ID, client.syncGroup("b", 1, "range"));
+    assertThrows(FencedInstanceIdException.class, () -> client.joinGroup("b", "b", "range"));
   }
 
   @ParameterizedTest
