@@ -95,7 +95,7 @@ final class BatchValidator {
   }
 
   /**
-   * Validates a batch, and sets its maximum timestamp and timestamp type in place.
+   * Validates a batch, and sets its maximum timestamp and attributes in place.
    *
    * @throws BatchRejectedException with the error that Kafka reports
    */
@@ -116,6 +116,8 @@ final class BatchValidator {
                 SequencePolicy.needsRetainedDigest(
                     client, RecordBatches.isTransactional(buffer, index)))
             : BatchDigests.NONE;
+    // Key compaction would take the batch's base timestamp for the expiry of its tombstones.
+    RecordBatches.clearFlag(buffer, index, RecordBatches.DELETE_HORIZON_FLAG);
     short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
     if (config.messageTimestampType() == TimestampType.LOG_APPEND_TIME) {
       buffer.setShort(index + ATTRIBUTES_OFFSET, attributes | LOG_APPEND_TIME_FLAG);

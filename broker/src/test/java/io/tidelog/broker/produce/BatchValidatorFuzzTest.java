@@ -1,5 +1,6 @@
 package io.tidelog.broker.produce;
 
+import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -68,6 +69,18 @@ class BatchValidatorFuzzTest {
     assertTrue(acceptedCount > 0 && acceptedCount < BATCH_COUNT, "acceptedCount=" + acceptedCount);
   }
 
+  @Test
+  void clearsTheDeleteHorizonOfAClient() {
+    byte[] plain = createPlainBatch(new SplittableRandom(SEED));
+    ByteBuf expected = sealBatch(plain.clone());
+    plain[RecordBatches.ATTRIBUTES_OFFSET + 1] |= RecordBatches.DELETE_HORIZON_FLAG;
+    ByteBuf batch = sealBatch(plain);
+
+    assertTrue(isAccepted(batch, "a batch with a delete horizon"));
+
+    assertEquals(expected, batch);
+  }
+
   private boolean isAccepted(ByteBuf batch, String description) {
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -89,6 +102,7 @@ class BatchValidatorFuzzTest {
   private static void readAsConsumer(ByteBuf bytes) {
     RecordBatch batch = RecordBatches.wrapBatch(bytes, 0);
     batch.ensureValid();
+    assertTrue(batch.deleteHorizonMs().isEmpty());
     long expectedOffset = 0;
     for (Record record : batch) {
       assertEquals(expectedOffset++, record.offset());

@@ -51,6 +51,7 @@ public final class RecordBatches {
   public static final int LOG_APPEND_TIME_FLAG = 0x08;
   public static final int TRANSACTIONAL_FLAG = 0x10;
   public static final int CONTROL_FLAG = 0x20;
+  public static final int DELETE_HORIZON_FLAG = 0x40;
 
   private RecordBatches() {}
 
@@ -106,9 +107,14 @@ public final class RecordBatches {
 
   /** Undoes a broker's choice of LogAppendTime, except for the maximum timestamp. */
   public static void clearLogAppendTime(ByteBuf buffer, int index) {
+    clearFlag(buffer, index, LOG_APPEND_TIME_FLAG);
+  }
+
+  /** Removes {@code flag} from the attributes, and updates the checksum. */
+  public static void clearFlag(ByteBuf buffer, int index, int flag) {
     short attributes = buffer.getShort(index + ATTRIBUTES_OFFSET);
-    if ((attributes & LOG_APPEND_TIME_FLAG) != 0) {
-      buffer.setShort(index + ATTRIBUTES_OFFSET, attributes & ~LOG_APPEND_TIME_FLAG);
+    if ((attributes & flag) != 0) {
+      buffer.setShort(index + ATTRIBUTES_OFFSET, attributes & ~flag);
       buffer.setInt(index + CHECKSUM_OFFSET, computeChecksum(buffer, index));
     }
   }

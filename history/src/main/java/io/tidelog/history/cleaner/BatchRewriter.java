@@ -29,7 +29,6 @@ final class BatchRewriter {
     boolean retainsRecord(StreamingRecordReader cursor) throws IOException;
   }
 
-  private static final int DELETE_HORIZON_FLAG = 0x40;
   private static final int COMPRESSION_MASK = 0x07;
   private static final int BUFFER_BYTES = 1024;
 
@@ -73,14 +72,14 @@ final class BatchRewriter {
         newDeleteHorizonMs.orElse(source.getLong(RecordBatches.BASE_TIMESTAMP_OFFSET));
     int attributes =
         source.getShort(RecordBatches.ATTRIBUTES_OFFSET)
-            | (newDeleteHorizonMs.isPresent() ? DELETE_HORIZON_FLAG : 0);
+            | (newDeleteHorizonMs.isPresent() ? RecordBatches.DELETE_HORIZON_FLAG : 0);
     long maxTimestamp = batch.maxTimestamp();
     var output =
         new ByteBufferOutputStream(
             retained.isEmpty() ? RecordBatches.HEADER_SIZE_BYTES : source.limit() + BUFFER_BYTES);
     output.write(source.slice(0, RecordBatches.HEADER_SIZE_BYTES));
     if (retained.isEmpty()) {
-      attributes &= ~(COMPRESSION_MASK | DELETE_HORIZON_FLAG);
+      attributes &= ~(COMPRESSION_MASK | RecordBatches.DELETE_HORIZON_FLAG);
       baseTimestamp = RecordBatch.NO_TIMESTAMP;
     } else {
       long maxRecordTimestamp = copyRecords(batch, source, retained, baseTimestamp, output);
