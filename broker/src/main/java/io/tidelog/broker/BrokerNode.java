@@ -184,6 +184,7 @@ public final class BrokerNode implements Node {
             scheduler,
             clock,
             log,
+            fenceCheck,
             controller,
             rpcServer,
             rpcClient,

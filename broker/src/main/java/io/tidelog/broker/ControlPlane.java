@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.partition.FenceCheck;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
@@ -77,6 +78,7 @@ public final class ControlPlane implements AutoCloseable {
       Scheduler scheduler,
       ClusterClock clock,
       Log log,
+      FenceCheck fenceCheck,
       ControllerClient controllerClient,
       RpcServer rpcServer,
       RpcClient rpcClient,
@@ -112,6 +114,7 @@ public final class ControlPlane implements AutoCloseable {
             settings.getValue(NodeSettings.NODE_ID),
             groupSettings,
             logAccess,
+            fenceCheck,
             transactions.getOffsetCommitVerifier(),
             security.getAccessControl().getPlugin(),
             rebalances::recordRebalance,

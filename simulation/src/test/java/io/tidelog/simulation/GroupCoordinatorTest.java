@@ -95,6 +95,27 @@ class GroupCoordinatorTest {
   }
 
   @Test
+  void refusesHeartbeatsWhileItIsCutOffAndItsVolumeHangs() {
+    int memberEpoch =
+        ((ConsumerGroupHeartbeatResponseData) cluster.getScheduler().awaitResult(sendHeartbeat(0)))
+            .memberEpoch();
+    assertEquals(Errors.NONE, awaitHeartbeat(sendHeartbeat(memberEpoch)));
+    for (String peerName : List.of(SimulatedController.NODE_NAME, "broker-1", "broker-2")) {
+      cluster.getNetwork().blockLink(peerName, "broker-0");
+      cluster.getNetwork().blockLink("broker-0", peerName);
+    }
+    broker.getVolumeHost().setPartitioned(true);
+    Errors error = Errors.NONE;
+
+    for (int second = 0; second < 20 && error == Errors.NONE; second++) {
+      cluster.getScheduler().runFor(1000);
+      error = awaitHeartbeat(sendHeartbeat(memberEpoch));
+    }
+
+    assertEquals(Errors.NOT_COORDINATOR, error);
+  }
+
+  @Test
   void closesItsPartitionsWithTheLog() {
     LeaderPartition partition =
         broker.findActivePartition(

@@ -74,10 +74,11 @@ final class SimulatedListener {
                           call.apply(peer.getListener().transactions)
                               .<Object>thenApply(response -> response));
             });
+    var fenceCheck = new FenceCheck(broker::getViewFreshness, log::confirmOwnership);
     groups =
         cluster.getConfiguration().hasGroups()
             ? new EmbeddedGroups(
-                settings, log, clock, transactions.getOffsetCommitVerifier(), controller)
+                settings, log, fenceCheck, clock, transactions.getOffsetCommitVerifier(), controller)
             : null;
     var directory =
         new PartitionDirectory(
@@ -102,7 +103,6 @@ final class SimulatedListener {
             traffic,
             pacer,
             clock);
-    var fenceCheck = new FenceCheck(broker::getViewFreshness, log::confirmOwnership);
     ownerFeed =
         new OwnerFeed(
             log,

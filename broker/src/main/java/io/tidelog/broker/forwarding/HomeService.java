@@ -162,8 +162,7 @@ public final class HomeService {
 
   /** An isolated broker would miss the revocation of a credential, which only the home checks. */
   void verifyNotIsolated() {
-    long nowNs = System.nanoTime();
-    if (!fenceCheck.checkView(nowNs, nowNs) && fenceCheck.isIsolated(nowNs)) {
+    if (fenceCheck.checkIsolation(System.nanoTime())) {
       throw new MalformedRequestException(
           "Forwarding is unavailable: this broker has neither a controller nor a confirmed WAL");
     }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -60,6 +61,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupService.class);
 
   private final LogAccess logAccess;
+  private final FenceCheck fenceCheck;
   private final CoordinatorThreads threads;
   private final HeapPlan heap;
   private final GroupStateLimit stateLimit;
@@ -80,6 +82,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       int brokerId,
       GroupSettings settings,
       LogAccess logAccess,
+      FenceCheck fenceCheck,
       OffsetCommitVerifier verifier,
       Optional<Plugin<Authorizer>> authorizer,
       RebalanceListener rebalanceListener,
@@ -88,6 +91,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
     this(
         settings,
         logAccess,
+        fenceCheck,
         verifier,
         clock,
         new KafkaCoordinatorThreads(brokerId, logAccess, authorizer, rebalanceListener),
@@ -98,6 +102,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   GroupService(
       GroupSettings settings,
       LogAccess logAccess,
+      FenceCheck fenceCheck,
       OffsetCommitVerifier verifier,
       ClusterClock clock,
       CoordinatorThreads threads,
@@ -105,6 +110,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       long heapCapacityBytes) {
     this.heap = heap;
     this.logAccess = logAccess;
+    this.fenceCheck = fenceCheck;
     this.threads = threads;
     Log log = logAccess.getLog();
     stateLimit =
@@ -421,6 +427,10 @@ public final class GroupService implements Log.Listener, AutoCloseable {
 
   private <T> CompletableFuture<T> callShard(
       Executor executor, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
+    // Heartbeats need no confirmation, so they would keep members from finding the next owner.
+    if (fenceCheck.checkIsolation(logAccess.getLog().getScheduler().getTimeNs())) {
+      return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+    }
     Function<GroupShard, CompletableFuture<T>> confirmedOperation =
         owned ->
             operation

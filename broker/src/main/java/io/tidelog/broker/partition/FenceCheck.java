@@ -69,6 +69,11 @@ public final class FenceCheck {
             || (hasFailed && nowNs - readTimeNs < TIMEOUT_NS));
   }
 
+  /** As {@link #isIsolated}, and starts the fence read that it needs. */
+  public boolean checkIsolation(long nowNs) {
+    return !checkView(nowNs, nowNs) && isIsolated(nowNs);
+  }
+
   /** Notes that a request was refused for lack of evidence. */
   public void recordRefusal(long nowNs) {
     refusalTimeNs = OptionalLong.of(nowNs);

@@ -152,6 +152,7 @@ public final class ReaderNode implements Node {
     log.addListener(new LogLevelUpdater(settings));
     var apis = new ApiRegistry();
     var rpcClient = new RpcClient(rpcLoop.next(), settings);
+    var fenceCheck = new FenceCheck(this::getViewFreshness, remoteLog::confirmView);
     controlPlane =
         new ControlPlane(
             settings,
@@ -159,6 +160,7 @@ public final class ReaderNode implements Node {
             scheduler,
             clock,
             log,
+            fenceCheck,
             controller,
             rpcServer,
             rpcClient,
@@ -176,7 +178,7 @@ public final class ReaderNode implements Node {
             pacer,
             clock,
             log,
-            new FenceCheck(this::getViewFreshness, remoteLog::confirmView),
+            fenceCheck,
             apis,
             forwarder,
             /* relay= */ (_, _, _) -> false,

@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
@@ -55,6 +56,7 @@ public final class EmbeddedGroups {
   public EmbeddedGroups(
       Settings settings,
       Log log,
+      FenceCheck fenceCheck,
       ClusterClock clock,
       OffsetCommitVerifier verifier,
       ControllerClient client) {
@@ -64,6 +66,7 @@ public final class EmbeddedGroups {
         new GroupService(
             new GroupSettings(settings),
             logAccess,
+            fenceCheck,
             verifier,
             clock,
             new SingleThread(scheduler, appendFails, logAccess),
