@@ -49,6 +49,8 @@ When the client gets a retriable error, the home also fails the partition's batc
 | End the wait at all owners once one has records | A further round trip, and two messages to every owner for each response |
 | **Leave the other requests waiting** | The next request of the client takes them over. Their partitions are listed with the last known offsets, because Sarama fails a missing one |
 
+The third option gave wrong answers, and [the second has replaced it](fresh-fetch-offsets.md).
+
 The first version answered with the first owner's results even for `min.bytes=0`, and so returned no records of the other owners. `ForwardedTrafficTest.forwardsEveryVersion` found it.
 
 ## Cost

@@ -17,6 +17,8 @@ The first version asked for every partition of a session in each poll. A replay 
 owner describe hundreds of partitions for each response of 2 MiB. Below the last stable offset, only the owner's view can change what may be read, so an unchanged view version now
 confirms them all. The thread's share fell to 3% (two profiles on a busy host).
 
+That shortcut gave lagging consumers a stale high watermark, and [was removed](fresh-fetch-offsets.md).
+
 The price is availability: while an owner is unreachable, its partitions' history waits too, as it does on the brokers.
 
 The first version also confirmed again after any read that had an empty batch, since a lost range has one. That scan took 5% of the `history` thread. A copy from before a loss
