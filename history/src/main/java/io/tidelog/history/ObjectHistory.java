@@ -1,5 +1,6 @@
 package io.tidelog.history;
 
+import com.github.luben.zstd.util.Native;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
@@ -73,6 +74,8 @@ public final class ObjectHistory implements History, AutoCloseable {
       LongSupplier brokerEpoch,
       ClusterClock clock,
       PrometheusRegistry registry) {
+    // A failure of the first use, as without a free file descriptor, would last until a restart.
+    Native.load();
     var context = new HistoryContext(settings, scheduler, executor, controller, view, registry);
     var history = new ObjectHistory(context, stores, brokerEpoch, clock);
     history.maintenance.startPolling();

@@ -1,6 +1,5 @@
 package io.tidelog.broker.security;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,7 +11,6 @@ import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.metadata.model.DynamicSettings;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -28,7 +26,6 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
       new RateLimitedLogger(LoggerFactory.getLogger(KafkaConnectionLimiter.class));
   private static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
   private static final int HEAP_BYTES_PER_LARGE_HANDSHAKE = 256 << 10;
-  private static final int MAX_RESERVED_FILE_COUNT = 2000;
   private static final long MAX_ADDRESS_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BROKER_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
 
@@ -41,7 +38,8 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   private final ConnectionTable<Channel> largeHandshakes = new ConnectionTable<>();
   private final ConnectionRateLimit addressRates = new ConnectionRateLimit(MAX_ADDRESS_DELAY_NS);
   private final ConnectionRateLimit brokerRate = new ConnectionRateLimit(MAX_BROKER_DELAY_NS);
-  private final int defaultMaxCount = computeDefaultMaxCount();
+  private final int heapMaxCount = (int) (HeapShare.getHeapBytes() / HEAP_BYTES_PER_CONNECTION);
+  private final DescriptorBudget descriptors = DescriptorBudget.createForProcess();
 
   KafkaConnectionLimiter(
       DynamicSettings settings,
@@ -74,14 +72,17 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
       return;
     }
     int configuredCount = settings.getValue(ListenerSettings.MAX_CONNECTIONS);
-    int maxCount = configuredCount == 0 ? defaultMaxCount : configuredCount;
+    int maxCount =
+        Math.min(
+            configuredCount == 0 ? heapMaxCount : configuredCount,
+            descriptors.getMaxClientCount(tunnels.getConnectionCount()));
     int maxCountPerAddress = getMaxCount(settings, address);
     Channel excess = table.addConnection(address, channel, maxCount, maxCountPerAddress);
     if (excess != null) {
       closeChannel(
           excess,
           address,
-          "kafka.max.connections=%d or kafka.max.connections.per.ip=%d is reached"
+          "kafka.max.connections=%d, within the limit of open files, or kafka.max.connections.per.ip=%d is reached"
               .formatted(maxCount, maxCountPerAddress));
       if (excess.equals(channel)) {
         return;
@@ -110,11 +111,12 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   @Override
   public void admitTunnel(Channel channel, ClientState client) {
     InetAddress address = client.getAddress();
-    Channel excess = tunnels.addConnection(address, channel, defaultMaxCount, Integer.MAX_VALUE);
+    int maxCount = Math.min(heapMaxCount, descriptors.getMaxTunnelCount(table.getConnectionCount()));
+    Channel excess = tunnels.addConnection(address, channel, maxCount, Integer.MAX_VALUE);
     tunnels.markEstablished(address, channel);
     channel.closeFuture().addListener(_ -> tunnels.removeConnection(address, channel));
     if (excess != null) {
-      closeChannel(excess, address, "this broker already has tunnelCount=" + defaultMaxCount);
+      closeChannel(excess, address, "this broker already has tunnelCount=" + maxCount);
     }
   }
 
@@ -191,16 +193,5 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
     LOG.logEvent(
         cause, () -> "Closing the connection from " + channel.remoteAddress() + ": " + reason);
     var _ = channel.close();
-  }
-
-  /** Leaves file descriptors for the volumes, the object store and the other nodes. */
-  private static int computeDefaultMaxCount() {
-    long fileCount =
-        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getMaxFileDescriptorCount();
-    return (int)
-        Math.min(
-            HeapShare.getHeapBytes() / HEAP_BYTES_PER_CONNECTION,
-            fileCount - Math.min(fileCount / 2, MAX_RESERVED_FILE_COUNT));
   }
 }
