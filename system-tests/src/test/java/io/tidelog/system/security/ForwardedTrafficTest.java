@@ -269,15 +269,7 @@ class ForwardedTrafficTest {
   void appliesTheAclsOfTheClientAndChargesItsQuotaOnlyAtTheHome() throws IOException {
     createTopic("tenant-allowed", 1);
     createTopic("forbidden", 1);
-    var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "tenant"));
-    var rates =
-        Stream.of("producer_byte_rate", "consumer_byte_rate")
-            .map(key -> new ClientQuotaAlteration.Op(key, 10_000.0));
-    getResult(
-        ADMIN.alterClientQuotas(List.of(new ClientQuotaAlteration(entity, rates.toList()))).all());
-    SECURE.createUser(ADMIN, "tenant");
-    SECURE.allowOperations(
-        ADMIN, "tenant", ResourceType.TOPIC, "tenant-", AclOperation.READ, AclOperation.WRITE);
+    createLimitedUser("tenant");
     try (WireClient client = SECURE.connectAs(0, "tenant")) {
       ProduceResponseData produced =
           client.callBroker(createProduceRequest("forbidden", "value"), 9);
@@ -297,6 +289,39 @@ class ForwardedTrafficTest {
     assertEquals(
         0,
         SECURE.cluster.getBroker(1).scrapeMetrics().getSum("tidelog_kafka_throttle_seconds_total"));
+  }
+
+  @Test
+  void withholdsTheRecordsOfAWaitingFetchOnceTheQuotaIsUsedUp() {
+    createTopic("limited-tail", 1);
+    createTopic("limited-backlog", 1);
+    createLimitedUser("limited");
+    try (WireClient producer = SECURE.connectAs(0, "admin");
+        WireClient waiting = SECURE.connectAs(0, "limited");
+        WireClient other = SECURE.connectAs(0, "limited")) {
+      waiting.sendRequest(createWaitingFetch("limited-tail", 0, 1), 12);
+      var _ = producer.callBroker(createProduceRequest("limited-backlog", "x".repeat(500_000)), 9);
+      var _ = other.callBroker(createWaitingFetch("limited-backlog", 0, 1), 12);
+      var _ = producer.callBroker(createProduceRequest("limited-tail", "value"), 9);
+
+      var response = (FetchResponseData) waiting.receiveResponse();
+
+      assertEquals(List.of(), Batches.readValues(Batches.getOnlyResult(response)));
+      assertTrue(response.throttleTimeMs() > 0);
+    }
+  }
+
+  /** The user may read and write 10 KB/s in the topics that start with its name. */
+  private static void createLimitedUser(String name) {
+    var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, name));
+    var rates =
+        Stream.of("producer_byte_rate", "consumer_byte_rate")
+            .map(key -> new ClientQuotaAlteration.Op(key, 10_000.0));
+    getResult(
+        ADMIN.alterClientQuotas(List.of(new ClientQuotaAlteration(entity, rates.toList()))).all());
+    SECURE.createUser(ADMIN, name);
+    SECURE.allowOperations(
+        ADMIN, name, ResourceType.TOPIC, name + "-", AclOperation.READ, AclOperation.WRITE);
   }
 
   /** Creates one partition on each of {@code ownerIds}, and returns the topic's id. */
