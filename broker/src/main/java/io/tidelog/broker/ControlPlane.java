@@ -1,6 +1,5 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.partition.FenceCheck;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
@@ -28,6 +27,7 @@ import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.StallDetector;
 import io.tidelog.broker.link.LinkControl;
 import io.tidelog.broker.network.ApiRegistry;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.TransactionApis;
 import io.tidelog.common.ClusterClock;

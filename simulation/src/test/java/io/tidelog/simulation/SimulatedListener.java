@@ -78,7 +78,12 @@ final class SimulatedListener {
     groups =
         cluster.getConfiguration().hasGroups()
             ? new EmbeddedGroups(
-                settings, log, fenceCheck, clock, transactions.getOffsetCommitVerifier(), controller)
+                settings,
+                log,
+                fenceCheck,
+                clock,
+                transactions.getOffsetCommitVerifier(),
+                controller)
             : null;
     var directory =
         new PartitionDirectory(

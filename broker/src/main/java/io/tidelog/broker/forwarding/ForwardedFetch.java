@@ -52,8 +52,8 @@ final class ForwardedFetch {
   }
 
   /**
-   * A partition's part of an owner's response, without its tagged fields. {@code frame} is used only
-   * if there are records.
+   * A partition's part of an owner's response, without its tagged fields. {@code frame} is used
+   * only if there are records.
    */
   record Result(
       Errors error, Offsets offsets, int recordBytes, ByteBuf frame, int index, int sizeBytes) {
@@ -250,8 +250,7 @@ final class ForwardedFetch {
         error, offsets, recordBytes, reader.getBuffer(), startIndex, endIndex - startIndex);
   }
 
-  private void writeEmptyResult(
-      FrameBuilder builder, Position position, Result result) {
+  private void writeEmptyResult(FrameBuilder builder, Position position, Result result) {
     boolean readCommitted = isolationLevel == IsolationLevel.READ_COMMITTED.id();
     Offsets offsets = result.offsets();
     Errors error = result.error();

@@ -37,7 +37,11 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
     this.traffic = traffic;
     this.context = context;
     this.limits = limits;
-    forwarder = new FetchForwarder(context, limits.responseMemory()::isExhausted, () -> !connection.getChannel().isActive());
+    forwarder =
+        new FetchForwarder(
+            context,
+            limits.responseMemory()::isExhausted,
+            () -> !connection.getChannel().isActive());
     connection.getClient().markAsConsumer();
   }
 

@@ -1,6 +1,5 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -8,6 +7,7 @@ import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.ShardTable;
 import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;

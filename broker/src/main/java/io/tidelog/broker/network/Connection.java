@@ -460,8 +460,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Returns whether a request may start. Otherwise throws once the earlier responses are sent, since
-   * a producer would repeat a stored batch whose acknowledgement was dropped.
+   * Returns whether a request may start. Otherwise throws once the earlier responses are sent,
+   * since a producer would repeat a stored batch whose acknowledgement was dropped.
    */
   private boolean checkAccess(ApiKeys apiKey) {
     String failure = client.findAccessFailure(apiKey);

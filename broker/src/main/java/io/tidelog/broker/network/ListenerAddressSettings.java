@@ -1,12 +1,12 @@
 package io.tidelog.broker.network;
 
-import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.metadata.model.Reader;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.Address;
+import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Setting;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.metadata.model.Reader;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -146,7 +146,8 @@ final class ChannelAuthenticator implements AutoCloseable {
             BooleanSupplier isCertificateRevoked =
                 requiresCertificate ? createCertificateCheck(channel) : () -> false;
             client.setAccessChecks(
-                () -> session.isCredentialRevoked() || isCertificateRevoked.getAsBoolean(), session::isExpired);
+                () -> session.isCredentialRevoked() || isCertificateRevoked.getAsBoolean(),
+                session::isExpired);
             channel.pipeline().remove(errorHandler);
             onAuthenticated.run();
           } else if (!outcome.isCancelled()) {

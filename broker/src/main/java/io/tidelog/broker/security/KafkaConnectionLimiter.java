@@ -111,7 +111,8 @@ final class KafkaConnectionLimiter implements ConnectionAdmission {
   @Override
   public void admitTunnel(Channel channel, ClientState client) {
     InetAddress address = client.getAddress();
-    int maxCount = Math.min(heapMaxCount, descriptors.getMaxTunnelCount(table.getConnectionCount()));
+    int maxCount =
+        Math.min(heapMaxCount, descriptors.getMaxTunnelCount(table.getConnectionCount()));
     Channel excess = tunnels.addConnection(address, channel, maxCount, Integer.MAX_VALUE);
     tunnels.markEstablished(address, channel);
     channel.closeFuture().addListener(_ -> tunnels.removeConnection(address, channel));

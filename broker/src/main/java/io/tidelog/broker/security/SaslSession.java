@@ -1,13 +1,13 @@
 package io.tidelog.broker.security;
 
-import java.util.concurrent.TimeUnit;
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.broker.network.KafkaRequest;
 import java.security.InvalidKeyException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.security.sasl.SaslException;

@@ -1,15 +1,13 @@
 package io.tidelog.broker.admin;
 
-import io.tidelog.metadata.model.ActiveFeatureLevel;
-import io.tidelog.common.codec.FeatureLevel;
-import org.apache.kafka.common.acl.AclBindingFilter;
-import org.junit.jupiter.params.provider.Arguments;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.tidelog.common.Address;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.controller.client.ConditionalSubmission;
 import io.tidelog.log.api.LeaderPartition;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -26,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
@@ -50,6 +49,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 

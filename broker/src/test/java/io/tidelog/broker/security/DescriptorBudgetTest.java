@@ -25,8 +25,10 @@ class DescriptorBudgetTest {
   }
 
   private void addConnections(int addedClientCount, int addedTunnelCount) {
-    clientCount += Math.clamp(budget.getMaxClientCount(tunnelCount) - clientCount, 0, addedClientCount);
-    tunnelCount += Math.clamp(budget.getMaxTunnelCount(clientCount) - tunnelCount, 0, addedTunnelCount);
+    clientCount +=
+        Math.clamp(budget.getMaxClientCount(tunnelCount) - clientCount, 0, addedClientCount);
+    tunnelCount +=
+        Math.clamp(budget.getMaxTunnelCount(clientCount) - tunnelCount, 0, addedTunnelCount);
     assertTrue(clientCount + tunnelCount <= budget.totalCount());
   }
 }

@@ -137,7 +137,9 @@ record ChangeDescriber(ClusterState state) {
                           key, state.getEntries().get(key), update.updates().get(key)));
       case TopicCommand.UpdateAcls update ->
           Stream.concat(
-              update.removed().stream().filter(state::containsAcl).map(acl -> EntryDescriber.describeAcl(acl, false)),
+              update.removed().stream()
+                  .filter(state::containsAcl)
+                  .map(acl -> EntryDescriber.describeAcl(acl, false)),
               update.added().stream().map(acl -> EntryDescriber.describeAcl(acl, true)));
     };
   }

@@ -1,6 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import java.util.Set;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation.Cause;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.controller.supervisor.DegradationDetector.Sample;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -268,7 +268,9 @@ final class SimulatedBroker {
   }
 
   private boolean isCutFrom(SimulatedBroker peer) {
-    return peer.refusesPeers || blockedPeerIds.contains(peer.brokerId) || peer.blockedPeerIds.contains(brokerId);
+    return peer.refusesPeers
+        || blockedPeerIds.contains(peer.brokerId)
+        || peer.blockedPeerIds.contains(brokerId);
   }
 
   private Map<Integer, Integer> measurePeerRoundTrips() {

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How new a reader's copy of a partition is, and the polls that will renew it. Times are those
- * at which polls were sent, so an answer that was delayed proves nothing about later requests.
+ * How new a reader's copy of a partition is, and the polls that will renew it. Times are those at
+ * which polls were sent, so an answer that was delayed proves nothing about later requests.
  * Thread-safe.
  */
 final class Freshness {

@@ -84,8 +84,7 @@ final class OwnerPoller {
   private void schedulePoll() {
     timer.cancelTask();
     if (runningPoll == null && !isIdle()) {
-      long timeNs =
-          queued.isEmpty() ? watchTimeNs + watchIntervalNs : sendTimeNs + MIN_INTERVAL_NS;
+      long timeNs = queued.isEmpty() ? watchTimeNs + watchIntervalNs : sendTimeNs + MIN_INTERVAL_NS;
       timer = scheduler.scheduleNs(Math.max(0, timeNs - scheduler.getTimeNs()), this::sendPoll);
     }
   }
@@ -136,8 +135,7 @@ final class OwnerPoller {
         });
   }
 
-  private void applyAnswer(
-      Map<Long, Item> itemsByPartitionId, Answer answer) {
+  private void applyAnswer(Map<Long, Item> itemsByPartitionId, Answer answer) {
     List<Item> failed = new ArrayList<>();
     if (!answer.confirmed()) {
       failed.addAll(itemsByPartitionId.values());

@@ -1,12 +1,12 @@
 package io.tidelog.metadata.state;
 
-import io.tidelog.metadata.model.Acl;
 import static io.tidelog.common.Invariants.checkState;
 
 import io.tidelog.common.VolumeServiceList;
 import io.tidelog.metadata.history.DefaultCandidates;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.history.state.HistoryState;
+import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;

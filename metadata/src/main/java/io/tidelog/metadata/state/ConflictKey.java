@@ -35,7 +35,9 @@ public record ConflictKey(Kind kind, int hash) {
 
   public static final ConflictKey TOPIC_DEFAULTS = new ConflictKey(Kind.TOPIC_DEFAULTS, 0);
 
-  /** An empty UpdateAcls precedes a deletion by pattern, and conflicts with every ACL's creation. */
+  /**
+   * An empty UpdateAcls precedes a deletion by pattern, and conflicts with every ACL's creation.
+   */
   private static final ConflictKey ACL_CREATIONS = new ConflictKey(Kind.ACL_CREATIONS, 0);
 
   /** Matches TYPE/KEY/ of the entry TYPE/KEY/RESOURCE of a broker's or a group's config. */
@@ -72,7 +74,8 @@ public record ConflictKey(Kind kind, int hash) {
           Stream.concat(update.updates().keySet().stream(), update.removedKeys().stream())
               .map(ConflictKey::createEntryKey)
               .collect(Collectors.toSet());
-      case TopicCommand.UpdateAcls update when update.added().isEmpty() && update.removed().isEmpty() ->
+      case TopicCommand.UpdateAcls update
+          when update.added().isEmpty() && update.removed().isEmpty() ->
           Set.of(ACL_CREATIONS);
       case TopicCommand.UpdateAcls update ->
           // A record's hash code collides for names and principals that differ in a counter.

@@ -1,6 +1,5 @@
 package io.tidelog.broker.group;
 
-import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.ListingGuard;
@@ -11,6 +10,7 @@ import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.SimulatedClientStates;
+import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
