@@ -20,6 +20,14 @@ import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
+import io.tidelog.system.protocol.differential.ReferenceKafka;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.TopicView;
+import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.model.Topic;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.io.TempDir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,13 +58,20 @@ class UpgradeTest {
   private static final String CONTENT_FILE_NAME = "content.txt";
   private static final int BROKER_COUNT = 2;
   private static final int CONTROLLER_COUNT = 3;
+  private static final int REPLICA_COUNT = 3;
+  private static final long WAL_CAPACITY_BYTES = 64 << 20;
+  private static final String LINK_NAME = "migration";
+
+  /** The fixtures of the releases before feature level 2. */
+  private static final Set<String> UNREPLICATED_FIXTURES = Set.of("format-1", "format-2", "0.3.0");
 
   /** Nothing expires as the fixture ages, and a short run has snapshots and index pages. */
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
           Map.entry("kafka.sasl.mechanisms", "SCRAM-SHA-256"),
           Map.entry("offsets.retention.minutes", "2147483647"),
-          Map.entry("wal.capacity.bytes", "67108864"),
+          Map.entry("wal.capacity.bytes", "" + WAL_CAPACITY_BYTES),
+          Map.entry("wal.overflow.factor", "5"),
           Map.entry("cache.hot.bytes", "67108864"),
           Map.entry("object.service.latency.ms", "0"),
           Map.entry("controller.snapshot.interval.entries", "32"),
@@ -69,6 +84,7 @@ class UpgradeTest {
           Map.entry("history.poll.interval.ms", "100"));
 
   @AutoClose private final TestCluster cluster = TestCluster.reserveCluster();
+  @TempDir private Path sourceDirectory;
 
   static List<Path> listFixtures() throws IOException {
     try (Stream<Path> directories = Files.list(FIXTURE_DIRECTORY)) {
@@ -79,10 +95,12 @@ class UpgradeTest {
   @ParameterizedTest
   @MethodSource("listFixtures")
   void opensWhatAReleaseStored(Path fixture) throws IOException {
+    boolean replicated = !UNREPLICATED_FIXTURES.contains(fixture.getFileName().toString());
     LocalCluster.createCluster(
         cluster.getDirectory(),
         ClusterDefinition.of(
                 cluster.getBasePort(), BROKER_COUNT, CONTROLLER_COUNT, TestCluster.FAST_SETTINGS)
+            .withStandIns(Role.VOLUME_SERVICE, replicated ? REPLICA_COUNT : 1)
             .withSettings(SETTINGS)
             .withSettings(Map.of("kafka.admin.password", UpgradeWorkload.PASSWORD)));
     ClusterArchive.extractArchive(fixture.resolve(DATA_FILE_NAME), cluster.getDirectory());
@@ -90,9 +108,14 @@ class UpgradeTest {
     // Only the upgrade from 0.1.0 has no rollback, and so needs no finish-upgrade.
     try (var admin = cluster.createClusterAdmin()) {
       assertEquals(
-          fixture.endsWith("format-1") ? FeatureLevel.getSupportedLevel() : FeatureLevel.MINIMUM,
+          fixture.endsWith("format-1")
+              ? FeatureLevel.getSupportedLevel()
+              : replicated ? FeatureLevel.REPLICATED_WAL : FeatureLevel.MINIMUM,
           ActiveFeatureLevel.getLevel(admin.fetchView().entries()));
-      if (fixture.endsWith("0.3.0")) {
+      if (replicated) {
+        verifyBacklogAndLink();
+      }
+      if (fixture.endsWith("0.3.0") || fixture.endsWith("0.4.0")) {
         try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
           assertThrows(UnsupportedVersionException.class, workload::createShareGroup);
         }
@@ -127,7 +150,24 @@ class UpgradeTest {
   @EnumSource
   @EnabledIfSystemProperty(named = "release.launcher", matches = ".+")
   void upgradesAnInstalledRelease(StopMethod stopMethod) throws IOException {
-    String content = runReleaseWorkload();
+    runReleaseWorkload(REPLICA_COUNT);
+    runReleaseLink();
+    String content;
+    try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+      workload.createBacklogTopic();
+      content = workload.describeContent();
+      cluster.getCluster().getNode(Role.OBJECT_SERVICE, 0).killProcess();
+      workload.writeBacklog(WAL_CAPACITY_BYTES);
+    }
+    try (var admin = cluster.createClusterAdmin()) {
+      assertTrue(
+          admin.describeCluster().wals().stream()
+              .map(ClusterStatus.WalStatus::wal)
+              .anyMatch(
+                  wal ->
+                      wal.capacityBytes() > WAL_CAPACITY_BYTES
+                          && wal.getVolumeIds().size() == REPLICA_COUNT));
+    }
     switch (stopMethod) {
       case KILL -> cluster.getCluster().getNodes().forEach(LocalNode::killProcess);
       case DOWN -> runRelease("down", "--dir", cluster.getDirectory());
@@ -139,24 +179,58 @@ class UpgradeTest {
       Files.writeString(fixture.resolve(CONTENT_FILE_NAME), content);
     }
     verifyUpgrade(content);
+    verifyBacklogAndLink();
   }
 
-  /** The release must be of format version 2 or later. */
+  /** Leaves a paused link whose source is gone, with a promoted topic and a copied one. */
+  private void runReleaseLink() throws IOException {
+    String target = "--dir=" + cluster.getDirectory();
+    try (var source = new ReferenceKafka(sourceDirectory);
+        var workload = new UpgradeWorkload(cluster.getBootstrap())) {
+      UpgradeWorkload.writeLinkSource(source.getBootstrap());
+      runRelease("link", "create", LINK_NAME, "--source", source.getBootstrap(), target);
+      workload.waitForLinkedTopics();
+      runRelease("link", "promote", LINK_NAME, "--topics", UpgradeWorkload.PROMOTED_TOPIC, target);
+      runRelease("link", "pause", LINK_NAME, target);
+    }
+  }
+
+  private void verifyBacklogAndLink() {
+    try (var workload = new UpgradeWorkload(cluster.getBootstrap());
+        var admin = cluster.createClusterAdmin()) {
+      workload.verifyBacklog(WAL_CAPACITY_BYTES);
+      workload.verifyLinkedTopics();
+      ClusterView view = admin.fetchView();
+      assertEquals(Link.Phase.PAUSED, LinkEntries.findLink(view.entries(), LINK_NAME).phase());
+      assertEquals(
+          Map.of(
+              UpgradeWorkload.COPIED_TOPIC, TopicLink.State.MIRRORING,
+              UpgradeWorkload.PROMOTED_TOPIC, TopicLink.State.PROMOTED),
+          view.streamVisibleTopics()
+              .map(TopicView::topic)
+              .filter(topic -> topic.link() != null)
+              .collect(Collectors.toMap(Topic::name, topic -> topic.link().state())));
+    }
+  }
+
+  /** The release must be of feature level 2 or later. */
   @Test
   @EnabledIfSystemProperty(named = "rolling.release.launcher", matches = ".+")
   void upgradesAnInstalledReleaseNodeByNodeUnderLoad() {
-    String content = runReleaseWorkload();
+    String content = runReleaseWorkload(REPLICA_COUNT);
     String target = "--dir=" + cluster.getDirectory();
     try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
       workload.verifyLoadDuring(
           () -> {
             runCommand(0, "restart", Role.CONTROLLER, "--all", target);
+            runCommand(0, "restart", Role.VOLUME_SERVICE, 0, target);
             runCommand(0, "restart", Role.BROKER, 0, target);
             runCommand(0, "move", "events", 0, 0, target);
 
-            // The release recovers the current code's WAL, and starts from its Raft directory.
+            // The release recovers the current code's WAL, and starts from its other files.
             cluster.getBroker(0).killProcess();
             runRelease("restart", Role.BROKER, 0, target);
+            runRelease("restart", Role.VOLUME_SERVICE, 0, target);
             runRelease("restart", Role.CONTROLLER, "--all", target);
 
             for (Role role :
@@ -174,7 +248,7 @@ class UpgradeTest {
   @Test
   @EnabledIfSystemProperty(named = "rolling.release.launcher", matches = ".+")
   void upgradesTheBrokersBeforeTheControllersUnderLoad() {
-    String content = runReleaseWorkload();
+    String content = runReleaseWorkload(1);
     String target = "--dir=" + cluster.getDirectory();
     try (var workload = new UpgradeWorkload(cluster.getBootstrap())) {
       workload.verifyLoadDuring(
@@ -195,7 +269,7 @@ class UpgradeTest {
   }
 
   /** Leaves every kind of state both in objects and in WALs, and returns its description. */
-  private String runReleaseWorkload() {
+  private String runReleaseWorkload(int volumeServiceCount) {
     // An earlier release may not know every key of TestCluster.FAST_SETTINGS.
     List<Object> options =
         new ArrayList<>(
@@ -206,6 +280,8 @@ class UpgradeTest {
                 "--port",
                 cluster.getBasePort(),
                 "--detach",
+                "--volume-services",
+                volumeServiceCount,
                 "--brokers",
                 BROKER_COUNT));
     SETTINGS.forEach((key, value) -> options.addAll(List.of("--set", key + "=" + value)));

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -45,9 +46,16 @@ import org.apache.kafka.common.resource.ResourceType;
 /** Writes and reads every kind of state that a cluster stores, through Kafka's Java clients. */
 final class UpgradeWorkload implements AutoCloseable {
   static final String PASSWORD = "upgrade-fixture-5b81e0c4";
+  static final String COPIED_TOPIC = "copied";
+  static final String PROMOTED_TOPIC = "promoted";
 
   private static final TopicPartition EVENTS = new TopicPartition("events", 0);
   private static final TopicPartition PENDING = new TopicPartition("pending", 0);
+  private static final TopicPartition BACKLOG = new TopicPartition("backlog", 0);
+  private static final String BACKLOG_VALUE = "x".repeat(512 << 10);
+  private static final List<String> LINKED_TOPICS = List.of(COPIED_TOPIC, PROMOTED_TOPIC);
+  private static final List<String> LINKED_KEYS =
+      IntStream.range(0, 20).mapToObj(index -> "source-" + index).toList();
   private static final List<TopicPartition> PARTITIONS =
       List.of(EVENTS, new TopicPartition("events", 1), new TopicPartition("events", 2));
   private static final List<String> COMPRESSION_TYPES =
@@ -127,6 +135,51 @@ final class UpgradeWorkload implements AutoCloseable {
     producer.beginTransaction();
     sendRecords(producer, List.of(PENDING), "open", 3);
     producer.close(Duration.ZERO);
+  }
+
+  void createBacklogTopic() {
+    getResult(admin.createTopics(List.of(describeRetainedTopic(BACKLOG.topic()))).all());
+  }
+
+  void writeBacklog(long sizeBytes) {
+    try (var producer = createProducer("admin", Map.of())) {
+      for (String key : listBacklogKeys(sizeBytes)) {
+        getResult(producer.send(new ProducerRecord<>(BACKLOG.topic(), key, BACKLOG_VALUE)));
+      }
+    }
+  }
+
+  void verifyBacklog(long sizeBytes) {
+    var records = readRecords(BACKLOG, "read_committed");
+    assertEquals(listBacklogKeys(sizeBytes), records.stream().map(ConsumerRecord::key).toList());
+    assertTrue(records.stream().map(ConsumerRecord::value).allMatch(BACKLOG_VALUE::equals));
+  }
+
+  static void writeLinkSource(String sourceBootstrap) {
+    try (var sourceAdmin = Admin.create(Map.of("bootstrap.servers", sourceBootstrap));
+        var producer = KafkaClients.createProducer(sourceBootstrap, Map.of())) {
+      for (String topic : LINKED_TOPICS) {
+        getResult(sourceAdmin.createTopics(List.of(describeRetainedTopic(topic))).all());
+        sendRecords(producer, List.of(new TopicPartition(topic, 0)), "source", LINKED_KEYS.size());
+      }
+    }
+  }
+
+  void waitForLinkedTopics() {
+    TestCluster.waitUntil(
+        "the link has copied its topics",
+        () ->
+            getResult(admin.listTopics().names()).containsAll(LINKED_TOPICS)
+                && LINKED_TOPICS.stream().map(this::readKeys).allMatch(LINKED_KEYS::equals));
+  }
+
+  void verifyLinkedTopics() {
+    LINKED_TOPICS.forEach(topic -> assertEquals(LINKED_KEYS, readKeys(topic)));
+    try (var producer = createProducer("admin", Map.of())) {
+      assertEquals(
+          LINKED_KEYS.size(),
+          getResult(producer.send(new ProducerRecord<>(PROMOTED_TOPIC, "upgraded"))).offset());
+    }
   }
 
   /**
@@ -234,6 +287,22 @@ final class UpgradeWorkload implements AutoCloseable {
   @Override
   public void close() {
     admin.close();
+  }
+
+  private static NewTopic describeRetainedTopic(String name) {
+    return new NewTopic(name, 1, (short) 1).configs(Map.of("retention.ms", "-1"));
+  }
+
+  private static List<String> listBacklogKeys(long sizeBytes) {
+    return LongStream.range(0, sizeBytes / BACKLOG_VALUE.length())
+        .mapToObj(String::valueOf)
+        .toList();
+  }
+
+  private List<String> readKeys(String topic) {
+    return readRecords(new TopicPartition(topic, 0), "read_committed").stream()
+        .map(ConsumerRecord::key)
+        .toList();
   }
 
   private void describePartition(TopicPartition partition, Set<String> lines) {
