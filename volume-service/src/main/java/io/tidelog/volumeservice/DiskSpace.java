@@ -58,8 +58,8 @@ final class DiskSpace {
   }
 
   /**
-   * Frees space for the state files that a takeover writes, in case another program has filled the
-   * disk. Returns false if the reserve has already been used.
+   * Frees space for a state file or a directory that needs another block, in case another program
+   * has filled the disk. Returns false if the reserve has already been used.
    */
   boolean releaseReserve() throws IOException {
     return Files.deleteIfExists(reserveFile);

@@ -150,6 +150,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
           openDataFile(volumeId);
           registerVolume(state);
           states.add(state);
+          orphanFiles.remove(VolumeStateFile.getSpareFile(file));
         }
         orphanFiles.remove(file);
         orphanFiles.remove(dataFile);
@@ -158,7 +159,19 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
     for (Path file : orphanFiles) {
       Files.delete(file);
     }
+    for (VolumeState state : states) {
+      createSpareFile(state.volumeId());
+    }
     return states;
+  }
+
+  /** Without it, the first update of the state needs a free block. */
+  private void createSpareFile(String volumeId) {
+    try {
+      VolumeStateFile.createSpareFile(getStateFile(volumeId));
+    } catch (IOException e) {
+      errors.recordError("The creation of the spare state file of volumeId=" + volumeId, e);
+    }
   }
 
   /** Moves the data file first, since one without a state file would be deleted after a crash. */
@@ -186,6 +199,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
         replaceState(state);
       } else {
         createFiles(state);
+        createSpareFile(state.volumeId());
         registerVolume(state);
       }
     } catch (IOException e) {
@@ -252,6 +266,7 @@ final class FileVolumeStorage implements VolumeStorage, Closeable {
   @Override
   public void deleteVolume(String volumeId) throws IOException {
     Files.deleteIfExists(getStateFile(volumeId));
+    Files.deleteIfExists(VolumeStateFile.getSpareFile(getStateFile(volumeId)));
     Directories.syncDirectory(directory);
     FileChannel channel = channelsByVolumeId.remove(volumeId);
     capacityBytesByVolumeId.remove(volumeId);

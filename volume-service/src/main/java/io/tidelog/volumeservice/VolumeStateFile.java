@@ -9,6 +9,9 @@ import io.tidelog.common.codec.FormatVersion;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.common.files.Directories;
 import java.io.IOException;
+import java.io.InputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,13 +28,28 @@ import org.jspecify.annotations.Nullable;
 ///          4     4  checksum       CRC32C of the rest
 ///          8        the encoded state
 final class VolumeStateFile {
-
+  private static final Logger LOG = LoggerFactory.getLogger(VolumeStateFile.class);
   private static final int HEADER_SIZE_BYTES = 8;
   private static final RecordCodec<VolumeState> CODEC = RecordCodec.of(VolumeState.class);
 
   private VolumeStateFile() {}
 
-  /** Replaces {@code file} atomically and durably. */
+  /** Returns the file whose blocks receive the next state of {@code file}. It is never read. */
+  static Path getSpareFile(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
+  }
+
+  /** Allocates the spare file of {@code file}, unless it exists. */
+  static void createSpareFile(Path file) throws IOException {
+    if (Files.notExists(getSpareFile(file))) {
+      Files.write(getSpareFile(file), new byte[HEADER_SIZE_BYTES]);
+    }
+  }
+
+  /**
+   * Replaces {@code file} atomically and durably. The replaced file becomes the spare file, so an
+   * update neither frees nor allocates a block, and succeeds while another program fills the disk.
+   */
   static void writeState(Path file, VolumeState state) throws IOException {
     byte[] body = CODEC.encodeValue(state);
     ByteBuffer content =
@@ -40,23 +58,44 @@ final class VolumeStateFile {
             .putInt(computeChecksum(body))
             .put(body)
             .flip();
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    Path spareFile = getSpareFile(file);
+    try (FileChannel channel = FileChannel.open(spareFile, CREATE, WRITE)) {
       while (content.hasRemaining()) {
         channel.write(content);
       }
-      channel.force(true);
+      channel.truncate(content.limit()).force(true);
     } catch (IOException e) {
-      Files.deleteIfExists(temporaryFile);
+      Files.deleteIfExists(spareFile);
       throw e;
     }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    Path replacedFile = file.resolveSibling(file.getFileName() + ".old");
+    boolean replaces = Files.exists(file);
+    if (replaces) {
+      Files.deleteIfExists(replacedFile);
+      Files.createLink(replacedFile, file);
+    }
+    Files.move(spareFile, file, StandardCopyOption.ATOMIC_MOVE);
+    // Until this returns, a power loss can give the replaced file its name back.
     Directories.syncDirectory(requireNonNull(file.getParent()));
+    if (replaces) {
+      Files.move(replacedFile, spareFile, StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
-  /** Returns null if the file is truncated or has a wrong checksum. */
+  /**
+   * Returns null if the file is truncated, has a wrong checksum or has an unreadable sector. Throws
+   * if it cannot be opened, since a wrong owner or a lack of descriptors is no damage.
+   */
   static @Nullable VolumeState readState(Path file) throws IOException {
-    byte[] content = Files.readAllBytes(file);
+    byte[] content;
+    try (InputStream input = Files.newInputStream(file)) {
+      try {
+        content = input.readAllBytes();
+      } catch (IOException e) {
+        LOG.error("Cannot read {}: {}", file, e.toString());
+        return null;
+      }
+    }
     if (content.length <= HEADER_SIZE_BYTES) {
       return null;
     }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -65,7 +66,7 @@ class FileVolumeStorageTest {
           DiskSpace.InsufficientSpaceException.class,
           () -> storage.saveState(createState("vol-0-2", storage.describeDisk().totalBytes())));
 
-      assertEquals(2, Directories.listFiles(directory.resolve("volumes")).size());
+      assertEquals(3, Directories.listFiles(directory.resolve("volumes")).size());
       assertTrue(storage.describeDisk().problem().contains("The disk is full"));
       assertEquals(1 << 20, storage.describeDisk().provisionedBytes());
       storage.writeBlocks("vol-0-1", 1 << 19, Unpooled.wrappedBuffer(new byte[4096])).join();
@@ -91,6 +92,7 @@ class FileVolumeStorageTest {
         var storage = new FileVolumeStorage(directory, loops, true)) {
       VolumeState state = createState("vol-0-1", 1 << 20);
       storage.saveState(state);
+      Files.delete(directory.resolve("volumes/vol-0-1.state.tmp"));
       Files.createDirectory(directory.resolve("volumes/vol-0-1.state.tmp"));
 
       storage.saveState(state.withAttachment("standby", 1));
@@ -103,6 +105,53 @@ class FileVolumeStorageTest {
       storage.saveState(createState("vol-0-2", 1 << 20));
       assertTrue(Files.exists(directory.resolve("reserve")));
     }
+  }
+
+  /** An open descriptor keeps a deleted file's inode number from being reused. */
+  @Test
+  void updatesOfAStateAlternateBetweenTwoExistingFiles() throws IOException {
+    Path stateFile = directory.resolve("volumes/vol-0-1.state");
+    VolumeState state = createState("vol-0-1", 1 << 20);
+    try (var loops = new ConnectionLoops(new Object());
+        var storage = new FileVolumeStorage(directory, loops, true)) {
+      storage.saveState(state);
+    }
+    Path spareFile = VolumeStateFile.getSpareFile(stateFile);
+    try (var _ = Files.newInputStream(stateFile);
+        var _ = Files.newInputStream(spareFile);
+        var loops = new ConnectionLoops(new Object());
+        var storage = new FileVolumeStorage(directory, loops, true)) {
+      Set<Object> expectedInodes = Set.of(getInode(stateFile), getInode(spareFile));
+      assertEquals(List.of(state), storage.loadVolumes());
+
+      for (String hostId : List.of("a-host-with-a-long-name", "b", "c")) {
+        storage.saveState(state.withAttachment(hostId, 1));
+
+        assertEquals(state.withAttachment(hostId, 1), VolumeStateFile.readState(stateFile));
+        assertEquals(expectedInodes, Set.of(getInode(stateFile), getInode(spareFile)));
+      }
+      storage.deleteVolume("vol-0-1");
+    }
+    assertEquals(List.of(), Directories.listFiles(directory.resolve("volumes")));
+  }
+
+  @Test
+  void quarantinesOnlyTheVolumeWhoseStateFileIsUnreadable() throws IOException {
+    VolumeState intactState = createState("vol-0-2", 1 << 20);
+    try (var loops = new ConnectionLoops(new Object());
+        var storage = new FileVolumeStorage(directory, loops, true)) {
+      storage.saveState(createState("vol-0-1", 1 << 20));
+      storage.saveState(intactState);
+    }
+    // A directory can be opened, and each read of it fails.
+    Files.delete(directory.resolve("volumes/vol-0-1.state"));
+    Files.createDirectory(directory.resolve("volumes/vol-0-1.state"));
+
+    try (var loops = new ConnectionLoops(new Object());
+        var storage = new FileVolumeStorage(directory, loops, true)) {
+      assertEquals(List.of(intactState), storage.loadVolumes());
+    }
+    assertTrue(Files.exists(directory.resolve("damaged/vol-0-1.data")));
   }
 
   @Test
@@ -119,6 +168,10 @@ class FileVolumeStorageTest {
       assertThrows(CompletionException.class, storage.readBlocks("vol-0-2", 0, 4096)::join);
       assertTrue(storage.describeDisk().problem().startsWith("A read of volumeId=vol-0-2 in "));
     }
+  }
+
+  private static Object getInode(Path file) throws IOException {
+    return Files.getAttribute(file, "unix:ino");
   }
 
   private static VolumeState createState(String volumeId, long capacityBytes) {
