@@ -152,6 +152,33 @@ class MirrorReplicationTest {
     assertDecision(100);
   }
 
+  @Test
+  void decisionsResumeOnTheFormerVolumesIfNoDiskHasSpaceForNewOnes() {
+    assertDecision(100);
+    List<String> volumeIds = getLog().getVolumeIds();
+    cluster.getVolumes().failCreations(_ -> true);
+    getNode(0).restartProcess();
+    getNode(1).killProcess();
+    cluster.runUntil("a new generation is due", () -> !controller.isServing());
+    cluster.getScheduler().runFor(30_000);
+
+    getNode(1).restartProcess();
+
+    cluster.runUntil("the controller serves", controller::isServing);
+    assertDecision(100);
+    assertEquals(volumeIds, getLog().getVolumeIds());
+
+    // The next generation uses the same number, and a restore has every decision.
+    cluster.getVolumes().failCreations(_ -> false);
+    getNode(2).killProcess();
+    cluster.getScheduler().runFor(60_000);
+    assertDecision(100);
+    controller.loseDisks(0);
+    cluster.getScheduler().awaitResult(startRestore());
+    electLeader();
+    assertDecision(100);
+  }
+
   /**
    * Service 0 is paused during the last decision, so a pair must not confirm it without service 0.
    */

@@ -69,6 +69,10 @@ public final class MirrorLeader implements AutoCloseable {
   private @Nullable CompletableFuture<?> bucketProbe;
   private boolean verified;
   private boolean creatingSet;
+
+  /** Whether the former set was in use with a verified log, and no other set has been proposed. */
+  private boolean mayResumeFormerSet;
+
   private long rollbackCount;
   private String conflict = "";
 
@@ -109,7 +113,25 @@ public final class MirrorLeader implements AutoCloseable {
     LOG.warn("Starting a new generation without the mirror: {}", volumeSet.describeFailures());
     close();
     var successor = new MirrorLeader(context, state, volumeSet, consensus, leaderTerm, listener);
+    successor.mayResumeFormerSet = verified;
     successor.startGeneration();
+    return successor;
+  }
+
+  /**
+   * Returns whether the set that this leader replaces can confirm entries again. The new volumes may
+   * need space that only a decision frees.
+   */
+  boolean canResumeFormerSet() {
+    return mayResumeFormerSet && !scope.isClosed() && volumeSet.isReachable();
+  }
+
+  /** Returns a leader of the same term that starts on the former set, as that of a new term would. */
+  MirrorLeader resumeFormerSet() {
+    LOG.info("The mirror's volumes answer again, so no new generation is needed");
+    close();
+    var successor = new MirrorLeader(context, state, volumeSet, consensus, leaderTerm, listener);
+    successor.startTerm();
     return successor;
   }
 
@@ -260,7 +282,10 @@ public final class MirrorLeader implements AutoCloseable {
             .thenCompose(
                 _ -> new SetCreation(context, scope, state, number).createSet(0, avoidedServiceIds))
             .thenCompose(
-                newSet -> proposer.submitAction(new LogEntry.StartGeneration(number, newSet))),
+                newSet -> {
+                  mayResumeFormerSet = false;
+                  return proposer.submitAction(new LogEntry.StartGeneration(number, newSet));
+                }),
         () -> {
           // Only the winner of the conditional put writes to the new set.
           verified = true;

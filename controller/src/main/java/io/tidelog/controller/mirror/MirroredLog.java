@@ -40,6 +40,8 @@ public final class MirroredLog implements AutoCloseable {
             leader.checkVolumes();
             if (leader.needsNewGeneration()) {
               leader = leader.replaceMirror();
+            } else if (leader.canResumeFormerSet()) {
+              leader = leader.resumeFormerSet();
             }
           }
           publishStatus();
