@@ -363,9 +363,15 @@ public final class BrokerLog implements Log {
     return result;
   }
 
-  private @Nullable WalAppender findAppender() {
+  /** Returns the newest writable WAL, which is the predecessor again if its successor has failed. */
+  private @Nullable WriterWal findCurrentWal() {
     WriterWal writer = writerWal != null && writerWal.isWritable() ? writerWal : predecessorWal;
-    return writer == null || !writer.isWritable() ? null : writer.getAppender();
+    return writer != null && writer.isWritable() ? writer : null;
+  }
+
+  private @Nullable WalAppender findAppender() {
+    WriterWal writer = findCurrentWal();
+    return writer == null ? null : writer.getAppender();
   }
 
   /** Any WAL that is written can receive a partition, so the smallest sets the limit. */
@@ -516,7 +522,7 @@ public final class BrokerLog implements Log {
       walStalled =
           (writerWal != null && writerWal.isStalled())
               || (predecessorWal != null && predecessorWal.isStalled());
-      uploadStates.updateState(heldWalsByHolderEpoch.values(), writerWal, scheduler.getTimeNs());
+      uploadStates.updateState(heldWalsByHolderEpoch.values(), findCurrentWal(), scheduler.getTimeNs());
       context.uploadBuffers.freeIdleBuffers();
       publishStateUsage();
       publishStatistics();

@@ -125,7 +125,8 @@ final class Flusher {
     long nowNs = context.scheduler.getTimeNs();
     if (backlog.isEmpty()) {
       readFailureCount = 0;
-      stallTimeNs = null;
+      // A deletion can empty the backlog. No later flush starts before the running one has ended.
+      stallTimeNs = flushing ? stallTimeNs : null;
       lastFlushTimeNs = nowNs;
       sampleSegmentNumber = NO_SAMPLE;
       fillTimeMs = MAX_FILL_TIME_MS;

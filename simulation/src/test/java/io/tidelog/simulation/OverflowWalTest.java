@@ -4,6 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Optional;
+import java.util.UUID;
+import java.util.SplittableRandom;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import io.tidelog.controller.supervisor.SupervisorSettings;
 import io.tidelog.log.LogEvent;
 import io.tidelog.metadata.model.Volume;
@@ -29,6 +39,7 @@ class OverflowWalTest {
   private static final int DURATION_S = Integer.getInteger("outage.seconds", 600);
   private static final int PARTITIONS_PER_BROKER = Integer.getInteger("outage.partitions", 5);
   private static final int BROKER_COUNT = 3;
+  private static final int PRODUCE_VERSION = 12;
   private static final long WAL_BYTES = (4L << 30) / SCALE;
   private static final long HOT_CACHE_BYTES = (1L << 30) / SCALE;
   private static final long BYTES_PER_SECOND = 33_000_000L * 3600 / SCALE / DURATION_S;
@@ -97,6 +108,71 @@ class OverflowWalTest {
     cluster.getObjects().setUnavailable(false);
     cluster.runUntil("the producers continue", this::areProducersIdle);
     checkCluster();
+  }
+
+  @Test
+  void refusesAWaitingBatchThatExceedsTheLimitOfTheOverflowWalsSuccessor() {
+    Map<String, String> settings = new HashMap<>(ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+    settings.put(SupervisorSettings.WAL_OVERFLOW_FACTOR.key(), "5");
+    // Gives the broker its real Produce path.
+    settings.put("producer.retry.window.ms", "300000");
+    cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1), new ClusterConfiguration(1, WAL_BYTES, settings));
+    cluster.getScheduler().awaitResult(cluster.createTopic("load", 1, Map.of(), List.of(0)));
+    cluster.getScheduler().runFor(10_000);
+    int limitBytes = cluster.getBroker(0).getLog().getMaxBatchSizeBytes();
+    cluster.getObjects().setUnavailable(true);
+    while (cluster.getBroker(0).getLog().getMaxBatchSizeBytes() == limitBytes) {
+      assertEquals(Errors.NONE, cluster.getScheduler().awaitResult(sendBatchToBrokerZero(10_000)));
+      cluster.getScheduler().runFor(1_000);
+    }
+    CompletableFuture<Errors> error;
+    do {
+      error = sendBatchToBrokerZero(limitBytes + 1);
+      cluster.getScheduler().runFor(1_000);
+    } while (error.getNow(null) == Errors.NONE);
+    assertFalse(error.isDone());
+
+    cluster.getVolumes().getNode(2).restartProcess();
+
+    assertEquals(Errors.MESSAGE_TOO_LARGE, cluster.getScheduler().awaitResult(error));
+  }
+
+  @Test
+  void overflowsAfterASuccessorHasFailed() {
+    startCluster(Map.of());
+    cluster.getObjects().setUnavailable(true);
+    var assignedWal = new CompletableFuture<Wal>();
+    cluster
+        .getController()
+        .addCommandListener(_ -> listOverflowWals().forEach(assignedWal::complete));
+    var _ = assignedWal.thenAccept(wal -> cluster.getVolumes().destroyVolume(wal.volumeId()));
+
+    produceWithoutDelay(DURATION_S / 10);
+
+    assertEquals(BROKER_COUNT, listOverflowWals().stream().filter(Wal::isWritable).count());
+    assertFalse(listOverflowWals().contains(assignedWal.getNow(null)));
+  }
+
+  @Test
+  void overflowsAfterADeletionHasRemovedTheRecordsOfTheStalledFlush() {
+    var scenario = new Scenario(1, 1, WAL_BYTES, Map.of());
+    cluster = scenario.cluster;
+    UUID deletedTopicId = scenario.getReference().getTopic().topicId();
+    cluster.getObjects().setUnavailable(true);
+    scenario.produceBytes(scenario.createProducer(1_000_000), 1_000, 1_000);
+    cluster.getScheduler().runFor(20_000);
+    cluster.submitCommand(new TopicCommand.DeleteTopics(List.of(deletedTopicId)));
+    cluster.getScheduler().awaitResult(cluster.createTopic("load", 1, Map.of(), List.of(0)));
+    cluster.getScheduler().runFor(40_000);
+    var producer =
+        new SimulatedProducer(
+            cluster, cluster.getReferences().getLast(), SimulatedProducer.Mode.IDEMPOTENT, 7);
+
+    scenario.produceBytes(producer, 2 * WAL_BYTES, 10_000);
+
+    assertEquals(1, listOverflowWals().size());
   }
 
   @Test
@@ -171,6 +247,33 @@ class OverflowWalTest {
           .get(nextProducerIndex++ % producers.size())
           .produceBatch((int) (BYTES_PER_SECOND / BATCH_COUNT_PER_SECOND));
     }
+  }
+
+  private CompletableFuture<Errors> sendBatchToBrokerZero(int sizeBytes) {
+    var topic = new ProduceRequestData.TopicProduceData().setName("load");
+    topic
+        .partitionData()
+        .add(
+            new ProduceRequestData.PartitionProduceData()
+                .setRecords(
+                    MemoryRecords.withRecords(
+                        Compression.NONE, new SimpleRecord(new byte[sizeBytes]))));
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    request.topicData().add(topic);
+    var response = new CompletableFuture<Optional<ApiMessage>>();
+    new SimulatedConnection(cluster, 0, "test")
+        .withTimeout(60_000)
+        .sendRequest(request, PRODUCE_VERSION, Long.MAX_VALUE, response::complete);
+    return response.thenApply(
+        message ->
+            Errors.forCode(
+                ((ProduceResponseData) message.orElseThrow())
+                    .responses()
+                    .iterator()
+                    .next()
+                    .partitionResponses()
+                    .getFirst()
+                    .errorCode()));
   }
 
   private boolean areProducersIdle() {

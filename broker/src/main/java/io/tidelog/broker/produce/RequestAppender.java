@@ -183,6 +183,11 @@ final class RequestAppender {
         recompressed == null ? operation.getStartIndex() + commands.getPosition(index) : 0;
     int sizeBytes =
         recompressed == null ? commands.getSizeBytes(index) : recompressed.readableBytes();
+    // A smaller WAL may have appeared since the validation.
+    if (sizeBytes > log.getMaxBatchSizeBytes()) {
+      entry.setError(Errors.MESSAGE_TOO_LARGE);
+      return true;
+    }
     partition.appendBatch(buffer, batchIndex, sizeBytes, entry.oldest, entry.digest, result);
     if (result.getStatus() == AppendResult.Status.WAL_FULL) {
       return false;

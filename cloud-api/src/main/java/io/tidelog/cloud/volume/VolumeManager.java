@@ -48,6 +48,15 @@ public interface VolumeManager extends AutoCloseable {
   /** Deletes a volume that has no attachment. */
   CompletableFuture<Void> deleteVolume(String volumeId);
 
+  /** Deletes a volume that no state names, without the cooperation of its listed hosts. */
+  default CompletableFuture<Void> forceDeleteVolume(VolumeDescription volume) {
+    return Completions.awaitAll(
+            volume.attachedHostIds().stream()
+                .map(hostId -> forceDetachVolume(volume.volumeId(), hostId))
+                .toList())
+        .thenCompose(_ -> deleteVolume(volume.volumeId()));
+  }
+
   /** Omits the volumes of a service that does not answer, and fails if none does. */
   CompletableFuture<List<VolumeDescription>> listVolumes();
 

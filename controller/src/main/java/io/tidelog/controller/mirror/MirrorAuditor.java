@@ -60,11 +60,7 @@ final class MirrorAuditor {
   private void deleteVolume(VolumeDescription volume) {
     String volumeId = volume.volumeId();
     scope.onCompletion(
-        Completions.awaitAll(
-                volume.attachedHostIds().stream()
-                    .map(hostId -> manager.forceDetachVolume(volumeId, hostId))
-                    .toList())
-            .thenCompose(_ -> manager.deleteVolume(volumeId)),
+        manager.forceDeleteVolume(volume),
         _ -> LOG.info("Deleted the mirror's leaked volumeId={}", volumeId),
         error ->
             LOG.warn(

@@ -232,10 +232,11 @@ final class DegradationManager {
   /** The writer's network or its busy threads may be the cause, which a new volume would keep. */
   private void handleStall(long walEpoch) {
     Wal wal = context.getFleet().findWal(walEpoch);
-    // WalReplacer retires a stalled predecessor, whose broker keeps its weight.
+    // WalReplacer retires a stalled predecessor or empty successor, whose broker keeps its weight.
     if (wal == null
         || !wal.isWritable()
         || context.getFleet().findSuccessor(wal) != null
+        || context.isEmptySuccessor(wal)
         || detector.isFleetNetworkSlow()) {
       return;
     }

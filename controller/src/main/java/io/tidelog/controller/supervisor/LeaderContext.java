@@ -108,6 +108,14 @@ final class LeaderContext {
     return state.getPlacement();
   }
 
+  /** Returns whether {@code wal} owns no partition, and its broker still writes its predecessor. */
+  boolean isEmptySuccessor(Wal wal) {
+    List<Wal> wals = getFleet().getWritableWals(wal.holderBrokerId());
+    return wals.size() > 1
+        && wals.getLast().walEpoch() == wal.walEpoch()
+        && getOwnedCount(wal) == 0;
+  }
+
   int getOwnedCount(Wal wal) {
     return getPartitions().getOwnedIds(wal.walEpoch()).size();
   }

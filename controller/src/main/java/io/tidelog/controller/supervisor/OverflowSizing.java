@@ -6,6 +6,8 @@ import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -56,16 +58,12 @@ final class OverflowSizing {
 
   /** Selects a capacity for each WAL that needs an overflow WAL and has none selected. */
   void planOverflows() {
-    List<Long> walEpochs =
-        context.getFleet().getTargetWals().stream()
-            .filter(this::isOverflowing)
-            .map(Wal::walEpoch)
-            .toList();
-    successorBytesByWalEpoch.keySet().retainAll(walEpochs);
+    List<Wal> wals = context.getFleet().getTargetWals().stream().filter(this::isOverflowing).toList();
+    successorBytesByWalEpoch.keySet().retainAll(wals.stream().map(Wal::walEpoch).toList());
     successorBytesByWalEpoch.values().removeIf(sizeBytes -> sizeBytes == NO_ROOM);
-    for (long walEpoch : walEpochs) {
-      if (!successorBytesByWalEpoch.containsKey(walEpoch)) {
-        successorBytesByWalEpoch.put(walEpoch, computeShareBytes());
+    for (Wal wal : wals) {
+      if (!successorBytesByWalEpoch.containsKey(wal.walEpoch())) {
+        successorBytesByWalEpoch.put(wal.walEpoch(), computeShareBytes(wal));
       }
     }
   }
@@ -80,6 +78,36 @@ final class OverflowSizing {
     return wal.capacityBytes() > maxOrdinaryBytes
         && context.getFeatureLevel() >= FeatureLevel.REPLICATED_WAL
         && findUploadState(wal) == UploadState.CURRENT;
+  }
+
+  /**
+   * Returns whether a WAL that still works may be replaced for a better placement. Its volumes are
+   * freed only by its upload, so replacements during an outage would otherwise fill the disks, and
+   * discard overflow WALs for which no second one fits.
+   */
+  boolean hasRoomForReplacement(Wal wal) {
+    UploadState uploadState = findUploadState(wal);
+    boolean uploadsCurrent =
+        (uploadState == null || uploadState == UploadState.CURRENT)
+            && context.getFleet().getHeldWals(wal.holderBrokerId()).stream()
+                .allMatch(Wal::isWritable);
+    boolean overflow = wal.capacityBytes() > maxOrdinaryBytes;
+    int serviceCount = manager.getDiskByServiceId().size();
+    // An ordinary successor takes one of the volumes that computeRoomBytes has set aside.
+    return uploadsCurrent
+        || listPlacementDisks(wal).stream()
+            .filter(disk -> overflow || disk.preallocates())
+            .allMatch(
+                disk ->
+                    computeRoomBytes(disk)
+                        >= countVolumes(disk, serviceCount)
+                            * (wal.capacityBytes() - (overflow ? 0 : unitBytes)));
+  }
+
+  /** Returns Long.MAX_VALUE unless the service has reported a disk that allocates whole volumes. */
+  long getAvailableBytes(String serviceId) {
+    ServiceDisk disk = manager.getDiskByServiceId().get(serviceId);
+    return disk != null && disk.preallocates() ? disk.availableBytes() : Long.MAX_VALUE;
   }
 
   List<String> listWarnings() {
@@ -108,10 +136,10 @@ final class OverflowSizing {
   }
 
   /**
-   * The first overflow WAL sets the share. A later one is smaller only if that no longer fits, as
+   * The first overflow WAL sets the share. A later one is smaller only if that no longer fits on the emptiest disks, as
    * after restarts, which leave the earlier ones of their brokers behind.
    */
-  private long computeShareBytes() {
+  private long computeShareBytes(Wal wal) {
     long earlierShareBytes =
         LongStream.concat(
                 context.getFleet().getWals().stream().mapToLong(Wal::capacityBytes),
@@ -121,19 +149,39 @@ final class OverflowSizing {
             .orElse(NO_ROOM);
     long shareBytes = maxOverflowBytes;
     Collection<ServiceDisk> disks = manager.getDiskByServiceId().values();
-    for (ServiceDisk disk : disks) {
-      long volumeCount = countVolumes(disk, disks.size());
-      // Takeovers and the end of the outage need another ordinary WAL for each broker.
-      long roomBytes = disk.availableBytes() - (volumeCount + RESERVED_VOLUME_COUNT) * unitBytes;
+    for (ServiceDisk disk : earlierShareBytes == NO_ROOM ? disks : listPlacementDisks(wal)) {
       shareBytes =
           Math.min(
               shareBytes,
               earlierShareBytes == NO_ROOM
-                  ? roomBytes / volumeCount
-                  : Math.min(earlierShareBytes, roomBytes));
+                  ? computeRoomBytes(disk) / countVolumes(disk, disks.size())
+                  : Math.min(earlierShareBytes, computeRoomBytes(disk)));
     }
     shareBytes -= shareBytes % unitBytes;
     return shareBytes > maxOrdinaryBytes ? shareBytes : NO_ROOM;
+  }
+
+  /** Takeovers and the end of the outage need another ordinary WAL for each broker. */
+  private long computeRoomBytes(ServiceDisk disk) {
+    long volumeCount = countVolumes(disk, manager.getDiskByServiceId().size());
+    return disk.availableBytes() - (volumeCount + RESERVED_VOLUME_COUNT) * unitBytes;
+  }
+
+  /**
+   * Returns the emptiest disks that can hold the replicas of the successor of {@code wal}. A single
+   * volume may be created on any service.
+   */
+  private Collection<ServiceDisk> listPlacementDisks(Wal wal) {
+    Map<String, ServiceDisk> disks = manager.getDiskByServiceId();
+    return placement.isReplicated()
+        ? placement
+            .selectServiceIds(
+                context.getFleet().getHolder(wal).hostId(),
+                Comparator.comparingLong(this::getAvailableBytes).reversed())
+            .stream()
+            .flatMap(serviceId -> Stream.ofNullable(disks.get(serviceId)))
+            .toList()
+        : disks.values();
   }
 
   /**

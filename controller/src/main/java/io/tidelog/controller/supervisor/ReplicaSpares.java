@@ -27,7 +27,7 @@ final class ReplicaSpares {
   private final WalSizing sizing;
 
   /** Includes the requests of the current reconciliation, so that they spread over the services. */
-  private final Map<String, Integer> volumeCountByServiceId = new HashMap<>();
+  private final Map<String, Long> volumeBytesByServiceId = new HashMap<>();
 
   ReplicaSpares(
       LeaderContext context, ReplicaPlacement placement, VolumeDriver driver, WalSizing sizing) {
@@ -43,13 +43,13 @@ final class ReplicaSpares {
    */
   void reconcileSpares(List<Broker> brokers, Predicate<Broker> mayRequest) {
     Set<String> hostIds = brokers.stream().map(Broker::hostId).collect(Collectors.toSet());
-    volumeCountByServiceId.clear();
+    volumeBytesByServiceId.clear();
     for (Volume volume : context.getFleet().getVolumes()) {
       if (volume.phase() == Volume.Phase.SPARE
           && !(hostIds.contains(volume.writerHostId()) && isUsable(volume))) {
         context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
       } else if (volume.phase() != Volume.Phase.RELEASED && volume.location() != null) {
-        volumeCountByServiceId.merge(volume.location().serviceId(), 1, Integer::sum);
+        volumeBytesByServiceId.merge(volume.location().serviceId(), volume.capacityBytes(), Long::sum);
       }
     }
     brokers.stream().filter(mayRequest).map(Broker::hostId).distinct().forEach(this::reconcileHost);
@@ -88,7 +88,7 @@ final class ReplicaSpares {
         });
     for (String serviceId : serviceIds) {
       if (!spares.containsKey(serviceId)) {
-        volumeCountByServiceId.merge(serviceId, 1, Integer::sum);
+        volumeBytesByServiceId.merge(serviceId, sizing.selectCapacityBytes(hostId), Long::sum);
         context.submitCommand(createRequest(hostId, serviceId));
       }
     }
@@ -99,13 +99,13 @@ final class ReplicaSpares {
         hostId,
         Comparator.<String>comparingInt(
                 serviceId -> computeRank(hostId, serviceId, spares.get(serviceId)))
-            .thenComparingInt(serviceId -> volumeCountByServiceId.getOrDefault(serviceId, 0)));
+            .thenComparingLong(serviceId -> volumeBytesByServiceId.getOrDefault(serviceId, 0L)));
   }
 
-  /** A service that has the host's spare is preferred, unless that spare is delayed. */
+  /** A service that has the host's spare is preferred, unless that spare is delayed. A full one is last. */
   private int computeRank(String hostId, String serviceId, @Nullable Volume spare) {
     if (spare == null) {
-      return context.isPending(createRequest(hostId, serviceId)) ? 0 : 1;
+      return context.isPending(createRequest(hostId, serviceId)) ? 0 : sizing.hasRoomForSpare(hostId, serviceId) ? 1 : 3;
     }
     return isDelayed(spare) ? 2 : 0;
   }

@@ -137,20 +137,21 @@ final class VolumeAuditor {
   }
 
   /**
-   * Deletes the volumes that two consecutive cleanups find without an attachment, although the
-   * state has removed them. A late create call or a premature NOT_FOUND leaves such a volume.
+   * Deletes the volumes that two consecutive cleanups find, although the state has removed them. A
+   * late create call, a premature NOT_FOUND or an old disk leaves such a volume, and the last of
+   * these also its attachments.
    */
   private void deleteLeakedVolumes(List<VolumeDescription> descriptions) {
     Set<String> previousIds = leakedVolumeIds;
+    List<VolumeDescription> leakedVolumes =
+        descriptions.stream().filter(volume -> isRemoved(volume.clientToken())).toList();
     leakedVolumeIds =
-        descriptions.stream()
-            .filter(volume -> volume.attachedHostIds().isEmpty() && isRemoved(volume.clientToken()))
-            .map(VolumeDescription::volumeId)
-            .collect(Collectors.toSet());
-    for (String volumeId : leakedVolumeIds) {
+        leakedVolumes.stream().map(VolumeDescription::volumeId).collect(Collectors.toSet());
+    for (VolumeDescription volume : leakedVolumes) {
+      String volumeId = volume.volumeId();
       if (previousIds.contains(volumeId)) {
         context.onCompletion(
-            manager.deleteVolume(volumeId),
+            manager.forceDeleteVolume(volume),
             _ -> LOG.info("Deleted the leaked volumeId={}", volumeId),
             error ->
                 LOG.warn("Cannot delete the leaked volumeId={}: {}", volumeId, error.toString()));

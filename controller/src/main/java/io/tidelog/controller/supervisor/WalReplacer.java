@@ -78,7 +78,8 @@ final class WalReplacer {
     return wals.size() == 1
             && wals.getFirst().phase() == Wal.Phase.OPEN
             && (backoff == null || context.getTimeMs() - backoff.startTimeMs() >= backoff.delayMs())
-            && (placement.hasBetterPlacement(wals.getFirst())
+            && ((placement.hasBetterPlacement(wals.getFirst())
+                    && sizing.hasRoomForReplacement(wals.getFirst()))
                 || sizing.needsResize(wals.getFirst())
                 || slowWals.needsSuccessor(wals.getFirst()))
         ? wals.getFirst()
@@ -115,7 +116,7 @@ final class WalReplacer {
 
   /**
    * Queues the moves from each predecessor to its successor, and retires a predecessor that is
-   * empty or stuck.
+   * empty or stuck, or a successor that has stalled before it owns a partition.
    */
   void reconcilePredecessors() {
     FleetTable fleet = context.getFleet();
@@ -134,6 +135,10 @@ final class WalReplacer {
           || stalls.hasRecentReport(walEpoch)
           || slowWals.isReplacedForSlowness(wal)) {
         context.submitCommand(new BrokerCommand.RetireWal(walEpoch, true));
+      } else if (context.isEmptySuccessor(successor)
+          && stalls.hasRecentReport(successor.walEpoch())) {
+        // The broker's commits resolve in one order, so it holds back those of the predecessor.
+        context.submitCommand(new BrokerCommand.RetireWal(successor.walEpoch(), true));
       } else if (!empty) {
         moveQueue.queueSuccessorMoves(walEpoch, successor.walEpoch(), leastLoadedFirst);
       }

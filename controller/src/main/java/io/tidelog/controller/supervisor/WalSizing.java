@@ -74,6 +74,16 @@ final class WalSizing {
             && selectSuccessorBytes(wal) < wal.capacityBytes());
   }
 
+  /** See {@link OverflowSizing#hasRoomForReplacement}. */
+  boolean hasRoomForReplacement(Wal wal) {
+    return overflows.hasRoomForReplacement(wal);
+  }
+
+  /** Returns false if the service's disk is known to lack the space for the host's next WAL. */
+  boolean hasRoomForSpare(String hostId, String serviceId) {
+    return overflows.getAvailableBytes(serviceId) >= selectCapacityBytes(hostId);
+  }
+
   private boolean needsGrowth(Wal wal) {
     if (!takeoverOverdue
         || wal.capacityBytes() >= maxCapacityBytes

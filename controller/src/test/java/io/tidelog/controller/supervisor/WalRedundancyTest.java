@@ -1,10 +1,14 @@
 package io.tidelog.controller.supervisor;
 
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.cloud.volume.ServiceDisk;
+import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
+import io.tidelog.metadata.model.UploadState;
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.common.codec.FeatureLevel;
@@ -207,6 +211,123 @@ class WalRedundancyTest {
     fleet.replaceLeader();
     awaitRedundancy(fleet);
     assertEquals(3_000, fleet.committedMoveCount);
+  }
+
+  /** The disks have the 13 ordinary volumes that three brokers need, of which 7 are in use. */
+  @Test
+  void leavesSpaceForTheMirrorWhileServicesRestartInAnOutage() {
+    SimulatedFleet fleet = createReplicatedFleet(3, "a,b,c");
+    fleet.objectStoreAvailable = false;
+    fleet.getRunningBrokers().forEach(broker -> broker.uploadState = UploadState.BEHIND);
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      runWithDisks(fleet, 12 * 4, 1);
+      dropReplicasOfFirstService(fleet);
+      runWithDisks(fleet, 12 * 4, 30);
+    }
+
+    assertTrue(fleet.diskByServiceId.values().stream().allMatch(d -> d.availableBytes() >= 8L << 30));
+    fleet.objectStoreAvailable = true;
+    fleet.getRunningBrokers().forEach(broker -> broker.uploadState = UploadState.CURRENT);
+    awaitRedundancy(fleet);
+  }
+
+  @Test
+  void keepsAnOverflowWalThatLacksAReplicaUnlessAnotherFits() {
+    SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
+    fleet.objectStoreAvailable = false;
+    runWithDisks(fleet, 64, 1);
+    fleet.getBroker(0).uploadState = UploadState.OVERFLOWING;
+    runWithDisks(fleet, 64, 30);
+    fleet.getBroker(0).uploadState = UploadState.BEHIND;
+    Wal overflowWal = fleet.getWal(0);
+    assertTrue(overflowWal.capacityBytes() > 16L << 30);
+
+    dropReplicasOfFirstService(fleet);
+
+    runWithDisks(fleet, 64, 60);
+    assertEquals(overflowWal.walEpoch(), fleet.getWal(0).walEpoch());
+    runWithDisks(fleet, 256, 60);
+    assertTrue(fleet.getWal(0).walEpoch() > overflowWal.walEpoch());
+  }
+
+  @Test
+  void givesEachBrokerAnOverflowWalIfServicesOutnumberReplicas() {
+    SimulatedFleet fleet = createFleet(3, "a,b,c,d,e", 3);
+    finishUpgrade(fleet);
+    fleet.createTopic(30);
+    fleet.scheduler.runFor(60_000);
+    fleet.objectStoreAvailable = false;
+    runWithDisks(fleet, 96, 1);
+
+    for (SimulatedBroker broker : fleet.getRunningBrokers()) {
+      broker.statePartitionCount = 10;
+      broker.uploadState = UploadState.OVERFLOWING;
+      runWithDisks(fleet, 96, 30);
+
+      assertTrue(fleet.getWal(broker.brokerId).capacityBytes() > 16L << 30);
+    }
+    assertTrue(fleet.diskByServiceId.values().stream().allMatch(d -> d.availableBytes() > 0));
+  }
+
+  @Test
+  void retiresASuccessorThatStallsBeforeItOwnsAPartition() {
+    SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
+    long walEpoch = fleet.getWal(0).walEpoch();
+    dropReplicasOfFirstService(fleet);
+    fleet.scheduler.runUntil(
+        () -> fleet.state.getFleet().findOpenWal(0).walEpoch() != walEpoch, 60_000);
+    long successorEpoch = fleet.state.getFleet().findOpenWal(0).walEpoch();
+    fleet.getBroker(0).handoffIntervalMs = Integer.MAX_VALUE;
+
+    fleet.getBroker(0).volumeStalledWalEpoch = successorEpoch;
+
+    fleet.scheduler.runFor(1_500);
+    assertEquals(walEpoch, fleet.state.getFleet().findOpenWal(0).walEpoch());
+    assertNull(fleet.getDegradation(0));
+  }
+
+  @Test
+  void deletesTheVolumesThatReturnWithAnOldDisk() {
+    SimulatedFleet fleet = createReplicatedFleet(3, "a,b,c");
+    FakeVolumeNode.DiskImage oldDisk = fleet.volumes.getNode(0).captureDisk();
+    dropReplicasOfFirstService(fleet);
+    awaitRedundancy(fleet);
+    fleet.scheduler.runFor(30_000);
+
+    fleet.volumes.getNode(0).restartProcess(oldDisk);
+
+    fleet.scheduler.runFor(120_000);
+    assertEquals(
+        fleet.state.getFleet().getVolumes().stream().map(Volume::volumeId).sorted().toList(),
+        fleet.volumes.getVolumes().stream().map(VolumeDescription::volumeId).sorted().toList());
+  }
+
+  private static void dropReplicasOfFirstService(SimulatedFleet fleet) {
+    for (Wal wal : List.copyOf(fleet.state.getFleet().getTargetWals())) {
+      Set<String> volumeIds =
+          wal.getVolumeIds().stream()
+              .filter(id -> fleet.getServiceId(id).equals("0"))
+              .collect(Collectors.toSet());
+      fleet.applyCommand(new BrokerCommand.DropWalReplicas(wal.walEpoch(), volumeIds));
+    }
+  }
+
+  /** Each service reports once a second what its volumes leave of {@code diskGib}. */
+  private static void runWithDisks(SimulatedFleet fleet, long diskGib, int durationS) {
+    for (int second = 0; second < durationS; second++) {
+      fleet.diskByServiceId =
+          fleet.volumes.getVolumes().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      volume -> fleet.getServiceId(volume.volumeId()),
+                      Collectors.collectingAndThen(
+                          Collectors.summingLong(VolumeDescription::capacityBytes),
+                          usedBytes ->
+                              new ServiceDisk(
+                                  diskGib << 30, (diskGib << 30) - usedBytes, usedBytes, true, ""))));
+      fleet.scheduler.runFor(1_000);
+    }
   }
 
   /** Returns the duration, throughout which each partition must have an OPEN WAL. */
