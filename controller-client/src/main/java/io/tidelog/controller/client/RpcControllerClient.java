@@ -176,7 +176,7 @@ public final class RpcControllerClient implements SessionClient, AutoCloseable {
         });
   }
 
-  /** Serves a leader of release 0.3.0, which has no audit log. */
+  /** Serves a leader of release 0.4.0, which has no audit log. */
   private CompletableFuture<CommandResult> submitWithoutActor(Address address, Command command) {
     return command instanceof AuditCommand
         ? CompletableFuture.failedFuture(new IOException("The leader has no audit log yet"))
