@@ -1,5 +1,6 @@
 package io.tidelog.broker.share;
 
+import java.time.DateTimeException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,15 @@ record ShareGroupPolicy(
             == IsolationLevel.READ_COMMITTED,
         config.shareRenewAcknowledgeEnable().orElse(true),
         config.shareAutoOffsetReset().orElse(ShareGroupAutoOffsetResetStrategy.latest()));
+  }
+
+  /** Returns the start of a {@code by_duration} reset. Kafka accepts durations that overflow it. */
+  long computeResetTimestamp() {
+    try {
+      return offsetReset.timestamp();
+    } catch (DateTimeException | ArithmeticException _) {
+      return 0;
+    }
   }
 
   long getLockDurationNs() {

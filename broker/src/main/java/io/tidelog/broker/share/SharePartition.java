@@ -308,7 +308,7 @@ final class SharePartition {
       case EARLIEST -> setFirstOffset(log.getLogStartOffset());
       case LATEST -> setFirstOffset(highWatermark);
       case BY_DURATION -> {
-        var lookup = log.findOffset(reset.timestamp());
+        var lookup = log.findOffset(group.getPolicy().computeResetTimestamp());
         offsetLookup = lookup;
         context
             .scheduler()
