@@ -363,7 +363,9 @@ public final class BrokerLog implements Log {
     return result;
   }
 
-  /** Returns the newest writable WAL, which is the predecessor again if its successor has failed. */
+  /**
+   * Returns the newest writable WAL, which is the predecessor again if its successor has failed.
+   */
   private @Nullable WriterWal findCurrentWal() {
     WriterWal writer = writerWal != null && writerWal.isWritable() ? writerWal : predecessorWal;
     return writer != null && writer.isWritable() ? writer : null;
@@ -522,7 +524,8 @@ public final class BrokerLog implements Log {
       walStalled =
           (writerWal != null && writerWal.isStalled())
               || (predecessorWal != null && predecessorWal.isStalled());
-      uploadStates.updateState(heldWalsByHolderEpoch.values(), findCurrentWal(), scheduler.getTimeNs());
+      uploadStates.updateState(
+          heldWalsByHolderEpoch.values(), findCurrentWal(), scheduler.getTimeNs());
       context.uploadBuffers.freeIdleBuffers();
       publishStateUsage();
       publishStatistics();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
-import io.tidelog.common.Completions;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

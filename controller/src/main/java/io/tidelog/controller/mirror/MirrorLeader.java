@@ -119,14 +119,16 @@ public final class MirrorLeader implements AutoCloseable {
   }
 
   /**
-   * Returns whether the set that this leader replaces can confirm entries again. The new volumes may
-   * need space that only a decision frees.
+   * Returns whether the set that this leader replaces can confirm entries again. The new volumes
+   * may need space that only a decision frees.
    */
   boolean canResumeFormerSet() {
     return mayResumeFormerSet && !scope.isClosed() && volumeSet.isReachable();
   }
 
-  /** Returns a leader of the same term that starts on the former set, as that of a new term would. */
+  /**
+   * Returns a leader of the same term that starts on the former set, as that of a new term would.
+   */
   MirrorLeader resumeFormerSet() {
     LOG.info("The mirror's volumes answer again, so no new generation is needed");
     close();

@@ -7,11 +7,11 @@ import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,8 @@ final class OverflowSizing {
 
   /** Selects a capacity for each WAL that needs an overflow WAL and has none selected. */
   void planOverflows() {
-    List<Wal> wals = context.getFleet().getTargetWals().stream().filter(this::isOverflowing).toList();
+    List<Wal> wals =
+        context.getFleet().getTargetWals().stream().filter(this::isOverflowing).toList();
     successorBytesByWalEpoch.keySet().retainAll(wals.stream().map(Wal::walEpoch).toList());
     successorBytesByWalEpoch.values().removeIf(sizeBytes -> sizeBytes == NO_ROOM);
     for (Wal wal : wals) {
@@ -136,8 +137,8 @@ final class OverflowSizing {
   }
 
   /**
-   * The first overflow WAL sets the share. A later one is smaller only if that no longer fits on the emptiest disks, as
-   * after restarts, which leave the earlier ones of their brokers behind.
+   * The first overflow WAL sets the share. A later one is smaller only if that no longer fits on
+   * the emptiest disks, as after restarts, which leave the earlier ones of their brokers behind.
    */
   private long computeShareBytes(Wal wal) {
     long earlierShareBytes =

@@ -49,7 +49,8 @@ final class ReplicaSpares {
           && !(hostIds.contains(volume.writerHostId()) && isUsable(volume))) {
         context.submitCommand(new SupervisorCommand.ReleaseVolume(volume.volumeNumber()));
       } else if (volume.phase() != Volume.Phase.RELEASED && volume.location() != null) {
-        volumeBytesByServiceId.merge(volume.location().serviceId(), volume.capacityBytes(), Long::sum);
+        volumeBytesByServiceId.merge(
+            volume.location().serviceId(), volume.capacityBytes(), Long::sum);
       }
     }
     brokers.stream().filter(mayRequest).map(Broker::hostId).distinct().forEach(this::reconcileHost);
@@ -102,10 +103,15 @@ final class ReplicaSpares {
             .thenComparingLong(serviceId -> volumeBytesByServiceId.getOrDefault(serviceId, 0L)));
   }
 
-  /** A service that has the host's spare is preferred, unless that spare is delayed. A full one is last. */
+  /**
+   * A service that has the host's spare is preferred, unless that spare is delayed. A full one is
+   * last.
+   */
   private int computeRank(String hostId, String serviceId, @Nullable Volume spare) {
     if (spare == null) {
-      return context.isPending(createRequest(hostId, serviceId)) ? 0 : sizing.hasRoomForSpare(hostId, serviceId) ? 1 : 3;
+      return context.isPending(createRequest(hostId, serviceId))
+          ? 0
+          : sizing.hasRoomForSpare(hostId, serviceId) ? 1 : 3;
     }
     return isDelayed(spare) ? 2 : 0;
   }

@@ -1,18 +1,18 @@
 package io.tidelog.controller.supervisor;
 
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidelog.cloud.volume.ServiceDisk;
-import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
-import io.tidelog.metadata.model.UploadState;
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.cloud.volume.ServiceDisk;
+import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -226,7 +226,8 @@ class WalRedundancyTest {
       runWithDisks(fleet, 12 * 4, 30);
     }
 
-    assertTrue(fleet.diskByServiceId.values().stream().allMatch(d -> d.availableBytes() >= 8L << 30));
+    assertTrue(
+        fleet.diskByServiceId.values().stream().allMatch(d -> d.availableBytes() >= 8L << 30));
     fleet.objectStoreAvailable = true;
     fleet.getRunningBrokers().forEach(broker -> broker.uploadState = UploadState.CURRENT);
     awaitRedundancy(fleet);
@@ -325,7 +326,11 @@ class WalRedundancyTest {
                           Collectors.summingLong(VolumeDescription::capacityBytes),
                           usedBytes ->
                               new ServiceDisk(
-                                  diskGib << 30, (diskGib << 30) - usedBytes, usedBytes, true, ""))));
+                                  diskGib << 30,
+                                  (diskGib << 30) - usedBytes,
+                                  usedBytes,
+                                  true,
+                                  ""))));
       fleet.scheduler.runFor(1_000);
     }
   }
