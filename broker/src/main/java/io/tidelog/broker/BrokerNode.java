@@ -143,6 +143,7 @@ public final class BrokerNode implements Node {
             () -> brokerEpoch,
             clock,
             metrics);
+    history.setCacheHeadroom(DirectMemory::getColdCacheHeadroomBytes);
     var peers = new RpcPeerClient(settings, rpcLoop.next());
     log =
         new BrokerLog(
@@ -152,7 +153,7 @@ public final class BrokerNode implements Node {
                 scheduler,
                 logWorker,
                 searchWorker,
-                PageAlignedBuffer::allocateBuffer,
+                DirectMemory::allocateSegment,
                 volumeHost,
                 controller,
                 peers,
@@ -207,6 +208,7 @@ public final class BrokerNode implements Node {
             security,
             metrics,
             history::recordProduceLatency,
+            history::recordLagGrowth,
             /* reader= */ null);
     shareGroups =
         new ShareService(
@@ -265,7 +267,7 @@ public final class BrokerNode implements Node {
   public static BrokerNode startNode(Settings settings, PrometheusRegistry metrics) {
     var node =
         new BrokerNode(
-            new BrokerMemory(settings).getScaledSettings(),
+            BrokerMemory.checkDirectMemory(new BrokerMemory(settings).getScaledSettings()),
             new BrokerBackends.Configured(settings),
             metrics);
     node.rpcServer.startListening();

@@ -106,6 +106,7 @@ public final class KafkaListener implements AutoCloseable {
       BrokerSecurity security,
       PrometheusRegistry metrics,
       LongConsumer produceLatencyListener,
+      LongConsumer lagGrowthListener,
       @Nullable ReaderRole reader) {
     this.reader = reader;
     this.fenceCheck = fenceCheck;
@@ -142,7 +143,7 @@ public final class KafkaListener implements AutoCloseable {
             reader == null ? log : reader.partitions(),
             brokerId,
             settings.getValue(ListenerSettings.PAUSE_MAX_MS));
-    traffic = new TrafficMetrics(metrics, directory, produceLatencyListener);
+    traffic = new TrafficMetrics(metrics, directory, produceLatencyListener, lagGrowthListener);
     var produceService =
         new ProduceService(
             settings,

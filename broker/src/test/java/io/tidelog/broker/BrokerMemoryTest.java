@@ -12,17 +12,50 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BrokerMemoryTest {
   @ParameterizedTest
-  @CsvSource({"1536, 256", "6144, 1024", "30720, 5120"})
+  @CsvSource({"1536, 143", "6144, 1024", "30720, 5120"})
   void keepsHeapAndDirectMemoryWithinTheBudget(long budgetMib, long expectedHotCacheMib) {
     var memory = new BrokerMemory(new Settings(Map.of("memory.bytes", budgetMib + "MiB")));
 
     long hotCacheBytes = memory.getScaledSettings().getValue(LogSettings.HOT_CACHE_BYTES);
-    assertEquals(expectedHotCacheMib << 20, hotCacheBytes);
+    assertEquals(expectedHotCacheMib, hotCacheBytes >> 20);
     assertTrue(memory.getHeapBytes() + memory.getDirectBytes() < budgetMib << 20);
     assertTrue(memory.getDirectBytes() > 2 * hotCacheBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "node.id",
+        "cache.hot.bytes",
+        "cache.cold.bytes",
+        "history.object.bytes",
+        "kafka.request.memory.bytes",
+        "kafka.response.memory.bytes"
+      })
+  void hasDirectMemoryForAllBudgetsAtOnce(String raisedKey) {
+    for (long budgetMib = 1536; budgetMib <= 65_536; budgetMib += 256) {
+      var memory =
+          new BrokerMemory(
+              new Settings(Map.of("memory.bytes", budgetMib + "MiB", raisedKey, "1073741824")));
+
+      BrokerMemory.checkDirectMemory(memory.getScaledSettings(), memory.getDirectBytes());
+      BrokerMemory.checkDirectMemory(memory.getReaderSettings(), memory.getDirectBytes());
+    }
+  }
+
+  @Test
+  void refusesADirectMemoryLimitBelowTheSumOfTheBudgets() {
+    Settings scaled =
+        new BrokerMemory(new Settings(Map.of("memory.bytes", "6GiB"))).getScaledSettings();
+
+    var error =
+        assertThrows(
+            ConfigurationException.class, () -> BrokerMemory.checkDirectMemory(scaled, 3L << 30));
+    assertTrue(error.getMessage().contains("MaxDirectMemorySize"), error.getMessage());
   }
 
   @Test

@@ -134,6 +134,19 @@ public final class ObjectHistory implements History, AutoCloseable {
     reader.recordProduceLatency(latencyNs);
   }
 
+  /**
+   * Reports that {@code sizeBytes} were appended to a partition that a consumer reads from behind
+   * the hot cache, once for each such consumer. Cold reads may be twice as fast. Thread-safe.
+   */
+  public void recordLagGrowth(long sizeBytes) {
+    reader.recordLagGrowth(sizeBytes);
+  }
+
+  /** See {@link ColdReader#setCacheHeadroom}. */
+  public void setCacheHeadroom(LongSupplier headroomBytes) {
+    reader.setCacheHeadroom(headroomBytes);
+  }
+
   /** Stops retries and maintenance, and empties the cache. The caller closes the stores. */
   @Override
   public void close() {

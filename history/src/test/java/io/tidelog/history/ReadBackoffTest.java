@@ -3,9 +3,11 @@ package io.tidelog.history;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.tidelog.history.api.ReadResult;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The rate of an unthrottled replay, on the simulated clock, while producers report latencies. */
@@ -25,6 +27,7 @@ class ReadBackoffTest {
   private final HistoryFixture.Member member = fixture.members.getFirst();
   private final PartitionModel model = fixture.createPartition(Map.of());
   private long produceLatencyMs;
+  private long lagGrowthBytesPerSecond;
   private long offset;
 
   @Test
@@ -81,11 +84,57 @@ class ReadBackoffTest {
       }
       fixture.appendBatches(model, 315, 4000);
       fixture.uploadFlush();
+      member.history().recordLagGrowth(315 * 4000);
     }
+  }
+
+  @Test
+  void allowsTwiceTheGrowthOfTheLagWhileProducersAreDelayed() {
+    fixture.appendBatches(model, 4000, 4000);
+    fixture.uploadFlush();
+    fixture.store.setLatencyMs(5, 20);
+    produceLatencyMs = 30;
+    reportLatencyRepeatedly();
+
+    lagGrowthBytesPerSecond = MIB;
+    replayFor(15);
+    assertEquals(3, replayFor(2), 0.3, "while the lag grows by 1 MiB/s");
+
+    lagGrowthBytesPerSecond = 0;
+    replayFor(15);
+    assertEquals(1, replayFor(2), 0.2, "without growth");
+  }
+
+  @Test
+  void shrinksTheCacheToAQuarterWhileTheProcessLacksMemory() {
+    fixture.appendBatches(model, 4000, 4000);
+    fixture.uploadFlush();
+    var headroomBytes = new AtomicLong(8 * MIB);
+    member.history().setCacheHeadroom(headroomBytes::get);
+    replayFor(4);
+    assertEquals(7.3, getCachedMib(), 0.3);
+
+    headroomBytes.set(-MIB);
+    replayFor(2);
+    assertEquals(1.8, getCachedMib(), 0.2);
+
+    headroomBytes.set(MIB);
+    replayFor(4);
+    assertEquals(7.3, getCachedMib(), 0.3);
+  }
+
+  private double getCachedMib() {
+    return member.registry().scrape("tidelog_history_cache_bytes"::equals).stream()
+            .flatMap(metric -> metric.getDataPoints().stream())
+            .filter(point -> point.getLabels().getValue(0).equals("data"))
+            .mapToDouble(point -> ((GaugeSnapshot.GaugeDataPointSnapshot) point).getValue())
+            .sum()
+        / MIB;
   }
 
   private void reportLatencyRepeatedly() {
     member.history().recordProduceLatency(TimeUnit.MILLISECONDS.toNanos(produceLatencyMs));
+    member.history().recordLagGrowth(lagGrowthBytesPerSecond / 100);
     fixture.scheduler.scheduleMs(10, this::reportLatencyRepeatedly);
   }
 

@@ -70,6 +70,10 @@ final class BatchIndex {
     Arrays.fill(pages, allocatePage());
   }
 
+  static long computeMaxBytes(long hotCacheBytes) {
+    return hotCacheBytes / CACHE_BYTES_PER_ENTRY * FIELD_COUNT * Long.BYTES;
+  }
+
   static long toLocation(long segmentId, int bufferIndex) {
     return segmentId << BUFFER_INDEX_BITS | bufferIndex;
   }

@@ -1,5 +1,8 @@
 package io.tidelog.log;
 
+import static io.tidelog.common.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,7 +33,11 @@ final class HotCache {
   private final List<ByteBuf> pinnedBuffers = new ArrayList<>();
   private long nextSegmentId;
   private long cachedBytes;
-  private volatile long pinnedBytes;
+  private long pinnedBytes;
+
+  /** The start of the newer half of the segments. */
+  private volatile long firstRecentId;
+
   private @Nullable ByteBuf spareBuffer;
   private boolean allocatingSpare;
   private boolean stopped;
@@ -51,18 +58,39 @@ final class HotCache {
     allocateSpare();
   }
 
+  /**
+   * Obtains the memory for {@link #openSegment}, and returns false if there is none. While the
+   * process lacks memory, the cache reuses its oldest segment instead of growing.
+   */
+  boolean tryReserveSegment(int sizeBytes, long firstUnconfirmedNumber) {
+    evictSegments(sizeBytes, firstUnconfirmedNumber);
+    if (hasSpare(sizeBytes)) {
+      return true;
+    }
+    freeSpare();
+    try {
+      spareBuffer = allocateBuffer(sizeBytes);
+    } catch (OutOfMemoryError _) {
+      long remainingBytes = cachedBytes - sizeBytes;
+      while (cachedBytes > remainingBytes && canEvict(firstUnconfirmedNumber)) {
+        evictOldestSegment();
+      }
+    }
+    return hasSpare(sizeBytes);
+  }
+
   /** Adds a segment of {@code sizeBytes}. Those from {@code firstUnconfirmedNumber} stay cached. */
   HotSegment openSegment(long number, int sizeBytes, long firstUnconfirmedNumber) {
-    evictSegments(sizeBytes, firstUnconfirmedNumber);
-    ByteBuf buffer = spareBuffer;
-    if (buffer != null && sizeBytes == segmentSizeBytes) {
-      spareBuffer = null;
-    } else {
-      buffer = allocateBuffer(sizeBytes);
-    }
+    checkState(
+        tryReserveSegment(sizeBytes, firstUnconfirmedNumber),
+        "No memory is reserved for a segment of sizeBytes=%d",
+        sizeBytes);
+    ByteBuf buffer = requireNonNull(spareBuffer);
+    spareBuffer = null;
     var segment = new HotSegment(this, nextSegmentId++, number, buffer);
     segmentsByNumber.put(number, segment);
     segmentsBySlot.set(getSlot(segment.id), segment);
+    firstRecentId = nextSegmentId - Math.max(2, segmentsByNumber.size() / 2);
     cachedBytes += sizeBytes;
     context.addSegmentBytes(sizeBytes);
     if (!needsEviction(segmentSizeBytes)
@@ -78,9 +106,7 @@ final class HotCache {
       return;
     }
     reclaimBuffers();
-    while (!segmentsByNumber.isEmpty()
-        && segmentsByNumber.firstKey() < firstUnconfirmedNumber
-        && needsEviction(sizeBytes)) {
+    while (canEvict(firstUnconfirmedNumber) && needsEviction(sizeBytes)) {
       evictOldestSegment();
     }
     evictStoppedCaches(sizeBytes);
@@ -97,8 +123,8 @@ final class HotCache {
   }
 
   /** Any thread may call this. */
-  boolean isMostlyPinned() {
-    return pinnedBytes > budgetBytes / 2;
+  long getFirstRecentId() {
+    return firstRecentId;
   }
 
   /** Returns whether appends must wait until readers release evicted segments. */
@@ -132,10 +158,7 @@ final class HotCache {
       context.stoppedCaches.add(this);
     }
     reclaimBuffers();
-    if (spareBuffer != null) {
-      spareBuffer.release();
-      spareBuffer = null;
-    }
+    freeSpare();
   }
 
   /** Reuses or frees the evicted segments that are no longer pinned. */
@@ -144,7 +167,7 @@ final class HotCache {
       ByteBuf buffer = buffers.next();
       if (firstNeededNumber == Long.MAX_VALUE || buffer.refCnt() == 1) {
         buffers.remove();
-        addPinnedBytes(-buffer.capacity());
+        pinnedBytes -= buffer.capacity();
         context.addSegmentBytes(-buffer.capacity());
         offerSpare(buffer);
       }
@@ -183,6 +206,21 @@ final class HotCache {
     }
   }
 
+  private boolean canEvict(long firstUnconfirmedNumber) {
+    return !segmentsByNumber.isEmpty() && segmentsByNumber.firstKey() < firstUnconfirmedNumber;
+  }
+
+  private boolean hasSpare(int sizeBytes) {
+    return spareBuffer != null && spareBuffer.capacity() == sizeBytes;
+  }
+
+  private void freeSpare() {
+    if (spareBuffer != null) {
+      spareBuffer.release();
+      spareBuffer = null;
+    }
+  }
+
   private boolean hasUnpinnedSegment() {
     return segmentsByNumber.values().stream()
         .anyMatch(segment -> segment.getBuffer().refCnt() == 1);
@@ -193,14 +231,9 @@ final class HotCache {
     segment.markAsEvicted();
     segmentsBySlot.set(getSlot(segment.id), null);
     cachedBytes -= segment.getBuffer().capacity();
-    addPinnedBytes(segment.getBuffer().capacity());
+    pinnedBytes += segment.getBuffer().capacity();
     pinnedBuffers.add(segment.getBuffer());
     reclaimBuffers();
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the log's thread writes it.
-  private void addPinnedBytes(int deltaBytes) {
-    pinnedBytes += deltaBytes;
   }
 
   private int getSlot(long segmentId) {
@@ -220,9 +253,12 @@ final class HotCache {
             offerSpare(buffer);
           },
           error -> {
-            throw new IllegalStateException(
-                "Cannot allocate segmentSizeBytes=" + segmentSizeBytes + " for the hot cache",
-                error);
+            allocatingSpare = false;
+            if (!(error instanceof OutOfMemoryError)) {
+              throw new IllegalStateException(
+                  "Cannot allocate segmentSizeBytes=" + segmentSizeBytes + " for the hot cache",
+                  error);
+            }
           });
     }
   }

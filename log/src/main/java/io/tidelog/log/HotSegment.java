@@ -33,7 +33,7 @@ final class HotSegment implements CachedSegment {
 
   @Override
   public boolean isReleaseRequested() {
-    return evicted && cache.isMostlyPinned();
+    return evicted || id < cache.getFirstRecentId();
   }
 
   void addBatch(int index) {

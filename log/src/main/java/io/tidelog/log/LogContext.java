@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class LogContext {
-  private static final long MAX_COLD_BYTES = 256 << 20;
   private static final long RETRY_DELAY_MS = 100;
 
   final LogDependencies dependencies;
@@ -140,7 +139,9 @@ final class LogContext {
    * budget does not, so that tail consumers keep half of it.
    */
   long getSegmentBytes() {
-    return segmentBytes + Math.max(0, borrowBudget.getUsedBytes() - hotCacheBytes / 4);
+    return segmentBytes
+        + Math.max(
+            0, borrowBudget.getUsedBytes() - LogSettings.getUncountedLoanBytes(hotCacheBytes));
   }
 
   /** Returns the memory of all cached segments, and of those that flushes have read. */
@@ -201,7 +202,7 @@ final class LogContext {
   }
 
   private long getColdBytes() {
-    return Math.min(MAX_COLD_BYTES, hotCacheBytes / 2);
+    return LogSettings.getLoadBytes(hotCacheBytes);
   }
 
   void reportCorruptWal(long walEpoch) {

@@ -69,5 +69,25 @@ public final class LogSettings {
           1L << 40,
           "The limit for a broker's producer state, at 64 or 128 bytes per producer and partition, and at most 1/16 of the WAL. Near it the longest idle producers are evicted, and keep about 8 bytes; at it new ones get a retriable error.");
 
+  private static final long MAX_LOAD_BYTES = 256 << 20;
+
   private LogSettings() {}
+
+  /** Returns the most direct memory of the hot cache, its index and the segments of flushes. */
+  public static long sumDirectBytes(long hotCacheBytes) {
+    return hotCacheBytes
+        + getUncountedLoanBytes(hotCacheBytes)
+        + getLoadBytes(hotCacheBytes)
+        + BatchIndex.computeMaxBytes(hotCacheBytes);
+  }
+
+  /** Returns the limit on the segments that are read from volumes for one purpose. */
+  static long getLoadBytes(long hotCacheBytes) {
+    return Math.min(MAX_LOAD_BYTES, hotCacheBytes / 2);
+  }
+
+  /** Returns what flushes may borrow before the hot cache shrinks. */
+  static long getUncountedLoanBytes(long hotCacheBytes) {
+    return hotCacheBytes / 4;
+  }
 }

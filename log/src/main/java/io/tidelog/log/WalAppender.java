@@ -272,7 +272,9 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
       AppendResult result) {
     int entrySizeBytes = DataEntries.getHeaderSizeBytes(getStoredDigest(digest)) + sizeBytes;
     boolean fromCoordinator = tail.state.needsRecords(source, sourceIndex);
-    if (sizeBytes <= maxBatchSizeBytes && hasCapacity(entrySizeBytes, fromCoordinator)) {
+    if (sizeBytes <= maxBatchSizeBytes
+        && hasCapacity(entrySizeBytes, fromCoordinator)
+        && tryReserveMemory(entrySizeBytes)) {
       return true;
     }
     coordinatorRefused |= fromCoordinator;
@@ -435,6 +437,13 @@ final class WalAppender implements GroupCommitter.Listener<CommitContents> {
         && (fromCoordinator || !(runListsFull || hotCache.isExhausted()))
         && committer.canAllocate(
             entrySizeBytes, fromCoordinator ? 0 : ring.segmentCount() / RESERVE_DIVISOR);
+  }
+
+  private boolean tryReserveMemory(int entrySizeBytes) {
+    return entrySizeBytes <= committer.getOpenSegmentRoomBytes()
+        || hotCache.tryReserveSegment(
+            committer.computeSegmentSizeBytes(entrySizeBytes),
+            ring.getSegmentNumber(committer.getConfirmedPosition()));
   }
 
   private boolean isLevelActive(int level) {

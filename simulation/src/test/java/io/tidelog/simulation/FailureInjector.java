@@ -28,6 +28,7 @@ final class FailureInjector {
   private boolean outOfMemory;
   private Runnable haltProcess;
   private long allocatedBytes;
+  private long maxAllocatedBytes = Long.MAX_VALUE;
 
   FailureInjector(SimulatedProcess process, Trace trace) {
     this.process = process;
@@ -53,8 +54,16 @@ final class FailureInjector {
     return allocatedBytes;
   }
 
+  /** Makes the allocations fail that would take the segments beyond {@code sizeBytes}. */
+  void limitAllocatedBytes(long sizeBytes) {
+    maxAllocatedBytes = sizeBytes;
+  }
+
   ByteBuf allocateSegment(int sizeBytes) {
     throwIfArmed(Site.SEGMENT_ALLOCATION);
+    if (allocatedBytes + sizeBytes > maxAllocatedBytes) {
+      throw new OutOfMemoryError("The segments exceed maxAllocatedBytes=" + maxAllocatedBytes);
+    }
     allocatedBytes += sizeBytes;
     return new UnpooledUnsafeDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, sizeBytes, sizeBytes) {
       @Override
@@ -78,6 +87,10 @@ final class FailureInjector {
     armedSite = null;
     trace.countPath("failure." + site);
     String message = "Injected failure at " + site;
+    if (site == Site.SEGMENT_ALLOCATION && outOfMemory) {
+      // The append waits for memory, so a halt fails the simulation.
+      throw new OutOfMemoryError(message);
+    }
     process.expectFailure(message, haltProcess);
     process.scheduleMs(
         MAX_HALT_DELAY_MS,

@@ -88,7 +88,7 @@ final class SimulatedListener {
     var directory =
         new PartitionDirectory(
             log, broker.getBrokerId(), settings.getValue(ListenerSettings.PAUSE_MAX_MS));
-    var traffic = new TrafficMetrics(metrics, directory, _ -> {});
+    var traffic = new TrafficMetrics(metrics, directory, _ -> {}, _ -> {});
     var pacer = new Pacer(settings, process.getTimeNs());
     var security = new BrokerSecurity(settings, log::getView, metrics);
     copiers =

@@ -109,7 +109,7 @@ final class SimulatedReaderNode {
                 new FenceCheck(session::getViewFreshness, remoteLog::confirmView),
                 List.of(loop),
                 _ -> process,
-                new TrafficMetrics(metrics, directory, _ -> {}),
+                new TrafficMetrics(metrics, directory, _ -> {}, _ -> {}),
                 new Pacer(settings, process.getTimeNs()))
             .getEndpoint(new BrokerSecurity(settings, this::getView, metrics));
     log.addListener(directory);

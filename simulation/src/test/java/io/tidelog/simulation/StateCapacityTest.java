@@ -1,11 +1,11 @@
 package io.tidelog.simulation;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.api.AppendResult;
@@ -74,9 +74,8 @@ class StateCapacityTest {
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
   }
 
-  /** A broker whose direct memory is full after a takeover fails in this allocation. */
+  /** A broker whose direct memory is full after a takeover cannot make this allocation. */
   @Test
-  @ExpectedFailure(bug = "J18")
   void keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal() {
     var scenario = new Scenario(2, 1);
     SimulatedBroker broker = scenario.cluster.getBroker(0);
@@ -86,6 +85,43 @@ class StateCapacityTest {
 
     scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);
     assertFalse(broker.getProcess().isKilled(), "The broker has halted");
+  }
+
+  /** Producers' state can exceed the plan of direct memory, and then fails within an append. */
+  @Test
+  @ExpectedFailure(bug = "J18")
+  void keepsRunningWithoutDirectMemoryForTheStateOfAnAppend() {
+    var scenario = new Scenario(2, 1);
+    SimulatedBroker broker = scenario.cluster.getBroker(0);
+    broker
+        .getFailures()
+        .armFailure(FailureInjector.Site.BATCH_COPY, true, () -> broker.killProcess(false));
+
+    scenario.produceBytes(scenario.createProducer(100), 200_000, 10_000);
+    assertFalse(broker.getProcess().isKilled(), "The broker has halted");
+  }
+
+  @Test
+  void delaysAppendsWithoutMemoryAndThenReusesTheOldestSegments() {
+    var scenario = new Scenario(2, 1);
+    SimulatedBroker broker = scenario.cluster.getBroker(0);
+    SimulatedProducer producer = scenario.createProducer(100);
+    long walEpoch = scenario.getOwningWal().walEpoch();
+    scenario.produceBytes(producer, 50_000, 10_000);
+    long allocatedBytes = broker.getFailures().getAllocatedBytes();
+
+    broker.getFailures().limitAllocatedBytes(allocatedBytes);
+    scenario.produceBytes(producer, 2_000_000, 10_000);
+    // A frame that spans segments needs new memory.
+    broker.getFailures().limitAllocatedBytes(0);
+    producer.produceBatch(100_000);
+    scenario.cluster.getScheduler().runFor(1000);
+    assertFalse(producer.isIdle());
+    broker.getFailures().limitAllocatedBytes(Long.MAX_VALUE);
+    scenario.runUntil(producer::isIdle);
+
+    assertEquals(walEpoch, scenario.getOwningWal().walEpoch());
+    FinalChecks.checkCluster(scenario.cluster, new Workload(scenario.cluster, 5, 2_000));
   }
 
   @Test

@@ -112,8 +112,7 @@ public final class GroupCommitter<T> {
       }
       segment =
           listener.openSegment(
-              ring.getSegmentNumber(framePosition),
-              Math.max(ring.segmentSizeBytes(), Frames.getFrameSizeBytes(sizeBytes)));
+              ring.getSegmentNumber(framePosition), computeSegmentSizeBytes(sizeBytes));
       segmentEndPosition = framePosition + ring.segmentSizeBytes();
     }
     int index = getNextEntryIndex();
@@ -153,6 +152,11 @@ public final class GroupCommitter<T> {
     return (int)
         Math.max(
             0, segmentEndPosition - framePosition - Frames.HEADER_SIZE_BYTES - payloadSizeBytes);
+  }
+
+  /** Returns the size of the memory that an entry opens if it does not fit in the open segment. */
+  public int computeSegmentSizeBytes(int entrySizeBytes) {
+    return Math.max(ring.segmentSizeBytes(), Frames.getFrameSizeBytes(entrySizeBytes));
   }
 
   /** Returns the index of the next entry, if it fits in the open segment. */

@@ -15,6 +15,7 @@ final class ColdReadAccount {
   private final long sharedLimitBytes;
   private final int minRunningBytes;
   private long limitBytes;
+  private long firstReadLimitBytes;
   private long usedBytes;
 
   /**
@@ -29,6 +30,10 @@ final class ColdReadAccount {
     this.minRunningBytes = minRunningBytes;
   }
 
+  MemoryBudget getMemory() {
+    return memory;
+  }
+
   /** Returns whether the broker's budget, rather than the session's, limits the reads. */
   boolean isMemoryScarce() {
     return memory.getUsedBytes() >= sharedLimitBytes;
@@ -38,9 +43,11 @@ final class ColdReadAccount {
    * Returns the reservation of a new read, or null if it has to wait.
    *
    * @param maxBytes the most that the read counts against {@code sessionLimitBytes}
+   * @param memoryLimitBytes the usage of the broker's budget from which no read is admitted
    */
   synchronized @Nullable Reservation reserveRead(
-      int expectedBytes, int maxBytes, long sessionLimitBytes) {
+      int expectedBytes, int maxBytes, long sessionLimitBytes, long memoryLimitBytes) {
+    firstReadLimitBytes = memoryLimitBytes;
     limitBytes = sessionLimitBytes;
     if (!admitsRead(0, 0)) {
       return null;
@@ -53,7 +60,7 @@ final class ColdReadAccount {
   private boolean admitsRead(int ownSessionBytes, int ownBytes) {
     long otherBytes = memory.getUsedBytes() - ownBytes;
     return usedBytes == ownSessionBytes
-        ? otherBytes < memory.getLimitBytes()
+        ? otherBytes < firstReadLimitBytes
         : usedBytes - ownSessionBytes < limitBytes && otherBytes < sharedLimitBytes;
   }
 

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class ColdReadScheduler {
-  /** Bounds the time for which a replay's socket write delays the loop's other connections. */
-  static final int MAX_COLD_BYTES = 2 << 20;
+  /** The size of a read among many. Larger ones would leave memory for fewer at a time. */
+  private static final int MIN_SHARE_BYTES = 2 << 20;
 
   private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MEMORY_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -40,6 +40,9 @@ final class ColdReadScheduler {
   private final ColdReadAccount tailAccount;
   private final ColdReadAccount objectAccount;
   private final ColdReadAccount retryAccount;
+
+  /** The entries that missed the hot cache in the latest complete evaluation. */
+  private int coldEntryCount = Integer.MAX_VALUE;
 
   // The state of the current evaluation of a request.
   private final List<FetchEntry> failedEntries = new ArrayList<>();
@@ -67,6 +70,11 @@ final class ColdReadScheduler {
     readBlocked = false;
     resultFull = false;
     clearDeferredReads();
+  }
+
+  /** Divides the request's limit among the reads of {@code entryCount} entries. */
+  void setColdEntryCount(int entryCount) {
+    coldEntryCount = entryCount;
   }
 
   /**
@@ -172,7 +180,11 @@ final class ColdReadScheduler {
   }
 
   private int getMaxBytes(FetchEntry entry) {
-    return Math.clamp(Math.min(entry.maxBytes, request.maxBytes), 1, MAX_COLD_BYTES);
+    int shareBytes = Math.max(MIN_SHARE_BYTES, request.maxBytes / coldEntryCount);
+    return Math.clamp(
+        Math.min(entry.maxBytes, request.maxBytes),
+        1,
+        Math.min(shareBytes, connection.getResponseWindow().getMaxBytes()));
   }
 
   /** Returns false if memory is short. */
@@ -202,7 +214,11 @@ final class ColdReadScheduler {
         account.reserveRead(
             inTail ? Math.max(expectedBytes, computeMaxTailBytes(entry, maxBytes)) : expectedBytes,
             maxBytes,
-            2L * request.maxBytes);
+            2L * request.maxBytes,
+            connection
+                .getResponseWindow()
+                .computeLimitBytes(
+                    account.getMemory(), Math.max(MIN_READ_BYTES, details.requiredColdBytes)));
     if (reservation == null) {
       if (!readBlocked) {
         connection.wakeUpAt(

@@ -45,6 +45,20 @@ final class EntryDetails {
   /** Saves a search of the hot cache for each response while the entry awaits a cold read. */
   boolean missedHotCache;
 
+  /** The high watermark at the last response with cold records, or -1. */
+  private long sentHighWatermark = -1;
+
+  /**
+   * Estimates what was appended to the partition since the previous call, for a response with
+   * {@code sentBytes} that are {@code offsetCount} offsets. It is at most {@code sentBytes},
+   * because a higher read rate is of no use to a consumer that is slower than its partition.
+   */
+  long measureGrowthBytes(long highWatermark, int sentBytes, long offsetCount) {
+    long grownCount = sentHighWatermark < 0 ? 0 : highWatermark - sentHighWatermark;
+    sentHighWatermark = highWatermark;
+    return (long) (sentBytes * Math.clamp((double) grownCount / Math.max(1, offsetCount), 0, 1));
+  }
+
   /** Follows a change of the fetch offset. */
   void resetPosition(long fetchOffset) {
     ColdRead startedRead = fetchOffset == nextReadOffset ? nextRead : null;

@@ -10,6 +10,7 @@ import io.tidelog.log.api.HotReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -17,7 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
  * the plan. It is valid until the next evaluation on its network loop, to which it is confined.
  */
 final class FetchPlan {
-  private static final int LOW_MEMORY_MAX_BYTES = 16 << 10;
+  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final HotReader hotReader;
   private final FetchEvaluator evaluator;
@@ -27,10 +28,11 @@ final class FetchPlan {
 
   private int rangeCount;
   private int maxBytes;
-  private boolean allowsOversize;
+  private int windowBytes;
   private int recordBytes;
   private int coldBytes;
   private int coldReadCount;
+  private boolean awaitingColdRead;
   private boolean hasErrors;
   private boolean truncated;
   private boolean awaitingOwnership;
@@ -52,20 +54,15 @@ final class FetchPlan {
   void evaluateEntries(
       FetchProcessor processor, List<FetchEntry> entries, boolean throttled, boolean rotate) {
     FetchRequest request = processor.getRequest();
-    Connection connection = request.connection;
-    boolean lowMemory = connection.getResources().responseMemory().isExhausted();
-    maxBytes =
-        throttled
-            ? 0
-            : Math.min(request.maxBytes, lowMemory ? LOW_MEMORY_MAX_BYTES : Integer.MAX_VALUE);
-    // A large batch is sent from the cache and takes no memory, unless TLS makes a copy of it.
-    allowsOversize = !throttled && !(lowMemory && connection.isEncrypted());
+    windowBytes = request.connection.getResponseWindow().getMaxBytes();
+    maxBytes = throttled ? 0 : Math.min(request.maxBytes, windowBytes);
     recordBytes = 0;
     coldBytes = 0;
     hasErrors = false;
     truncated = false;
     awaitingOwnership = false;
     coldReadCount = 0;
+    awaitingColdRead = false;
     rangeCount = 0;
     ColdReadScheduler coldReads = processor.findColdReads();
     if (coldReads != null) {
@@ -78,7 +75,11 @@ final class FetchPlan {
       FetchEntry entry = ordered.get(index);
       if (evaluator.evaluateEntry(session, request, entry)) {
         planRecords(processor, entry, throttled);
+        if (entry.recordBytes > windowBytes) {
+          admitBatch(request.connection, entry);
+        }
         recordBytes += entry.recordBytes;
+        coldBytes += entry.getColdResult() == null ? 0 : entry.recordBytes;
       } else {
         hasErrors |= entry.error != Errors.NONE;
         awaitingOwnership |= entry.isAwaitingOwnership();
@@ -97,6 +98,11 @@ final class FetchPlan {
   /** Returns whether an entry missed the hot cache. */
   boolean hasColdReads() {
     return coldReadCount > 0;
+  }
+
+  /** Returns whether an entry has no records because its cold read has no result yet. */
+  boolean isAwaitingColdRead() {
+    return awaitingColdRead;
   }
 
   int getRecordBytes() {
@@ -143,6 +149,7 @@ final class FetchPlan {
 
   private void continueColdReads(
       ColdReadScheduler coldReads, FetchRequest request, List<FetchEntry> entries) {
+    coldReads.setColdEntryCount(coldReadCount);
     coldReads.retryFailedReads();
     if (coldBytes > 0 && recordBytes < request.minBytes && !truncated) {
       for (FetchEntry entry : entries) {
@@ -158,7 +165,7 @@ final class FetchPlan {
   private void planRecords(FetchProcessor processor, FetchEntry entry, boolean throttled) {
     int limitBytes = Math.clamp(maxBytes - recordBytes, 0, entry.maxBytes);
     // As in Kafka, the first batch of a response may exceed the limits, so that consumers progress.
-    boolean allowOversize = allowsOversize && recordBytes == 0;
+    boolean allowOversize = !throttled && recordBytes == 0;
     long endOffset = entry.getEndOffset(processor.getRequest());
     if ((entry.details == null || !entry.details.missedHotCache)
         && planHotRecords(entry, endOffset, limitBytes, allowOversize)) {
@@ -179,10 +186,19 @@ final class FetchPlan {
     details.coldResult = result;
     if (result != null) {
       entry.recordBytes = planColdBytes(result.batches(), limitBytes, allowOversize);
-      coldBytes += entry.recordBytes;
       truncated |= entry.recordBytes < result.batches().readableBytes();
     } else if (!throttled && details.withheldEndOffset < endOffset) {
       processor.getOrCreateColdReads().startColdRead(entry);
+      awaitingColdRead = true;
+    }
+  }
+
+  /** Leaves out the entry's only batch until there is memory for it. */
+  private void admitBatch(Connection connection, FetchEntry entry) {
+    if (!connection.tryAdmitBatch(entry.recordBytes)) {
+      entry.recordBytes = 0;
+      truncated = true;
+      connection.wakeUpAt(connection.getTimeNs() + MEMORY_RETRY_NS);
     }
   }
 
@@ -213,9 +229,6 @@ final class FetchPlan {
   /** Sends a cold result whole, or keeps it for a later response unless this one would be empty. */
   private int planColdBytes(ByteBuf batches, int limitBytes, boolean allowOversize) {
     int totalBytes = batches.readableBytes();
-    if (coldBytes > 0 && coldBytes + totalBytes > ColdReadScheduler.MAX_COLD_BYTES) {
-      return 0;
-    }
     if (totalBytes <= limitBytes) {
       return totalBytes;
     }

@@ -29,6 +29,12 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   private static final long COLD_RESULT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * A client that takes longer between two requests waits for its cold reads, for a quarter of that
+   * time. Their results might otherwise expire before every next request.
+   */
+  private static final long SLOW_POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   /** The size of a partition in the oldest version of the request. */
   private static final int MIN_PARTITION_BYTES = 16;
 
@@ -291,6 +297,15 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
     if (plan.isAwaitingOwnership() && nowNs - request.startNs < OWNERSHIP_WAIT_NS) {
       connection.wakeUpAt(request.startNs + OWNERSHIP_WAIT_NS);
       return false;
+    }
+    long pollIntervalNs = request.startNs - lastResponseNs;
+    if (plan.isAwaitingColdRead() && pollIntervalNs > SLOW_POLL_INTERVAL_NS && !plan.hasErrors()) {
+      long waitEndNs =
+          request.startNs + Math.min(readDeadlineNs - request.startNs, pollIntervalNs / 4);
+      if (nowNs - waitEndNs < 0) {
+        connection.wakeUpAt(waitEndNs);
+        return false;
+      }
     }
     // As in Kafka, a request with a minBytes of 0 gets the first batch if one exists.
     if (request.minBytes <= 0

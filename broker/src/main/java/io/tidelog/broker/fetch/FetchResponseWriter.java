@@ -151,6 +151,9 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
             index += RecordBatches.getSizeBytes(batches, index)) {
           writeOrReplaceBatch(replacer, lengthIndex, batches, index, null);
         }
+      } else if (entry.recordBytes < coldResult.batches().readableBytes()) {
+        // A slice would retain the whole result, and be charged only for its own size.
+        buffer.writeBytes(batches);
       } else {
         insertBytes(batches, null);
       }
@@ -245,7 +248,7 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
 
   private void writeBatch(
       ByteBuf source, int index, int sizeBytes, @Nullable CachedSegment segment) {
-    if (sizeBytes < MIN_UNCOPIED_BATCH_BYTES) {
+    if (sizeBytes < MIN_UNCOPIED_BATCH_BYTES || segment == null) {
       writer.getBuffer().writeBytes(source, index, sizeBytes);
     } else {
       insertBytes(source.slice(index, sizeBytes), segment);

@@ -181,6 +181,13 @@ final class FetchSession implements EntryTable.ChangeListener {
       ReadResult coldResult = entry.getColdResult();
       if (coldResult != null) {
         service.metrics.recordColdBytes(entry.recordBytes);
+        service.metrics.recordLagGrowth(
+            entry
+                .getOrCreateDetails()
+                .measureGrowthBytes(
+                    entry.highWatermark,
+                    entry.recordBytes,
+                    coldResult.nextOffset() - entry.fetchOffset));
         boolean sentWhole = entry.recordBytes == coldResult.batches().readableBytes();
         entry.getOrCreateDetails().markAsSent(coldResult);
         if (sentWhole && coldReads != null) {

@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.tidelog.broker.network.ResponseWindow;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.fetch.FetchEntryBudget;
 import io.tidelog.broker.network.Connection;
@@ -12,7 +13,6 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /** Applies the quota and the memory limits to a connection's Fetch requests, and forwards them. */
 final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
-  private static final int LOW_MEMORY_MAX_BYTES = 16 << 10;
 
   /** What the forwarded Fetch requests of all connections share. */
   record SharedLimits(
@@ -50,9 +50,12 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
       RequestHeader header, WireReader reader, WireTopicTable topics) {
     quota.beginRequest(header.apiVersion(), reader);
     int throttleMs = quota.checkThrottleTimeMs();
-    boolean lowMemory =
-        limits.responseMemory().isExhausted()
-            || connection.getResources().responseMemory().isExhausted();
+    ResponseWindow window = connection.getResponseWindow();
+    ResponseMemory memory = limits.responseMemory();
+    int windowBytes =
+        Math.min(
+            window.getMaxBytes(),
+            window.computeMaxBytes(memory.getLimitBytes(), memory.getUsedBytes()));
     int maxBytes = Math.min(limits.maxResponseBytes(), quota.getMaxResponseBytes());
     var request =
         new ForwardedFetch(
@@ -61,7 +64,7 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
             topics,
             connection.getClient().getProfile(),
             new ForwardedFetch.Limits(
-                lowMemory ? Math.min(maxBytes, LOW_MEMORY_MAX_BYTES) : maxBytes,
+                Math.min(maxBytes, windowBytes),
                 connection.getResources().idleTimeoutNs(),
                 throttleMs > 0),
             connection.getTimeNs());
@@ -110,7 +113,7 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
       return;
     }
     context.submitTask(forwarder::releaseScarceMemory);
-    if (connection.isReadingSlowly(nowNs)) {
+    if (connection.isOutputStalled(nowNs)) {
       connection.closeChannel(
           "it reads its response slowly while the memory for forwarded responses is exhausted");
     }

@@ -32,6 +32,10 @@ final class ResponseMemory {
     this.limitBytes = limitBytes;
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   long getUsedBytes() {
     return usedBytes.get();
   }

@@ -94,7 +94,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     this.resources = resources;
     input = new RequestInput(resources.requestMemory(), channel.alloc());
     reader = new ConnectionReader(this, input);
-    output = new ResponseOutput(this, channel, resources.responseMemory());
+    output =
+        new ResponseOutput(
+            this,
+            channel,
+            new ResponseWindow(resources.responseMemory(), resources.exemptResponseMemory()));
     processors = new RequestProcessors(this, endpoints);
     timeouts = new ConnectionTimeouts(this, input, output);
     timer = new WakeUpTimer(loop.getScheduler(), this::resumeNow);
@@ -218,15 +222,24 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns whether the client has left a response unread for seconds. */
-  public boolean isReadingSlowly(long nowNs) {
-    return timeouts.isReadingSlowly(nowNs);
+  /** Returns whether the client has read nothing of a response for seconds. */
+  public boolean isOutputStalled(long nowNs) {
+    return timeouts.isOutputStalled(nowNs);
+  }
+
+  /** See {@link ResponseWindow#tryAdmitBatch}. Call it while writing a response. */
+  public boolean tryAdmitBatch(int sizeBytes) {
+    return output.tryAdmitBatch(sizeBytes);
+  }
+
+  public ResponseWindow getResponseWindow() {
+    return output.getWindow();
   }
 
   /** See {@link RequestProcessor#prefetchState}. */
   public int prefetchState() {
     return (pendingResponses.isEmpty() ? 0 : 1)
-        + (output.isDraining() ? 1 : 0)
+        + output.prefetchState()
         + (client.isRefreshPending() ? 1 : 0)
         + reader.prefetchState()
         + processors.prefetchState();
@@ -348,7 +361,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleError(Throwable error) {
-    output.discardResponses();
+    output.abortResponses();
     if (error instanceof IOException || error instanceof UncheckedIOException) {
       // A reset by the client is routine.
       closeWithoutLogging();

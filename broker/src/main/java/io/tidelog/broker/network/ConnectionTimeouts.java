@@ -22,8 +22,12 @@ final class ConnectionTimeouts {
     this.output = output;
   }
 
-  boolean isReadingSlowly(long nowNs) {
+  private boolean isReadingSlowly(long nowNs) {
     return output.isDraining() && nowNs - output.getDrainStartNs() > SLOW_TRANSFER_TIMEOUT_NS;
+  }
+
+  boolean isOutputStalled(long nowNs) {
+    return output.isDraining() && nowNs - output.getProgressTimeNs() > SLOW_TRANSFER_TIMEOUT_NS;
   }
 
   /**
@@ -40,6 +44,13 @@ final class ConnectionTimeouts {
     if (!receiving) {
       receiveStartNs = nowNs;
     }
+    if (output.isDraining()) {
+      try {
+        output.checkProgress(nowNs);
+      } catch (OutOfMemoryError _) {
+        connection.closeChannel("no direct memory is left for its unsent response");
+      }
+    }
     ClientState client = connection.getClient();
     String accessFailure = answered && !output.isDraining() ? client.findAccessFailure(null) : null;
     if (accessFailure != null) {
@@ -51,7 +62,9 @@ final class ConnectionTimeouts {
       connection.closeWithoutLogging();
     } else if (nowNs - receiveStartNs > SLOW_TRANSFER_TIMEOUT_NS && input.isHoldingScarceMemory()) {
       connection.closeChannel("its request arrives slowly while request memory is exhausted");
-    } else if (isReadingSlowly(nowNs) && output.isHoldingScarceMemory()) {
+    } else if (isReadingSlowly(nowNs)
+        && output.getWindow().isHoldingScarceMemory()
+        && (isOutputStalled(nowNs) || output.getWindow().usesReserve())) {
       connection.closeChannel("it reads its response slowly while response memory is exhausted");
     } else if (isReadingSlowly(nowNs) && input.isHoldingScarceMemory()) {
       connection.closeChannel("it reads its response slowly while request memory is exhausted");

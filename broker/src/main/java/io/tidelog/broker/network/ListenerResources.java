@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param otherRequestMemory for the requests of all other APIs, until they start
  * @param closedConnectionMemory for the requests that outlive their connections
  * @param throttledShares limits the throttled connections' part of {@code closedConnectionMemory}
+ * @param exemptResponseMemory for one response at a time whose batch {@code responseMemory} cannot
+ *     hold
  * @param coldReadMemory for reads of objects
  * @param tailReadMemory for reads of WALs, which must not wait for the object store
  */
@@ -27,8 +29,19 @@ public record ListenerResources(
     MemoryBudget closedConnectionMemory,
     ThrottledMemoryShares throttledShares,
     MemoryBudget responseMemory,
+    MemoryBudget exemptResponseMemory,
     MemoryBudget coldReadMemory,
     MemoryBudget tailReadMemory) {
+  /**
+   * Returns the sum of the limits on direct memory. Beside those below, they are half of the
+   * response memory for forwarded responses, and a quarter of the request memory for links. The
+   * results of reads of WALs are on the heap.
+   */
+  public static long sumDirectBytes(Settings settings) {
+    return settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES) / 4 * 13
+        + settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES) / 2 * 5;
+  }
+
   public static ListenerResources createFromSettings(
       Settings settings, PrometheusRegistry metrics) {
     var requestMemory = new MemoryBudget(settings.getValue(ListenerSettings.REQUEST_MEMORY_BYTES));
@@ -37,6 +50,7 @@ public record ListenerResources(
     var closedConnectionMemory = new MemoryBudget(requestMemory.getLimitBytes());
     var responseMemory =
         new MemoryBudget(settings.getValue(ListenerSettings.RESPONSE_MEMORY_BYTES));
+    var exemptResponseMemory = new MemoryBudget(1);
     var coldReadMemory = new MemoryBudget(responseMemory.getLimitBytes());
     var tailReadMemory = new MemoryBudget(responseMemory.getLimitBytes());
     GaugeWithCallback.builder()
@@ -50,7 +64,9 @@ public record ListenerResources(
                   "request");
               callback.call((double) forwardedRequestMemory.getUsedBytes(), "forwarded_request");
               callback.call((double) closedConnectionMemory.getUsedBytes(), "closed_connection");
-              callback.call((double) responseMemory.getUsedBytes(), "response");
+              callback.call(
+                  (double) (responseMemory.getUsedBytes() + exemptResponseMemory.getUsedBytes()),
+                  "response");
               callback.call(
                   (double) (coldReadMemory.getUsedBytes() + tailReadMemory.getUsedBytes()),
                   "cold_read");
@@ -66,6 +82,7 @@ public record ListenerResources(
         closedConnectionMemory,
         new ThrottledMemoryShares(closedConnectionMemory.getLimitBytes()),
         responseMemory,
+        exemptResponseMemory,
         coldReadMemory,
         tailReadMemory);
   }

@@ -78,7 +78,7 @@ public final class ListenerSettings {
           256L << 20,
           1 << 20,
           1L << 40,
-          "The memory for unsent responses of all connections. When it is exhausted, Fetch responses become small. Reads of objects and reads of WALs may each hold as much again.");
+          "The memory for unsent responses of all connections. Once half is used, a Fetch response has what its client reads in 100 ms, and a larger batch waits for memory. Reads of objects and reads of WALs may each hold as much again.");
   public static final Setting<Integer> DECOMPRESSED_MAX_BYTES =
       Setting.ofInt(
           "produce.decompressed.max.bytes",

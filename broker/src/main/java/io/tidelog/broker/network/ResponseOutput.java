@@ -4,16 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.log.api.CachedSegment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class ResponseOutput {
    */
   public record Insertion(int index, ByteBuf bytes, @Nullable CachedSegment segment) {}
 
+  /** A batch of the hot cache in the socket's queue, whose only component can be replaced. */
+  private record PinnedBatch(CachedSegment segment, CompositeByteBuf bytes) {}
+
   /** What the kernel may hold for the large responses that the clients of one loop do not read. */
   private static final int MAX_UNSENT_KERNEL_BYTES = 64 << 20;
 
@@ -36,25 +40,27 @@ public final class ResponseOutput {
 
   private final Channel channel;
   private final ByteBufAllocator allocator;
-  private final MemoryBudget memory;
+  private final ResponseWindow window;
   private final Connection connection;
-  private final Set<CachedSegment> pinnedSegments = new HashSet<>();
+  private final List<PinnedBatch> pinnedBatches = new ArrayList<>();
   private @Nullable ByteBuf buffer;
   private @Nullable ChannelFuture lastWrite;
   private long queuedBytes;
 
-  /** The part of queuedBytes that is in the hot cache, and takes no memory of its own. */
-  private long queuedCacheBytes;
+  /** Whether the window may hold an exemption. Other small responses do not load the window. */
+  private boolean hasAdmission;
 
   private boolean draining;
   private long drainStartNs;
+  private long progressTimeNs;
+  private long checkedUnsentBytes;
   private int unsentLimitBytes;
 
-  ResponseOutput(Connection connection, Channel channel, MemoryBudget memory) {
+  ResponseOutput(Connection connection, Channel channel, ResponseWindow window) {
     this.connection = connection;
     allocator = channel.alloc();
     this.channel = channel;
-    this.memory = memory;
+    this.window = window;
   }
 
   /** Returns a writer at the end of the collected responses. The buffer grows as needed. */
@@ -75,12 +81,14 @@ public final class ResponseOutput {
     ByteBuf collected = detachBuffer();
     for (Insertion insertion : insertions) {
       queueWrite(collected.readRetainedSlice(insertion.index() - collected.readerIndex()));
-      queueWrite(insertion.bytes().retain());
+      ByteBuf bytes = insertion.bytes().retain();
       // TLS copies the bytes when they are flushed.
       if (insertion.segment() != null && !connection.isEncrypted()) {
-        pinnedSegments.add(insertion.segment());
-        queuedCacheBytes += insertion.bytes().capacity();
+        var replaceable = new CompositeByteBuf(allocator, true, 2, bytes);
+        pinnedBatches.add(new PinnedBatch(insertion.segment(), replaceable));
+        bytes = replaceable;
       }
+      queueWrite(bytes);
     }
     queueWrite(collected);
   }
@@ -96,10 +104,34 @@ public final class ResponseOutput {
     return draining;
   }
 
-  /** Returns whether unsent bytes hold memory that others lack. */
-  boolean isHoldingScarceMemory() {
-    return memory.isExhausted()
-        || pinnedSegments.stream().anyMatch(CachedSegment::isReleaseRequested);
+  /** See {@link RequestProcessor#prefetchState}. */
+  int prefetchState() {
+    return (draining ? 1 : 0) + (window.usesReserve() ? 1 : 0);
+  }
+
+  boolean tryAdmitBatch(int sizeBytes) {
+    hasAdmission = true;
+    return window.tryAdmitBatch(sizeBytes);
+  }
+
+  ResponseWindow getWindow() {
+    return window;
+  }
+
+  /** Runs periodically while the output is draining. */
+  void checkProgress(long nowNs) {
+    ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+    long unsentBytes = queue == null ? 0 : queue.totalPendingWriteBytes() - queue.currentProgress();
+    if (unsentBytes != checkedUnsentBytes) {
+      checkedUnsentBytes = unsentBytes;
+      progressTimeNs = nowNs;
+    }
+    unpinOldSegments();
+  }
+
+  /** Returns when {@link #checkProgress} last saw that the socket had accepted bytes. */
+  long getProgressTimeNs() {
+    return progressTimeNs;
   }
 
   long getDrainStartNs() {
@@ -123,36 +155,73 @@ public final class ResponseOutput {
     queueBuffer();
     ChannelFuture write = lastWrite;
     if (write == null) {
+      if (!draining && (hasAdmission || sentBytes > ResponseWindow.MIN_BYTES / 2)) {
+        endTransfer(sentBytes, 0);
+      }
       return sentBytes;
     }
-    long sizeBytes = queuedBytes - queuedCacheBytes;
-    queuedCacheBytes = 0;
+    long sizeBytes = queuedBytes;
     lastWrite = null;
     queuedBytes = 0;
     channel.flush();
     if (write.isDone()) {
-      pinnedSegments.clear();
+      endTransfer(sentBytes, 0);
     } else {
       draining = true;
       drainStartNs = connection.getTimeNs();
-      memory.addUsage(sizeBytes);
+      progressTimeNs = drainStartNs;
+      window.beginTransfer(sizeBytes);
       write.addListener(
           _ -> {
             draining = false;
-            pinnedSegments.clear();
-            memory.addUsage(-sizeBytes);
+            endTransfer(sentBytes, connection.getTimeNs() - drainStartNs);
             connection.wakeUp();
           });
+      unpinOldSegments();
     }
     return sentBytes;
   }
 
   /** Drops the responses that have not been flushed, the last of which may be incomplete. */
-  void discardResponses() {
+  private void discardResponses() {
     if (buffer != null) {
       connection.getLoop().getSharedBuffers().recycleWriteBuffer(buffer);
       buffer = null;
     }
+  }
+
+  /** Follows an error, after which no flush may end an exemption. */
+  void abortResponses() {
+    discardResponses();
+    if (!draining) {
+      endTransfer(0, 0);
+    }
+  }
+
+  private void endTransfer(long sizeBytes, long durationNs) {
+    hasAdmission = false;
+    pinnedBatches.clear();
+    window.endTransfer(sizeBytes, durationNs);
+  }
+
+  /**
+   * Copies the unsent batches whose segments the hot cache will soon reuse. A batch of 16 KiB would
+   * otherwise keep its whole segment for as long as the client takes to read it.
+   */
+  private void unpinOldSegments() {
+    pinnedBatches.removeIf(
+        batch -> {
+          CompositeByteBuf bytes = batch.bytes();
+          if (bytes.refCnt() == 0) {
+            return true;
+          }
+          if (!batch.segment().isReleaseRequested()) {
+            return false;
+          }
+          ByteBuf copy = allocator.directBuffer(bytes.readableBytes()).writeBytes(bytes);
+          bytes.clear().removeComponent(0).addComponent(true, copy);
+          return true;
+        });
   }
 
   /** Without a limit, the kernel copies up to 4 MB for each client that does not read. */

@@ -43,6 +43,7 @@ public final class TrafficMetrics {
   private final Map<ProduceStage, LatencyHistogram> histogramByStage =
       new EnumMap<>(ProduceStage.class);
   private final LongConsumer produceLatencyListener;
+  private final LongConsumer lagGrowthListener;
   private final LatencyHistogram emptyFetchLatency = createFetchHistogram("empty");
   private final LatencyHistogram hotFetchLatency = createFetchHistogram("hot");
   private final LatencyHistogram coldFetchLatency = createFetchHistogram("cold");
@@ -51,7 +52,9 @@ public final class TrafficMetrics {
   public TrafficMetrics(
       PrometheusRegistry registry,
       PartitionDirectory directory,
-      LongConsumer produceLatencyListener) {
+      LongConsumer produceLatencyListener,
+      LongConsumer lagGrowthListener) {
+    this.lagGrowthListener = lagGrowthListener;
     this.directory = directory;
     this.produceLatencyListener = produceLatencyListener;
     errors =
@@ -151,6 +154,11 @@ public final class TrafficMetrics {
 
   public void recordColdBytes(int sizeBytes) {
     coldBytesOut.inc(sizeBytes);
+  }
+
+  /** Reports what was appended to a partition of one consumer that gets cold records. */
+  public void recordLagGrowth(long sizeBytes) {
+    lagGrowthListener.accept(sizeBytes);
   }
 
   /** Call it on the log's thread. */

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.BrokerMemory;
 import io.tidelog.broker.ControlPlane;
+import io.tidelog.broker.DirectMemory;
 import io.tidelog.broker.KafkaListener;
 import io.tidelog.broker.ReaderRole;
 import io.tidelog.broker.RpcOwnerClient;
@@ -124,6 +125,7 @@ public final class ReaderNode implements Node {
             () -> ControllerSession.NO_EPOCH,
             clock,
             metrics);
+    history.setCacheHeadroom(DirectMemory::getColdCacheHeadroomBytes);
     var peers = new RpcPeerClient(settings, rpcLoop.next());
     log =
         new BrokerLog(
@@ -185,6 +187,7 @@ public final class ReaderNode implements Node {
             security,
             metrics,
             _ -> {},
+            _ -> {},
             new ReaderRole(
                 remoteLog,
                 this::getClientView,
@@ -228,8 +231,7 @@ public final class ReaderNode implements Node {
     }
     var node =
         new ReaderNode(
-            new BrokerMemory(settings)
-                .getReaderSettings()
+            BrokerMemory.checkDirectMemory(new BrokerMemory(settings).getReaderSettings())
                 .withValue(NodeSettings.NODE_ID, Integer.toString(Reader.FIRST_NODE_ID + readerId)),
             metrics);
     node.rpcServer.startListening();

@@ -108,7 +108,8 @@ class ColdReadAccountTest {
   }
 
   private ColdRead startRead(CompletableFuture<ReadResult> source) {
-    ColdReadAccount.Reservation reservation = account.reserveRead(0, MIB, 4 * MIB);
+    ColdReadAccount.Reservation reservation =
+        account.reserveRead(0, MIB, 4 * MIB, memory.getLimitBytes());
     return reservation == null ? null : new ColdRead(source, reservation, 100, true, MIB, () -> {});
   }
 

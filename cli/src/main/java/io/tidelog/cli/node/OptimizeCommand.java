@@ -66,6 +66,7 @@ public final class OptimizeCommand implements Callable<Integer> {
             "-Xlog:aot=error",
             StartupCache.COLLECTOR_OPTION,
             "-XX:TieredStopAtLevel=1",
+            "-XX:MaxDirectMemorySize=4g",
             "-XX:+UnlockDiagnosticVMOptions",
             // Cached machine code is specific to this CPU, and an image runs on others.
             "-XX:-AOTAdapterCaching",

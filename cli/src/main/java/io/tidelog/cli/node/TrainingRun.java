@@ -22,6 +22,7 @@ final class TrainingRun {
   private static final Map<String, String> SETTINGS =
       Map.of(
           "wal.capacity.bytes", "268435456",
+          "memory.bytes", "1536MiB",
           "cache.hot.bytes", "67108864",
           "volume.create.ms", "0",
           "volume.attach.min.ms", "0",

@@ -30,16 +30,12 @@ final class BatchReader {
   private final ReadAhead readAhead;
   private final int smallExtentBytes;
 
-  BatchReader(
-      HistoryContext context,
-      IndexReader indexReader,
-      BlockCache extents,
-      ReadRateLimit rateLimit) {
+  BatchReader(HistoryContext context, IndexReader indexReader, BlockCache extents) {
     metrics = context.metrics();
     this.indexReader = indexReader;
     this.extents = extents;
     smallExtentBytes = context.settings().getValue(HistorySettings.SMALL_EXTENT_BYTES);
-    readAhead = new ReadAhead(context.scheduler(), indexReader, extents, rateLimit);
+    readAhead = new ReadAhead(context.scheduler(), indexReader, extents);
   }
 
   CompletableFuture<ReadResult> readBatches(
@@ -103,6 +99,7 @@ final class BatchReader {
     List<ByteBuf> parts = new ArrayList<>();
     long nextOffset = first.endOffset();
     int sizeBytes = remaining.readableBytes();
+    boolean missedExtent = false;
     if (sizeBytes > maxBytes || nextOffset > range.endOffset()) {
       nextOffset = range.endOffset();
       sizeBytes = 0;
@@ -127,6 +124,7 @@ final class BatchReader {
                     || entry.location().objectId().equals(first.location().objectId()));
         ByteBuf payload = fits ? extents.findPayload(entry.location(), Requester.READ_AHEAD) : null;
         if (payload == null) {
+          missedExtent = fits;
           break;
         }
         extents.markConsumed(entry.location());
@@ -135,7 +133,7 @@ final class BatchReader {
         nextOffset = entry.endOffset();
       }
     }
-    readAhead.recordRead(range, nextOffset, sizeBytes, entries, waited);
+    readAhead.recordRead(range, nextOffset, entries, waited || missedExtent);
     metrics.deliveredBytes().inc(sizeBytes);
     return addAbortedTransactions(
         entries,

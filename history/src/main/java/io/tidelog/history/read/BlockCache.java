@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class BlockCache {
 
   private static final int MAX_QUEUED_COUNT = 16_384;
   private static final long UNREAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /** An allocator may keep what is evicted, so each update may evict the same shortage again. */
+  private static final long CAPACITY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_RANGE_EXTENT_COUNT = 8;
 
@@ -102,6 +106,9 @@ final class BlockCache {
   private long usedBytes;
 
   private long capacityBytes;
+  private long capacityTimeNs;
+  private long reservedBytes;
+  private LongSupplier headroomBytes;
   private long consumedBytes;
 
   private long loadingBytes;
@@ -126,6 +133,8 @@ final class BlockCache {
     this.reader = reader;
     this.capacityBytes = capacityBytes;
     maxCapacityBytes = capacityBytes;
+    headroomBytes = () -> maxCapacityBytes;
+    capacityTimeNs = scheduler.getTimeNs();
     this.maxLoadingCount = maxLoadingCount;
     pacer = rateLimit.createPacer();
     maxRangeBytes =
@@ -137,7 +146,23 @@ final class BlockCache {
   }
 
   void setReservedBytes(long sizeBytes) {
-    capacityBytes = maxCapacityBytes - sizeBytes;
+    reservedBytes = sizeBytes;
+    updateCapacity();
+  }
+
+  void setHeadroom(LongSupplier newHeadroomBytes) {
+    headroomBytes = newHeadroomBytes;
+  }
+
+  /** Evicts what the process's other buffers need. */
+  void updateCapacity() {
+    capacityTimeNs = scheduler.getTimeNs();
+    capacityBytes =
+        Math.min(
+            maxCapacityBytes - reservedBytes,
+            Math.max(
+                ColdReader.getMinCacheBytes(maxCapacityBytes),
+                usedBytes + headroomBytes.getAsLong()));
     while (usedBytes > capacityBytes && evictEntry()) {}
   }
 
@@ -249,13 +274,13 @@ final class BlockCache {
     while (evictEntry()) {}
   }
 
-  /**
-   * Decompresses the payload of an unread entry for its first consumer. A search gets it as it is.
-   */
   private void publishChargedBytes() {
     chargedBytesGauge.set((double) (loadingBytes + searchingBytes));
   }
 
+  /**
+   * Decompresses the payload of an unread entry for its first consumer. A search gets it as it is.
+   */
   private ByteBuf retainPayload(Entry entry, Requester requester) {
     ByteBuf stored = requireNonNull(entry.payload);
     if (requester.search()) {
@@ -325,6 +350,9 @@ final class BlockCache {
 
   private void admitReads() {
     expireEntries(scheduler.getTimeNs());
+    if (scheduler.getTimeNs() - capacityTimeNs >= CAPACITY_INTERVAL_NS) {
+      updateCapacity();
+    }
     while (loadingCount < maxLoadingCount && !admissionScheduled) {
       // A prefetch waits until the neighbors of its block fit too.
       boolean consumerReady =

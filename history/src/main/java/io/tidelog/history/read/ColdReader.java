@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,7 @@ public final class ColdReader {
             MAX_LOADING_EXTENT_COUNT);
     indexes = new IndexCache(context, indexCapacityBytes);
     indexReader = new IndexReader(context.metrics(), indexes, pages);
-    batchReader = new BatchReader(context, indexReader, extents, rateLimit);
+    batchReader = new BatchReader(context, indexReader, extents);
     searches = new SearchPrefetcher(context.scheduler(), context.view(), this::searchRange);
     unreadablePartitions = new UnreadablePartitions(context);
   }
@@ -90,6 +91,7 @@ public final class ColdReader {
       return;
     }
     rateLimit.updateRate(/* hasView= */ registered.getAsBoolean());
+    extents.updateCapacity();
     if (registered.getAsBoolean()) {
       indexes.refreshIndexes(maxIndexAgeNs);
     }
@@ -179,6 +181,26 @@ public final class ColdReader {
   /** Reports the latency of a Produce request, from any thread. */
   public void recordProduceLatency(long latencyNs) {
     rateLimit.recordProduceLatency(latencyNs);
+  }
+
+  /** See {@link ReadRateLimit#recordLagGrowth}. */
+  public void recordLagGrowth(long sizeBytes) {
+    rateLimit.recordLagGrowth(sizeBytes);
+  }
+
+  /**
+   * Returns the size below which a lack of headroom does not shrink a cache of {@code maxBytes}.
+   */
+  public static long getMinCacheBytes(long maxBytes) {
+    return maxBytes / 4;
+  }
+
+  /**
+   * Makes the cache grow by no more than {@code headroomBytes}, and shrink while they are negative.
+   * Any thread may call this.
+   */
+  public void setCacheHeadroom(LongSupplier headroomBytes) {
+    context.scheduler().execute(() -> extents.setHeadroom(headroomBytes));
   }
 
   /** Loads the indexes that an upload has changed, before the controllers can stop. Thread-safe. */

@@ -26,8 +26,7 @@ final class ReadAhead {
 
   private record Position(long partitionId, long offset) {}
 
-  private record Reader(
-      Position lastStart, long endOffset, int windowExtentCount, long readTimeNs) {
+  private record Reader(Position lastStart, int windowExtentCount, long readTimeNs) {
     int computeNextWindow(boolean waited) {
       return waited
           ? Math.min(MAX_WINDOW_EXTENT_COUNT, WINDOW_GROWTH_FACTOR * windowExtentCount + 2)
@@ -38,7 +37,6 @@ final class ReadAhead {
   private final Scheduler scheduler;
   private final IndexReader indexReader;
   private final BlockCache extents;
-  private final ReadRateLimit rateLimit;
 
   /** By the offset that each is expected to read next, least recent first. */
   private final LinkedHashMap<Position, Reader> readers = new LinkedHashMap<>();
@@ -46,23 +44,20 @@ final class ReadAhead {
   /** The keys of {@link #readers} by their lastStart, since a discarded read is repeated. */
   private final Map<Position, Position> positionsByLastStart = new HashMap<>();
 
-  ReadAhead(
-      Scheduler scheduler, IndexReader indexReader, BlockCache extents, ReadRateLimit rateLimit) {
-    this.rateLimit = rateLimit;
+  ReadAhead(Scheduler scheduler, IndexReader indexReader, BlockCache extents) {
     this.scheduler = scheduler;
     this.indexReader = indexReader;
     this.extents = extents;
   }
 
   /**
-   * Records a read of {@code range} that returned {@code sizeBytes} up to {@code nextOffset}, and
+   * Records a read of {@code range} that returned the batches up to {@code nextOffset}, and
    * prefetches what follows.
    *
    * @param entries those that end after the range's startOffset
-   * @param waited whether the read's first extent was not in memory
+   * @param waited whether an extent that fit the read was not in memory
    */
-  void recordRead(
-      OffsetRange range, long nextOffset, int sizeBytes, List<IndexEntry> entries, boolean waited) {
+  void recordRead(OffsetRange range, long nextOffset, List<IndexEntry> entries, boolean waited) {
     long timeNs = scheduler.getTimeNs();
     var start = new Position(range.partitionId(), range.startOffset());
     Reader previous =
@@ -77,14 +72,9 @@ final class ReadAhead {
     if (nextOffset >= range.endOffset()) {
       return;
     }
-    long endOffset = Math.max(range.endOffset(), previous == null ? 0 : previous.endOffset());
-    if (previous != null && nextOffset > range.startOffset()) {
-      double bytesPerOffset = (double) sizeBytes / (double) (nextOffset - range.startOffset());
-      rateLimit.recordGrowth(bytesPerOffset * (double) (endOffset - previous.endOffset()));
-    }
     var next = new Position(range.partitionId(), nextOffset);
     var _ = removeReader(next);
-    readers.putLast(next, new Reader(start, endOffset, windowExtentCount, timeNs));
+    readers.putLast(next, new Reader(start, windowExtentCount, timeNs));
     if (previous != null) {
       positionsByLastStart.put(start, next);
     }

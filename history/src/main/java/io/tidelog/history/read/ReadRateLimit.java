@@ -8,13 +8,14 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.DynamicSettings;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The rate at which a broker reads data for consumers. It learns the producers' p99 latency while
  * no replay runs, and then holds a replay to the rate that raises it by {@link #ALLOWED_DELAY_NS}.
- * The minimum rate applies beyond the growth of the partitions that are read, so that every lag
- * shrinks. {@link #recordProduceLatency} is thread-safe; the rest is confined to the scheduler.
+ * The minimum rate applies beyond twice the growth of the consumers' lag, so that every lag
+ * shrinks. The methods that record are thread-safe; the rest is confined to the scheduler.
  */
 final class ReadRateLimit {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -34,8 +35,10 @@ final class ReadRateLimit {
 
   private static final double BASELINE_TIME_CONSTANT_NS = 30e9;
 
-  /** Partitions grow by one upload at a time. */
-  private static final double GROWTH_TIME_CONSTANT_NS = 30e9;
+  private static final double GROWTH_TIME_CONSTANT_NS = 3e9;
+
+  /** A consumer that reads at this multiple of its partitions' ingest needs its lag to catch up. */
+  private static final double CATCH_UP_FACTOR = 2;
 
   private static final int BUCKET_COUNT = 50;
 
@@ -46,6 +49,8 @@ final class ReadRateLimit {
   // Histograms of latency. The last element counts those above history.read.backoff.latency.ms.
   private final AtomicLongArray requestCounts = new AtomicLongArray(BUCKET_COUNT + 1);
   private final double[] baselineCounts = new double[BUCKET_COUNT + 1];
+
+  private final AtomicLong grownBytes = new AtomicLong();
 
   private long maxBytesPerSecond;
   private long minBytesPerSecond;
@@ -88,9 +93,9 @@ final class ReadRateLimit {
     requestCounts.incrementAndGet(Math.clamp(latencyNs / bucketWidthNs, 0, BUCKET_COUNT));
   }
 
-  /** Records that a sequential reader has {@code sizeBytes} more to read than at its last read. */
-  void recordGrowth(double sizeBytes) {
-    growthBytesPerSecond += sizeBytes * 1e9 / GROWTH_TIME_CONSTANT_NS;
+  /** Records that {@code sizeBytes} were appended to what one lagging consumer has to read. */
+  void recordLagGrowth(long sizeBytes) {
+    grownBytes.addAndGet(sizeBytes);
   }
 
   Pacer createPacer() {
@@ -107,10 +112,9 @@ final class ReadRateLimit {
     double[] counts = new double[BUCKET_COUNT + 1];
     Arrays.setAll(counts, index -> (double) requestCounts.getAndSet(index, 0));
     double requestCount = sumCounts(counts, 0);
-    growthBytesPerSecond *= Math.exp(-elapsedNs / GROWTH_TIME_CONSTANT_NS);
-    long floorBytesPerSecond =
-        (long)
-            Math.min((double) maxBytesPerSecond, (double) minBytesPerSecond + growthBytesPerSecond);
+    growthBytesPerSecond +=
+        ((double) grownBytes.getAndSet(0) * 1e9 / elapsedNs - growthBytesPerSecond)
+            * (1 - Math.exp(-elapsedNs / GROWTH_TIME_CONSTANT_NS));
     if (timeNs - replayTimeNs >= IDLE_TIMEOUT_NS) {
       double decay = Math.exp(-elapsedNs / BASELINE_TIME_CONSTANT_NS);
       Arrays.setAll(baselineCounts, index -> decay * baselineCounts[index] + counts[index]);
@@ -118,9 +122,7 @@ final class ReadRateLimit {
     } else {
       double delayedShare = sumCounts(counts, findFirstDelayedBucket()) / Math.max(1, requestCount);
       double factor = Math.max(0.5, 1 + GAIN * (MAX_DELAYED_SHARE - delayedShare));
-      bytesPerSecond =
-          Math.clamp(
-              (long) (factor * (double) bytesPerSecond), floorBytesPerSecond, maxBytesPerSecond);
+      bytesPerSecond = (long) (factor * (double) bytesPerSecond);
     }
     if ((double) sampledBytes * 1e9 / elapsedNs > IDLE_RATE_SHARE * (double) minBytesPerSecond) {
       replayTimeNs = timeNs;
@@ -128,7 +130,8 @@ final class ReadRateLimit {
     if (hasView) {
       readSettings(dynamicSettings);
     }
-    bytesPerSecond = Math.clamp(bytesPerSecond, minBytesPerSecond, maxBytesPerSecond);
+    long floorBytesPerSecond = minBytesPerSecond + (long) (CATCH_UP_FACTOR * growthBytesPerSecond);
+    bytesPerSecond = Math.min(maxBytesPerSecond, Math.max(floorBytesPerSecond, bytesPerSecond));
     sampleTimeNs = timeNs;
     sampledBytes = 0;
     gauge.set((double) bytesPerSecond);

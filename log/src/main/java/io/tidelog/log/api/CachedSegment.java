@@ -7,6 +7,6 @@ public interface CachedSegment {
   /** Returns the memory, which is not reused while it or a slice of it is retained. */
   ByteBuf getBuffer();
 
-  /** Returns whether the segment is evicted, and retained segments leave the cache too small. */
+  /** Returns whether the segment is evicted, or in the older half of the cache. */
   boolean isReleaseRequested();
 }

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -75,6 +76,34 @@ final class ColdFetchTest {
             batch.baseOffset() <= offset && offset <= batch.lastOffset(), "offset=" + offset);
       }
     }
+  }
+
+  /** Each attempt has a new connection, which like an expired result has no finished read. */
+  @Test
+  void servesAColdPartitionBesideAHotOneInTheFirstResponseToASlowClient() {
+    TopicPartition cold = HISTORY.createTopic("cold", Map.of());
+    TopicPartition hot = HISTORY.createTopic("hot", Map.of());
+    HISTORY.produceRecords(cold, 0, 10, System.currentTimeMillis());
+    HISTORY.evictFromHotCache(cold);
+    if (HISTORY.getOwnerId(hot) != HISTORY.getOwnerId(cold)) {
+      HISTORY.moveToOtherBroker(hot);
+    }
+    HISTORY.produceRecords(hot, 0, 10, System.currentTimeMillis());
+    var hotRequest = Batches.createFetchRequest("hot", 0, 1).setMinBytes(1).setMaxWaitMs(20_000);
+    var request = hotRequest.duplicate();
+    request.topics().add(Batches.createFetchRequest("cold", 0, 1).topics().getFirst());
+
+    TestCluster.waitUntil(
+        "a response has both partitions",
+        () -> {
+          try (var client =
+              new WireClient(HISTORY.cluster.getKafkaAddress(HISTORY.getOwnerId(cold)))) {
+            var _ = client.<FetchResponseData>callBroker(hotRequest, 12);
+            Utils.sleep(1200);
+            return client.<FetchResponseData>callBroker(request, 12).responses().stream()
+                .noneMatch(topic -> Batches.readValues(topic.partitions().getFirst()).isEmpty());
+          }
+        });
   }
 
   @Test

@@ -119,11 +119,11 @@ final class ColdReadBudgetTest {
     SERVICE.setFaultProbability(ObjectFault.TIMEOUT, 0);
     HISTORY.evictFromHotCache(partition);
     FetchRequestData request = Batches.createFetchRequest(partition.topic(), 4000, 1);
-    request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(16 << 20);
+    request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(3 << 20);
 
-    int sizeBytes = getFirstRecordBytes(request, 3 << 20);
+    int sizeBytes = getFirstRecordBytes(request, 4 << 20);
 
-    assertTrue(sizeBytes > 2_000_000 && sizeBytes <= 2 << 20, "sizeBytes=" + sizeBytes);
+    assertTrue(sizeBytes > 3_050_000 && sizeBytes <= 3 << 20, "sizeBytes=" + sizeBytes);
   }
 
   @Test

@@ -81,10 +81,11 @@ class DataPathLimitsTest {
   }
 
   @Test
-  void holdsNoCopyOfLargeBatchesForConsumersThatStopReading() {
+  void boundsTheMemoryOfLargeBatchesForConsumersThatStopReading() {
     WireClient producer = createTopic("large", 1, Map.of("max.message.bytes", "8000000"));
     assertAppended(0, produceBatch(producer, "large", createBatch("x".repeat(7_000_000))));
     double responseCount = FIXTURE.getMetric(0, "tidelog_fetch_responses_total");
+    double directBytes = FIXTURE.getMetric(0, "jvm_buffer_pool_used_bytes");
 
     // Their copies would take 1.4 GB, which is twice the broker's direct memory.
     for (int count = 0; count < 200; count++) {
@@ -95,7 +96,10 @@ class DataPathLimitsTest {
         () -> FIXTURE.getMetric(0, "tidelog_fetch_responses_total") >= responseCount + 200);
 
     assertOtherClientIsServed();
-    assertTrue(getBufferedBytes() < 1 << 20, "bufferedBytes=" + getBufferedBytes());
+    // The response memory of 36 MiB is charged for the batches, and one more is exempt.
+    assertTrue(getBufferedBytes() < 43 << 20, "bufferedBytes=" + getBufferedBytes());
+    double addedBytes = FIXTURE.getMetric(0, "jvm_buffer_pool_used_bytes") - directBytes;
+    assertTrue(addedBytes < 128 << 20, "addedBytes=" + addedBytes);
   }
 
   @Test

@@ -1,0 +1,48 @@
+package io.tidelog.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.internal.PlatformDependent;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * The direct memory that this process has left. The caches yield to it, because no budget covers
+ * the producers' state or what allocators retain: first the cold cache shrinks, and then the hot
+ * cache stops growing. The rest is for allocations that cannot wait. Thread-safe.
+ */
+public final class DirectMemory {
+  private static final long LIMIT_BYTES = PlatformDependent.maxDirectMemory();
+  private static final long RESERVED_BYTES = LIMIT_BYTES / 16;
+
+  private static final BufferPoolMXBean POOL =
+      ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+          .filter(pool -> pool.getName().equals("direct"))
+          .findFirst()
+          .orElseThrow();
+
+  private DirectMemory() {}
+
+  static long getLimitBytes() {
+    return LIMIT_BYTES;
+  }
+
+  /** Returns the bytes by which the cold cache may grow, or if negative must shrink. */
+  public static long getColdCacheHeadroomBytes() {
+    return getFreeBytes() - RESERVED_BYTES * 2;
+  }
+
+  /** Throws OutOfMemoryError rather than take the reserve, without the JDK's full collection. */
+  static ByteBuf allocateSegment(int sizeBytes) {
+    long freeBytes = getFreeBytes();
+    if (freeBytes - sizeBytes < RESERVED_BYTES) {
+      throw new OutOfMemoryError(
+          "A segment of sizeBytes=%d would leave less than reservedBytes=%d of freeBytes=%d"
+              .formatted(sizeBytes, RESERVED_BYTES, freeBytes));
+    }
+    return PageAlignedBuffer.allocateBuffer(sizeBytes);
+  }
+
+  private static long getFreeBytes() {
+    return LIMIT_BYTES - POOL.getMemoryUsed();
+  }
+}
