@@ -1,7 +1,7 @@
 # J18: an `OutOfMemoryError` escapes the boundary around a recovered WAL
 
 **State:** open. Partly fixed.
-**Expected-to-fail test:** `StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal`
+**Expected-to-fail test:** `StateCapacityTest.keepsRunningWithoutDirectMemoryForTheStateOfAnAppend`
 
 **Found by** reading the code. [core-6](core-6-one-consumer-large-batches-ends-brokers.md) and [fleet-10](fleet-10-large-wal-recoverer-ends-outofmemoryerror.md) then showed recoverers that ended in turn.
 
@@ -24,4 +24,5 @@ state and a full hot cache, and used 672 of its 744 MiB of direct memory. More l
 **Test.** `WalContainmentTest.repeatsARecoveryThatRanOutOfDirectMemory`. The refusal in a handoff and the limit of queued records have
 no test of their own. The run above recovered 96 MB of state records.
 
-`StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal` shows a remaining case, and is expected to fail.
+Since [the plan of direct memory](../decisions/direct-memory-plan.md), the caches yield to that state, and an append without a segment waits
+(`StateCapacityTest.keepsRunningWithoutDirectMemoryForASegmentOfItsOwnWal`). The log's other allocations have a sixteenth of the direct memory, and their failure still halts the broker.

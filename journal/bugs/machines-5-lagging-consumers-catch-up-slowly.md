@@ -24,7 +24,7 @@ tidelog bench --client light --rate 3.75 --record-size 16384 --topics 2 --partit
   --linger-ms 300 --light-fetch-interval-ms 400 --warmup 0 --duration 60 --rate-step 10=24 --rate-step 12=3.75
 ```
 
-**Limit.** A response has at most 2 MiB of cold records. A consumer that pauses between its requests must still fetch that often enough to exceed its partitions' rate on that broker.
+The limit of 2 MiB of cold records for each response was removed by [reading-6](reading-6-cold-responses-ignore-the-requests-limits.md).
 
 ## Lags in the third run
 
