@@ -1,11 +1,11 @@
 package io.tidelog.simulation;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.api.AppendResult;

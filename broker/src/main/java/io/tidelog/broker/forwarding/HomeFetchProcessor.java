@@ -1,11 +1,11 @@
 package io.tidelog.broker.forwarding;
 
-import io.tidelog.broker.network.ResponseWindow;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.fetch.FetchEntryBudget;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.PendingResponse;
 import io.tidelog.broker.network.ResponseOutput;
+import io.tidelog.broker.network.ResponseWindow;
 import io.tidelog.broker.partition.WireTopicTable;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
