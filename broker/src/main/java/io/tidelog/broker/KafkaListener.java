@@ -193,8 +193,7 @@ public final class KafkaListener implements AutoCloseable {
         new Log.Listener() {
           @Override
           public void onFenced() {
-            server.forEachConnection(
-                connection -> connection.closeChannel("this broker was fenced"));
+            server.getEpoch().endEpoch("this broker was fenced");
           }
         });
     addEndpoint(ApiKeys.API_VERSIONS, 0, 5, apiVersions);
@@ -294,7 +293,11 @@ public final class KafkaListener implements AutoCloseable {
 
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
-    EncodingHandler guarded = StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
+    EncodingHandler guarded =
+        // Only the reader checks the credential of a change that it forwards.
+        reader != null && RequestForwarder.FORWARDED_CHANGE_APIS.contains(apiKey)
+            ? new StaleViewGuard(handler, fenceCheck)
+            : StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
     ApiEndpoint previous =
         endpoints.put(
             apiKey,

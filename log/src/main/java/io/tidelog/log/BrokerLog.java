@@ -72,6 +72,7 @@ public final class BrokerLog implements Log {
   private volatile boolean walStalled;
   private long loadWindowStartNs;
   private long tickCount;
+  private boolean wasRegistered;
   private boolean closed;
 
   public BrokerLog(LogDependencies dependencies) {
@@ -392,6 +393,10 @@ public final class BrokerLog implements Log {
         broker != null
             && broker.brokerEpoch() == brokerEpoch
             && broker.phase() != Broker.Phase.FENCED;
+    if (wasRegistered && !registered) {
+      context.effects.addEffect(LogEffects.Kind.REGISTRATION_ENDED);
+    }
+    wasRegistered = registered;
     for (HeldWal held : List.copyOf(heldWalsByHolderEpoch.values())) {
       Wal wal = view.wals().get(held.getWal().walEpoch());
       if (!registered || wal == null || wal.holderEpoch() != held.getWal().holderEpoch()) {
@@ -500,8 +505,11 @@ public final class BrokerLog implements Log {
       List<OwnedPartition> changed = partitions.takeChanges();
       listeners.forEach(listener -> listener.onPartitionsChanged(changed));
     }
-    if (effects.takeEffect(LogEffects.Kind.WAL_FENCED)) {
+    boolean walFenced = effects.takeEffect(LogEffects.Kind.WAL_FENCED);
+    if (walFenced) {
       context.countEvent(LogEvent.WAL_FENCED);
+    }
+    if (effects.takeEffect(LogEffects.Kind.REGISTRATION_ENDED) || walFenced) {
       listeners.forEach(Listener::onFenced);
     }
     if (effects.takeEffect(LogEffects.Kind.COMMITS_RESOLVED)) {

@@ -17,6 +17,8 @@ final class LogEffects {
     WAL_OPENED,
     /** The broker's own WAL has another holder. */
     WAL_FENCED,
+    /** The view shows the broker as fenced, replaced or removed, whatever its WAL has noticed. */
+    REGISTRATION_ENDED,
     COMMITS_RESOLVED,
     /** An append that found the WAL full may succeed. */
     CAPACITY_AVAILABLE

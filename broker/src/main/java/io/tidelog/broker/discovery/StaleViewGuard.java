@@ -41,7 +41,7 @@ public final class StaleViewGuard implements EncodingHandler {
   private final EncodingHandler handler;
   private final FenceCheck fenceCheck;
 
-  private StaleViewGuard(EncodingHandler handler, FenceCheck fenceCheck) {
+  public StaleViewGuard(EncodingHandler handler, FenceCheck fenceCheck) {
     this.handler = handler;
     this.fenceCheck = fenceCheck;
   }

@@ -2,17 +2,29 @@ package io.tidelog.broker.forwarding;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
 /** The tunnels of one client connection, each opened by its first request. Confined to its loop. */
 final class ClientTunnels implements PeerTransport {
   private static final long OPEN_TIMEOUT_MS = 5000;
+  private static final long PERMIT_TIMEOUT_MS = 5000;
+  private static final String ENDED_EPOCH_REASON = "the epoch of the client's connection has ended";
+
+  /** Follows the size field, the API key and the version. */
+  private static final int CORRELATION_ID_INDEX = 8;
 
   private final RequestForwarder forwarder;
   private final ForwardingLoop loop;
@@ -35,11 +47,70 @@ final class ClientTunnels implements PeerTransport {
   @Override
   public CompletableFuture<ByteBuf> sendRequest(
       int brokerId, ByteBuf request, long timeoutMs, boolean outlivesClient) {
-    Tunnel tunnel = tunnelsByBrokerId.get(brokerId);
-    if (tunnel == null || tunnel.isClosed()) {
-      tunnel = openTunnel(brokerId);
-    }
-    return tunnel.sendRequest(request, timeoutMs, outlivesClient);
+    return getTunnel(brokerId)
+        .sendRequest(request, timeoutMs, outlivesClient, Tunnel.ALWAYS_OBSOLETE);
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> sendWrite(
+      int brokerId, ByteBuf request, long timeoutMs, BooleanSupplier hasOwnershipEnded) {
+    return getTunnel(brokerId)
+        .sendRequest(
+            request,
+            timeoutMs,
+            /* outlivesClient= */ false,
+            () -> clientClosed || hasOwnershipEnded.getAsBoolean());
+  }
+
+  @Override
+  public boolean hasEpochEnded() {
+    return client.hasEpochEnded();
+  }
+
+  /**
+   * As {@link #sendWrite}, for a request other than Produce. It is sent only after the broker's
+   * permit, so a cut that began earlier leaves no write in flight. It has its age in milliseconds
+   * as its correlation id. {@code frame} is on the heap.
+   *
+   * @param epochs null for an administrative change, which is bound to the broker's registration
+   */
+  CompletableFuture<ByteBuf> sendPermittedWrite(
+      int brokerId,
+      KafkaRequest request,
+      ByteBuf frame,
+      long timeoutMs,
+      @Nullable RoutedEpochs epochs) {
+    Tunnel tunnel = getTunnel(brokerId);
+    ByteBuf permitRequest =
+        RequestForwarder.encodeFrame(
+            new RequestHeader(
+                Tunnel.PERMIT_API,
+                (short) 1,
+                request.context().clientId(),
+                epochs == null ? 0 : epochs.computeSum()),
+            new SaslHandshakeRequestData());
+    return tunnel
+        .sendRequest(permitRequest, PERMIT_TIMEOUT_MS, false, Tunnel.ALWAYS_OBSOLETE)
+        .exceptionallyCompose(failure -> failAsUnsent(failure.getMessage()))
+        .thenCompose(
+            permit -> {
+              permit.release();
+              if (clientClosed || hasEpochEnded()) {
+                return failAsUnsent("The client's connection has closed");
+              }
+              long ageMs =
+                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalTimeNs());
+              return tunnel.sendRequest(
+                  frame.setInt(CORRELATION_ID_INDEX, Math.clamp(ageMs, 0, Integer.MAX_VALUE)),
+                  timeoutMs,
+                  // The close of a tunnel would cancel a commit just before a disconnect.
+                  epochs != null && !AcceptedTunnel.awaitsRebalance(request.body().apiKey()),
+                  () ->
+                      clientClosed
+                          || (epochs == null
+                              ? tunnel.hasPeerFailed(forwarder.getView())
+                              : epochs.haveEnded(forwarder.getView())));
+            });
   }
 
   @Override
@@ -50,37 +121,50 @@ final class ClientTunnels implements PeerTransport {
     }
   }
 
-  void closeTunnelsToFailedBrokers() {
-    List.copyOf(tunnelsByBrokerId.values())
-        .forEach(tunnel -> tunnel.closeIfPeerFailed(forwarder.getView()));
-    tunnelsByBrokerId.values().removeIf(Tunnel::isClosed);
-  }
-
   void onClientClosed() {
     clientClosed = true;
-    tunnelsByBrokerId.values().forEach(Tunnel::onClientClosed);
+    for (Tunnel tunnel : List.copyOf(tunnelsByBrokerId.values())) {
+      if (hasEpochEnded()) {
+        tunnel.closeTunnel(ENDED_EPOCH_REASON);
+      } else {
+        tunnel.onClientClosed();
+      }
+    }
+  }
+
+  private static CompletableFuture<ByteBuf> failAsUnsent(@Nullable String reason) {
+    return CompletableFuture.failedFuture(
+        new ForwardingException(String.valueOf(reason), /* mayHaveExecuted= */ false));
+  }
+
+  private Tunnel getTunnel(int brokerId) {
+    Tunnel tunnel = tunnelsByBrokerId.get(brokerId);
+    if (tunnel != null && hasEpochEnded()) {
+      loop.eventLoop().execute(() -> tunnel.closeTunnel(ENDED_EPOCH_REASON));
+    }
+    return tunnel == null || tunnel.isClosed() || hasEpochEnded() ? openTunnel(brokerId) : tunnel;
   }
 
   private Tunnel openTunnel(int brokerId) {
-    Broker peer = forwarder.getView().brokers().get(brokerId);
-    var tunnel =
-        new Tunnel(
-            brokerId,
-            peer == null ? 0 : peer.brokerEpoch(),
-            loop.eventLoop(),
-            this::tryAllocateResponse);
+    // A later view could have the registration that follows the connection's epoch.
+    ClusterView view = forwarder.getView();
+    Broker peer = view.brokers().get(brokerId);
+    var tunnel = new Tunnel(brokerId, peer, loop, this::tryAllocateResponse);
     tunnelsByBrokerId.put(brokerId, tunnel);
-    if (peer == null || !peer.isRunning()) {
-      loop.eventLoop().execute(() -> tunnel.closeTunnel("it is not running"));
+    if (peer == null || !peer.isRunning() || hasEpochEnded()) {
+      String reason = hasEpochEnded() ? ENDED_EPOCH_REASON : "it is not running";
+      loop.eventLoop().execute(() -> tunnel.closeTunnel(reason));
       return tunnel;
     }
+    loop.openTunnels().add(tunnel);
+    RequestOrigin origin =
+        client.getOrigin(forwarder.describeForwarder(view, tunnel.getTunnelId()));
     if (clientClosed) {
       tunnel.onClientClosed();
     }
     var _ =
         loop.rpcClient()
-            .openUpgradedChannel(
-                peer.rpcAddress(), Tunnel.OPEN_METHOD, client.getOrigin(), OPEN_TIMEOUT_MS)
+            .openUpgradedChannel(peer.rpcAddress(), Tunnel.OPEN_METHOD, origin, OPEN_TIMEOUT_MS)
             .whenComplete(
                 (channel, error) -> {
                   if (error != null) {

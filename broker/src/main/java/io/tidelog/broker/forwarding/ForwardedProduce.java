@@ -48,6 +48,9 @@ final class ForwardedProduce {
     /** Whether an attempt had an unknown outcome. */
     boolean mayBeStored;
 
+    /** That of the latest attempt. */
+    int routedLeaderEpoch;
+
     /** Why the latest attempt failed. */
     Errors error = Errors.NOT_LEADER_OR_FOLLOWER;
 

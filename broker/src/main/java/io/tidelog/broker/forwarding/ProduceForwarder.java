@@ -2,6 +2,7 @@ package io.tidelog.broker.forwarding;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.forwarding.ForwardedProduce.Batch;
 import io.tidelog.broker.forwarding.ForwardedProduce.Result;
 import io.tidelog.broker.forwarding.PooledProducer.Sequence;
@@ -157,7 +158,7 @@ final class ProduceForwarder {
     }
     PartitionRoute route = context.findRoute().apply(batch.partitionId);
     boolean offline = route != null && !route.hasOwner();
-    if (request.cancelled
+    if (isCancelled(request)
         || nowNs - request.deadlineNs >= 0
         || (request.acks != 0 && queue.precedesRetry(request.arrivalNs))
         || (offline && !recordFailure(batch))) {
@@ -183,6 +184,7 @@ final class ProduceForwarder {
       return null;
     }
     removeUnsent(queue);
+    batch.routedLeaderEpoch = route == null ? -1 : route.leaderEpoch();
     queue.inFlightCount++;
     queue.ownerId = ownerId;
     queue.confirmed = confirmed;
@@ -219,14 +221,20 @@ final class ProduceForwarder {
   private void sendBatches(
       ForwardedProduce request, Destination destination, List<Batch> batches, int timeoutMs) {
     int correlationId = destination.resuming() ? RequestOrigin.RESUMING_CORRELATION_ID : 0;
+    ByteBuf encoded = request.encodeRequest(batches, correlationId, timeoutMs);
+    PeerTransport transport = context.transport();
     context.handleResponse(
-        context
-            .transport()
-            .sendRequest(
+        request.acks == 0
+            ? transport.sendRequest(
                 destination.brokerId(),
-                request.encodeRequest(batches, correlationId, timeoutMs),
+                encoded,
                 timeoutMs + RESPONSE_GRACE_MS,
-                /* outlivesClient= */ request.acks == 0),
+                /* outlivesClient= */ true)
+            : transport.sendWrite(
+                destination.brokerId(),
+                encoded,
+                timeoutMs + RESPONSE_GRACE_MS,
+                () -> batches.stream().allMatch(this::hasLeaderEpochEnded)),
         frame -> {
           List<Result> results = request.parseResults(frame, batches.size());
           for (int index = 0; index < batches.size(); index++) {
@@ -243,6 +251,15 @@ final class ProduceForwarder {
               failure.mayHaveExecuted() ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER;
           batches.forEach(batch -> handleResult(batch, error, null));
         });
+  }
+
+  private boolean hasLeaderEpochEnded(Batch batch) {
+    PartitionRoute route = context.findRoute().apply(batch.partitionId);
+    return route == null || route.leaderEpoch() > batch.routedLeaderEpoch;
+  }
+
+  private boolean isCancelled(ForwardedProduce request) {
+    return request.cancelled || context.transport().hasEpochEnded();
   }
 
   /** Sends nothing, because the later requests of a failed tunnel still count as in flight. */
@@ -290,7 +307,7 @@ final class ProduceForwarder {
   private boolean recordFailure(Batch batch) {
     PartitionRoute route = context.findRoute().apply(batch.partitionId);
     return route != null
-        && !batch.getRequest().cancelled
+        && !isCancelled(batch.getRequest())
         && context
             .outages()
             .recordFailure(batch.partitionId, route.leaderEpoch(), context.scheduler().getTimeNs());

@@ -17,10 +17,11 @@ import io.tidelog.broker.network.ConnectionAdmission;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.NetworkLoop;
-import io.tidelog.broker.network.RequestProcessor;
+import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.broker.network.SocketServer;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
@@ -32,12 +33,15 @@ import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -53,8 +57,14 @@ import org.jspecify.annotations.Nullable;
  * implementation. Thread-safe.
  */
 public final class RequestForwarder implements Log.Listener, AutoCloseable {
+  /** The changes that a job makes for itself. A reader forwards them to a registered broker. */
+  public static final Set<ApiKeys> FORWARDED_CHANGE_APIS =
+      Set.of(ApiKeys.CREATE_TOPICS, ApiKeys.CREATE_PARTITIONS, ApiKeys.DELETE_TOPICS);
+
   private static final long RETRY_INTERVAL_MS = 20;
 
+  private final int nodeId;
+  private final TunnelAcceptor acceptor;
   private final Supplier<ClusterView> viewSupplier;
   private final RpcServer rpcServer;
   private final HomeSelector homeSelector;
@@ -76,6 +86,8 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
       Supplier<ClusterView> viewSupplier,
       RpcServer rpcServer,
       HomeSelector homeSelector) {
+    nodeId = settings.getValue(NodeSettings.NODE_ID);
+    acceptor = new TunnelAcceptor(viewSupplier);
     this.viewSupplier = viewSupplier;
     this.rpcServer = rpcServer;
     this.homeSelector = homeSelector;
@@ -97,7 +109,8 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
               new NetworkLoop(
                   NetworkLoop.NO_INDEX, eventLoop, new EventLoopScheduler(eventLoop, new Object())),
               new RpcClient(eventLoop, settings),
-              allocator));
+              allocator,
+              new HashSet<>()));
     }
   }
 
@@ -110,13 +123,7 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
       Map<ApiKeys, ApiEndpoint> endpoints) {
     admission = listenerAdmission;
     loops.forEach(loop -> server.addLoop(loop.networkLoop()));
-    Map<ApiKeys, ApiEndpoint> tunnelEndpoints = new EnumMap<>(endpoints);
-    RequestProcessor withoutResponse = (_, _, _) -> _ -> true;
-    tunnelEndpoints.put(
-        Tunnel.END_WAIT_API, new ApiEndpoint((short) 0, (short) 0, _ -> withoutResponse));
-    rpcServer.addUpgradeHandler(
-        Tunnel.OPEN_METHOD,
-        (origin, channel) -> server.acceptTunnel(channel, origin, tunnelEndpoints));
+    acceptor.serveTunnels(rpcServer, server, endpoints);
   }
 
   /** Returns whether every broker accepts forwarded requests. */
@@ -133,28 +140,41 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
   }
 
   /**
-   * Sends {@code body} to a broker with the header and the origin of {@code request}. A broker gets
-   * the requests of one client connection in the order of the calls.
+   * Sends {@code body}, which changes no state, to a broker with the header and the origin of
+   * {@code request}. A broker gets the requests of one client connection in the order of the calls.
    *
    * @return the response's data, or a {@link ForwardingException}, on the request's executor
    */
   public CompletableFuture<ApiMessage> forwardRequest(
       KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs) {
-    RequestHeader header = request.context().header;
-    ByteBuffer bytes =
-        RequestUtils.serialize(header.data(), header.headerVersion(), body, header.apiVersion());
-    ByteBuf frame =
-        Unpooled.wrappedBuffer(Unpooled.copyInt(bytes.remaining()), Unpooled.wrappedBuffer(bytes));
-    ClientTunnels tunnels = getTunnels(request.client());
-    return CompletableFuture.completedFuture(frame)
-        .thenComposeAsync(
-            _ ->
-                tunnels
-                    .sendRequest(brokerId, frame, timeoutMs, /* outlivesClient= */ false)
-                    .thenApply(RequestForwarder::moveToHeap),
-            tunnels.getLoop().eventLoop())
-        .whenCompleteAsync((_, _) -> {}, request.executor())
-        .thenApply(response -> AbstractResponse.parseResponse(response, header).data());
+    return exchangeFrames(
+        request,
+        body,
+        (tunnels, frame) ->
+            tunnels.sendRequest(brokerId, frame, timeoutMs, /* outlivesClient= */ false));
+  }
+
+  /**
+   * As {@link #forwardRequest}, for one of {@link #FORWARDED_CHANGE_APIS}. It does not fail while
+   * the broker may still submit the change.
+   */
+  public CompletableFuture<ApiMessage> forwardChange(
+      KafkaRequest request, int brokerId, long timeoutMs) {
+    return forwardWrite(request, brokerId, request.body().data(), timeoutMs, null);
+  }
+
+  /** As {@link #forwardRequest}, with the guarantee of {@link ClientTunnels#sendPermittedWrite}. */
+  CompletableFuture<ApiMessage> forwardWrite(
+      KafkaRequest request,
+      int brokerId,
+      ApiMessage body,
+      long timeoutMs,
+      @Nullable RoutedEpochs epochs) {
+    return exchangeFrames(
+        request,
+        body,
+        (tunnels, frame) ->
+            tunnels.sendPermittedWrite(brokerId, request, frame, timeoutMs, epochs));
   }
 
   /**
@@ -175,15 +195,14 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
   @Override
   @SuppressWarnings("ReferenceEquality") // An unchanged component of a view keeps its identity.
   public void onViewChanged(ClusterView view) {
-    if (view.brokers() != lastBrokers && !tunnelsByClient.isEmpty()) {
+    if (view.brokers() != lastBrokers) {
       for (ForwardingLoop loop : loops) {
         loop.networkLoop()
             .getScheduler()
             .execute(
                 () ->
-                    tunnelsByClient.values().stream()
-                        .filter(tunnels -> tunnels.getLoop() == loop)
-                        .forEach(ClientTunnels::closeTunnelsToFailedBrokers));
+                    List.copyOf(loop.openTunnels())
+                        .forEach(tunnel -> tunnel.closeIfPeerFailed(getView())));
       }
     }
     lastBrokers = view.brokers();
@@ -213,6 +232,25 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
     return responseMemory;
   }
 
+  @Nullable AcceptedTunnel findAcceptedTunnel(ClientState client) {
+    return acceptor.findTunnel(client);
+  }
+
+  RequestOrigin.Forwarder describeForwarder(ClusterView view, UUID tunnelId) {
+    Broker self = view.brokers().get(nodeId);
+    return self == null
+        ? new RequestOrigin.Forwarder(tunnelId, Broker.NO_BROKER, 0, view.version())
+        : new RequestOrigin.Forwarder(tunnelId, nodeId, self.brokerEpoch(), view.version());
+  }
+
+  /** Returns a request with its size field, on the heap. */
+  static ByteBuf encodeFrame(RequestHeader header, ApiMessage body) {
+    ByteBuffer bytes =
+        RequestUtils.serialize(header.data(), header.headerVersion(), body, header.apiVersion());
+    return Unpooled.wrappedBuffer(
+        ByteBuffer.allocate(Integer.BYTES).putInt(0, bytes.remaining()), bytes);
+  }
+
   void admitTunnel(Channel channel, ClientState client) {
     requireNonNull(admission).admitTunnel(channel, client);
   }
@@ -235,6 +273,23 @@ public final class RequestForwarder implements Log.Listener, AutoCloseable {
           loop.networkLoop().getScheduler().execute(tunnels::onClientClosed);
         });
     return tunnels;
+  }
+
+  private CompletableFuture<ApiMessage> exchangeFrames(
+      KafkaRequest request,
+      ApiMessage body,
+      BiFunction<ClientTunnels, ByteBuf, CompletableFuture<ByteBuf>> sendFrame) {
+    RequestHeader header = request.context().header;
+    ClientTunnels tunnels = getTunnels(request.client());
+    return CompletableFuture.completedFuture(encodeFrame(header, body))
+        .thenComposeAsync(
+            frame -> sendFrame.apply(tunnels, frame).thenApply(RequestForwarder::moveToHeap),
+            tunnels.getLoop().eventLoop())
+        .whenCompleteAsync((_, _) -> {}, request.executor())
+        .thenApply(
+            response ->
+                AbstractResponse.parseResponse(response.putInt(0, header.correlationId()), header)
+                    .data());
   }
 
   private synchronized void scheduleRetry(long delayMs) {

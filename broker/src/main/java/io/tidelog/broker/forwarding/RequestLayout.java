@@ -36,6 +36,12 @@ record RequestLayout<Q extends ApiMessage, I, S extends ApiMessage, R>(
         isRefusal);
   }
 
+  /** Returns the distinct keys of a request of this layout's API. */
+  @SuppressWarnings("unchecked") // The caller has selected the layout by the request's API.
+  List<Key> listKeys(ApiMessage data) {
+    return splitRequest.apply((Q) data).stream().map(Item::key).distinct().toList();
+  }
+
   /** What an item refers to. Items with equal keys are always sent together. */
   sealed interface Key {
     long findPartitionId(ClusterView view);

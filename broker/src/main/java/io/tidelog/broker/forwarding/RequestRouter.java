@@ -17,6 +17,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets any broker answer the APIs of coordinators and owners, other than Produce and Fetch, so that
@@ -44,6 +45,9 @@ public final class RequestRouter implements RoutedRequest.Environment {
   /** Returns {@code handler} itself if any broker can answer {@code apiKey} without forwarding. */
   public ApiHandler wrapHandler(ApiKeys apiKey, ApiHandler handler) {
     RequestLayout<?, ?, ?, ?> layout = layouts.get(apiKey);
+    if (RequestForwarder.FORWARDED_CHANGE_APIS.contains(apiKey)) {
+      return request -> startWrite(request, null, handler);
+    }
     return layout == null ? handler : request -> routeRequest(layout, handler, request);
   }
 
@@ -87,12 +91,21 @@ public final class RequestRouter implements RoutedRequest.Environment {
   }
 
   @Override
+  public CompletableFuture<ApiMessage> forwardWrite(
+      KafkaRequest request, int ownerId, ApiMessage body, long timeoutMs, RoutedEpochs epochs) {
+    return forwarder.forwardWrite(request, ownerId, body, timeoutMs, epochs);
+  }
+
+  @Override
   public CompletableFuture<Void> awaitRetry(ClusterView seenView) {
     return forwarder.awaitRetry(seenView);
   }
 
   private CompletableFuture<? extends ApiMessage> routeRequest(
       RequestLayout<?, ?, ?, ?> layout, ApiHandler handler, KafkaRequest request) {
+    if (request.client().isForwarded() && RoutingPolicy.forRequest(request.body()).isWrite()) {
+      return startWrite(request, layout, handler);
+    }
     if (request.client().isForwarded() || !forwarder.isEnabled()) {
       return handler.handleRequest(request);
     }
@@ -115,6 +128,14 @@ public final class RequestRouter implements RoutedRequest.Environment {
             ? CoordinatorLayouts.SINGLE_GROUP_OFFSET_FETCH
             : layout;
     return new RoutedRequest<>(this, versionLayout, handler, request).routeRequest();
+  }
+
+  private CompletableFuture<? extends ApiMessage> startWrite(
+      KafkaRequest request, @Nullable RequestLayout<?, ?, ?, ?> layout, ApiHandler handler) {
+    AcceptedTunnel tunnel = forwarder.findAcceptedTunnel(request.client());
+    return tunnel == null
+        ? handler.handleRequest(request)
+        : tunnel.startWrite(request, layout, handler);
   }
 
   /** Returns whether a client without a home should get an error from a former owner. */

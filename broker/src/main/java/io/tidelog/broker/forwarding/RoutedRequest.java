@@ -1,7 +1,6 @@
 package io.tidelog.broker.forwarding;
 
 import io.tidelog.broker.control.Futures;
-import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.forwarding.RequestLayout.Item;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
@@ -54,6 +53,10 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     CompletableFuture<ApiMessage> forwardRequest(
         KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs);
 
+    /** See {@link RequestForwarder#forwardWrite}. */
+    CompletableFuture<ApiMessage> forwardWrite(
+        KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs, RoutedEpochs epochs);
+
     /** See {@link RequestForwarder#awaitRetry}. */
     CompletableFuture<Void> awaitRetry(ClusterView seenView);
   }
@@ -66,7 +69,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     boolean answered;
     int routedLeaderEpoch;
 
-    /** The latest epoch whose owner may still execute an attempt that got no response. */
+    /** The latest epoch whose owner may have executed an attempt that got no response. */
     int uncertainLeaderEpoch = Integer.MIN_VALUE;
 
     Entry(RequestLayout.Key key) {
@@ -181,12 +184,10 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
 
   /** Returns null if the partition is unknown, or has had no owner for too long to wait for one. */
   private @Nullable Partition findRoutablePartition(ClusterView view, Entry entry) {
-    long partitionId = entry.key.findPartitionId(view);
-    Partition partition =
-        partitionId == TopicLookup.NO_PARTITION ? null : view.findPartition(partitionId);
+    Partition partition = RoutedEpochs.findPartition(view, entry.key);
     return partition != null
             && (view.getLeaderId(partition) != Broker.NO_BROKER
-                || environment.recordOutage(partitionId, partition.leaderEpoch()))
+                || environment.recordOutage(partition.partitionId(), partition.leaderEpoch()))
         ? partition
         : null;
   }
@@ -201,7 +202,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     CompletableFuture<ApiMessage> response =
         isLocal(brokerId) && (lastRound || !environment.needsTunnel(request))
             ? callLocalHandler(body, part.size() == entries.size())
-            : environment.forwardRequest(request, brokerId, body, policy.timeoutMs());
+            : forwardPart(brokerId, part, body);
     return response
         .thenAcceptAsync(message -> recordResponse(part, message), request.executor())
         .exceptionallyCompose(
@@ -209,6 +210,16 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
                 Errors.maybeUnwrapException(failure) instanceof ForwardingException lost
                     ? recordLoss(part, lost)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<ApiMessage> forwardPart(int brokerId, List<Entry> part, Q body) {
+    if (!policy.isWrite()) {
+      return environment.forwardRequest(request, brokerId, body, policy.timeoutMs());
+    }
+    Map<RequestLayout.Key, Integer> epochsByKey = new LinkedHashMap<>();
+    part.forEach(entry -> epochsByKey.put(entry.key, entry.routedLeaderEpoch));
+    return environment.forwardWrite(
+        request, brokerId, body, policy.timeoutMs(), new RoutedEpochs(epochsByKey));
   }
 
   private CompletableFuture<ApiMessage> callLocalHandler(Q body, boolean whole) {

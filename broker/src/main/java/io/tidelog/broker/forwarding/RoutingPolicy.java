@@ -73,6 +73,10 @@ record RoutingPolicy(
     };
   }
 
+  boolean isWrite() {
+    return repetition != Repetition.ALWAYS;
+  }
+
   private static RoutingPolicy forCoordinator(
       Repetition repetition, long timeoutMs, boolean handlerModifiesRequest) {
     return new RoutingPolicy(

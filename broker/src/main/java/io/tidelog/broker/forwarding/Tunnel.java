@@ -7,7 +7,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.tidelog.broker.network.RequestOrigin;
@@ -16,8 +18,10 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.RpcMethod;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +34,27 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   static final RpcMethod<RequestOrigin, Void> OPEN_METHOD =
       new RpcMethod<>("broker.openTunnel.v1", RequestOrigin.class, Void.class);
 
+  /** Closes the tunnel with this id, and completes once none of its writes can take effect. */
+  static final RpcMethod<UUID, Void> CANCEL_METHOD =
+      new RpcMethod<>("broker.cancelTunnel.v1", UUID.class, Void.class);
+
+  /**
+   * In a tunnel, this API asks for a permit for the next write, with the sum of that write's leader
+   * epochs as its correlation id. Release 0.4.0 answers it with an error, and needs no permit.
+   */
+  static final ApiKeys PERMIT_API = ApiKeys.SASL_HANDSHAKE;
+
   /** In a tunnel, this API has no response. It only ends the wait of the Fetch before it. */
   static final ApiKeys END_WAIT_API = ApiKeys.API_VERSIONS;
 
+  /** For a request that may fail while it can still reach the peer. */
+  static final BooleanSupplier ALWAYS_OBSOLETE = () -> true;
+
   private static final long MEMORY_RETRY_MS = 5;
+  private static final long CANCEL_TIMEOUT_MS = 2000;
+
+  /** How long the kernel retransmits the last requests of a client that has disconnected. */
+  private static final int CLOSE_TIMEOUT_MS = 2000;
 
   /** Supplies the memory for responses. */
   interface ResponseAllocator {
@@ -42,10 +63,15 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   }
 
   private record Call(
-      CompletableFuture<ByteBuf> response, Future<?> timer, boolean outlivesClient) {}
+      CompletableFuture<ByteBuf> response,
+      Future<?> timer,
+      boolean outlivesClient,
+      BooleanSupplier isObsolete) {}
 
+  private final UUID tunnelId = UUID.randomUUID();
   private final int brokerId;
-  private final long brokerEpoch;
+  private final @Nullable Broker peer;
+  private final ForwardingLoop loop;
   private final EventLoop eventLoop;
   private final ResponseAllocator allocator;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
@@ -58,17 +84,33 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   private boolean clientClosed;
   private boolean closed;
 
-  Tunnel(int brokerId, long brokerEpoch, EventLoop eventLoop, ResponseAllocator allocator) {
+  /** {@code peer} is null if the view has no registration of {@code brokerId}. */
+  Tunnel(int brokerId, @Nullable Broker peer, ForwardingLoop loop, ResponseAllocator allocator) {
     this.brokerId = brokerId;
-    this.brokerEpoch = brokerEpoch;
-    this.eventLoop = eventLoop;
+    this.peer = peer;
+    this.loop = loop;
+    eventLoop = loop.eventLoop();
     this.allocator = allocator;
+  }
+
+  static boolean hasBrokerEpochEnded(ClusterView view, int brokerId, long brokerEpoch) {
+    Broker current = view.brokers().get(brokerId);
+    return current == null
+        || current.brokerEpoch() != brokerEpoch
+        || current.phase() == Broker.Phase.FENCED;
+  }
+
+  UUID getTunnelId() {
+    return tunnelId;
+  }
+
+  boolean hasPeerFailed(ClusterView view) {
+    return peer == null || hasBrokerEpochEnded(view, brokerId, peer.brokerEpoch());
   }
 
   /** A frozen or unreachable broker does not close its end. */
   void closeIfPeerFailed(ClusterView view) {
-    Broker peer = view.brokers().get(brokerId);
-    if (peer == null || peer.brokerEpoch() != brokerEpoch || peer.phase() == Broker.Phase.FENCED) {
+    if (hasPeerFailed(view)) {
       closeTunnel("it was fenced or removed");
     }
   }
@@ -88,14 +130,19 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
     writeRequests();
   }
 
-  /** As {@link PeerTransport#sendRequest}. */
-  CompletableFuture<ByteBuf> sendRequest(ByteBuf request, long timeoutMs, boolean outlivesClient) {
+  /**
+   * As {@link PeerTransport#sendRequest}.
+   *
+   * @param isObsolete whether the request may fail before the peer has confirmed its cancellation
+   */
+  CompletableFuture<ByteBuf> sendRequest(
+      ByteBuf request, long timeoutMs, boolean outlivesClient, BooleanSupplier isObsolete) {
     Future<?> timer =
         eventLoop.schedule(
             () -> closeTunnel("no response within timeoutMs=" + timeoutMs),
             timeoutMs,
             TimeUnit.MILLISECONDS);
-    var call = new Call(new CompletableFuture<>(), timer, outlivesClient);
+    var call = new Call(new CompletableFuture<>(), timer, outlivesClient, isObsolete);
     calls.add(call);
     unsentRequests.add(request);
     writeRequests();
@@ -120,13 +167,19 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
     closeIfUnused();
   }
 
-  /** Fails the unanswered requests in their order. */
+  /** Discards what the kernel has not delivered, and fails the unanswered requests in order. */
   void closeTunnel(String reason) {
+    closeWithOption(reason, ChannelOption.SO_LINGER, 0);
+  }
+
+  private void closeWithOption(String reason, ChannelOption<Integer> option, int value) {
     if (closed) {
       return;
     }
     closed = true;
-    if (channel != null) {
+    loop.openTunnels().remove(this);
+    if (channel != null && channel.isOpen()) {
+      channel.config().setOption(option, value);
       var _ = channel.close();
     }
     ReferenceCountUtil.release(partialResponse);
@@ -139,9 +192,23 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
         new ForwardingException(
             "Forwarding to brokerId=%d failed: %s".formatted(brokerId, reason),
             /* mayHaveExecuted= */ channel != null);
+    var cancellation =
+        new TunnelCancellation(
+            loop.networkLoop().getScheduler(),
+            () ->
+                loop.rpcClient()
+                    .callMethod(
+                        requireNonNull(peer).rpcAddress(),
+                        CANCEL_METHOD,
+                        tunnelId,
+                        CANCEL_TIMEOUT_MS));
     while (!calls.isEmpty()) {
-      removeOldestCall().completeExceptionally(error);
+      BooleanSupplier isObsolete =
+          channel == null ? ALWAYS_OBSOLETE : calls.getFirst().isObsolete();
+      CompletableFuture<ByteBuf> response = removeOldestCall();
+      cancellation.holdCall(isObsolete, () -> response.completeExceptionally(error));
     }
+    cancellation.startCancellation();
   }
 
   @Override
@@ -183,7 +250,10 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
       eventLoop.execute(
           () -> {
             if (channel != null && calls.stream().noneMatch(Call::outlivesClient)) {
-              closeTunnel("the client has disconnected");
+              closeWithOption(
+                  "the client has disconnected",
+                  EpollChannelOption.TCP_USER_TIMEOUT,
+                  CLOSE_TIMEOUT_MS);
             }
           });
     }

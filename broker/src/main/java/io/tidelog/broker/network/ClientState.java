@@ -57,6 +57,12 @@ public final class ClientState {
   private volatile boolean refreshPending;
   private volatile boolean rebootstrapPending;
 
+  // Set before the first request.
+  private volatile @Nullable NodeEpoch nodeEpoch;
+  private volatile int epochNumber;
+  private volatile RequestOrigin.@Nullable Forwarder forwarder;
+  private volatile BooleanSupplier tunnelEndCheck = () -> false;
+
   private volatile @Nullable RequestHeader lastHeader;
   private volatile boolean forwarded;
   private volatile boolean homed;
@@ -86,17 +92,19 @@ public final class ClientState {
   }
 
   /** Creates the state of a client whose requests another broker forwards. */
-  ClientState(RequestOrigin origin) {
+  ClientState(RequestOrigin origin, BooleanSupplier hasTunnelEnded) {
     this(
         new InetSocketAddress(InetAddress.ofLiteral(origin.ipAddress()), origin.port()),
         origin.listenerName());
     forwarded = true;
+    forwarder = origin.forwarder();
+    tunnelEndCheck = hasTunnelEnded;
     protocol = SecurityProtocol.forId(origin.securityProtocolId());
     principal = new KafkaPrincipal(origin.principalType(), origin.principalName());
     profile = new ClientProfile(origin.fingerprint());
   }
 
-  public RequestOrigin getOrigin() {
+  public RequestOrigin getOrigin(RequestOrigin.Forwarder sender) {
     return new RequestOrigin(
         NetUtil.toAddressString(address.getAddress()),
         address.getPort(),
@@ -104,7 +112,25 @@ public final class ClientState {
         protocol.id,
         principal.getPrincipalType(),
         principal.getName(),
-        getProfile().getFingerprint());
+        getProfile().getFingerprint(),
+        sender);
+  }
+
+  public RequestOrigin.@Nullable Forwarder findForwarder() {
+    return forwarder;
+  }
+
+  void bindToEpoch(NodeEpoch epoch) {
+    epochNumber = epoch.getNumber();
+    nodeEpoch = epoch;
+  }
+
+  /**
+   * Returns whether the {@link NodeEpoch} of the connection has ended, or that of its forwarder.
+   */
+  public boolean hasEpochEnded() {
+    NodeEpoch epoch = nodeEpoch;
+    return (epoch != null && epoch.getNumber() != epochNumber) || tunnelEndCheck.getAsBoolean();
   }
 
   /**

@@ -67,6 +67,10 @@ public record KafkaRequest(
     return new KafkaRequest(context, newBody, executor, client, arrivalTimeNs, isCancelled);
   }
 
+  public KafkaRequest withArrivalTime(long timeNs) {
+    return new KafkaRequest(context, body, executor, client, timeNs, isCancelled);
+  }
+
   public short getVersion() {
     return context.apiVersion();
   }

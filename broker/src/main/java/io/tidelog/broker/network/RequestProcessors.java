@@ -34,6 +34,9 @@ final class RequestProcessors {
   /** {@code reader} is at the start of a complete request of a supported API. */
   PendingResponse startRequest(ApiKeys apiKey, WireReader reader) {
     ClientState client = connection.getClient();
+    if (client.hasEpochEnded()) {
+      throw new MalformedRequestException("its epoch has ended");
+    }
     reader.skipBytes(Short.BYTES);
     short version = reader.readShort();
     int correlationId = reader.readInt();

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -68,6 +69,8 @@ public final class SocketServer implements AutoCloseable {
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final ChannelGroup tunnelChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final NodeEpoch epoch =
+      new NodeEpoch(reason -> forEachConnection(connection -> connection.closeChannel(reason)));
   private final ByteBufAllocator allocator;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
   private final ConnectionAdmission admission;
@@ -173,6 +176,10 @@ public final class SocketServer implements AutoCloseable {
     return resources;
   }
 
+  public NodeEpoch getEpoch() {
+    return epoch;
+  }
+
   public int getPort() {
     return ((InetSocketAddress) serverChannels.getFirst().localAddress()).getPort();
   }
@@ -232,10 +239,16 @@ public final class SocketServer implements AutoCloseable {
   /**
    * Serves the Kafka requests that another broker forwards on {@code channel}, as if {@code origin}
    * had connected to this broker. Runs on the channel's event loop, which it then leaves.
+   *
+   * @param hasEnded runs before each request, and closes the tunnel by returning true
    */
   public void acceptTunnel(
-      Channel channel, RequestOrigin origin, Map<ApiKeys, ApiEndpoint> tunnelEndpoints) {
-    var client = new ClientState(origin);
+      Channel channel,
+      RequestOrigin origin,
+      Map<ApiKeys, ApiEndpoint> tunnelEndpoints,
+      BooleanSupplier hasEnded) {
+    var client = new ClientState(origin, hasEnded);
+    client.bindToEpoch(epoch);
     channel.closeFuture().addListener(_ -> client.closure.complete(null));
     tunnelChannels.add(channel);
     channel.config().setAllocator(allocator).setRecvByteBufAllocator(PIPELINE_READ_BUFFERS);
@@ -260,6 +273,7 @@ public final class SocketServer implements AutoCloseable {
     var client =
         new ClientState(
             (InetSocketAddress) channel.remoteAddress(), channel.attr(LISTENER_NAME).get());
+    client.bindToEpoch(epoch);
     channel.attr(CLIENT).set(client);
     channel.closeFuture().addListener(_ -> client.closure.complete(null));
     if (((InetSocketAddress) channel.localAddress()).getPort() == bootstrapPort) {

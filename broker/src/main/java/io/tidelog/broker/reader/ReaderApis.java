@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -30,10 +31,6 @@ import org.jspecify.annotations.Nullable;
  * owners and coordinators need no change, because any broker forwards them. Thread-safe.
  */
 final class ReaderApis {
-  /** The changes that a job makes for itself. Only a registered broker can submit them. */
-  private static final List<ApiKeys> FORWARDED_APIS =
-      List.of(ApiKeys.CREATE_TOPICS, ApiKeys.CREATE_PARTITIONS, ApiKeys.DELETE_TOPICS);
-
   private static final List<ApiKeys> UNSUPPORTED_APIS =
       List.of(
           // A client would combine the empty answers of all readers.
@@ -71,11 +68,14 @@ final class ReaderApis {
   /** {@code registry} has the APIs of a broker. */
   void adaptHandlers(ApiRegistry registry) {
     UNSUPPORTED_APIS.forEach(registry::removeHandler);
-    for (ApiKeys apiKey : FORWARDED_APIS) {
-      registry.wrapHandler(
-          apiKey,
-          _ -> request -> forwardRequest(request, CHANGE_TIMEOUT_MS, Errors.NOT_CONTROLLER));
-    }
+    ApiHandler changeHandler =
+        request ->
+            forwardRequest(
+                request,
+                Errors.NOT_CONTROLLER,
+                brokerId -> forwarder.forwardChange(request, brokerId, CHANGE_TIMEOUT_MS));
+    RequestForwarder.FORWARDED_CHANGE_APIS.forEach(
+        apiKey -> registry.wrapHandler(apiKey, _ -> changeHandler));
     registry.wrapHandler(ApiKeys.FIND_COORDINATOR, _ -> this::findCoordinator);
     registry.setTopicCreator(
         new ApiRegistry.AutomaticTopicCreator(
@@ -124,7 +124,12 @@ final class ReaderApis {
   /** A broker creates the internal topic if it is missing. The client then stays with readers. */
   private CompletableFuture<FindCoordinatorResponseData> findCoordinator(KafkaRequest request) {
     String listenerName = request.client().getListenerName();
-    return forwardRequest(request, LOOKUP_TIMEOUT_MS, Errors.COORDINATOR_NOT_AVAILABLE)
+    return forwardRequest(
+            request,
+            Errors.COORDINATOR_NOT_AVAILABLE,
+            brokerId ->
+                forwarder.forwardRequest(
+                    request, brokerId, request.body().data(), LOOKUP_TIMEOUT_MS))
         .thenApply(
             message -> {
               Broker reader = selectHome(clientView.get(), request);
@@ -150,12 +155,14 @@ final class ReaderApis {
 
   /** {@code refusal} makes the client repeat a request that got no response. */
   private CompletableFuture<ApiMessage> forwardRequest(
-      KafkaRequest request, long timeoutMs, Errors refusal) {
+      KafkaRequest request,
+      Errors refusal,
+      IntFunction<CompletableFuture<ApiMessage>> sendToBroker) {
     Broker broker = selectHome(view.get(), request);
     return broker == null
         ? CompletableFuture.failedFuture(refusal.exception())
-        : forwarder
-            .forwardRequest(request, broker.brokerId(), request.body().data(), timeoutMs)
+        : sendToBroker
+            .apply(broker.brokerId())
             .exceptionallyCompose(
                 failure ->
                     CompletableFuture.failedFuture(

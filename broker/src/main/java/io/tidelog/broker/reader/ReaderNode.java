@@ -236,6 +236,7 @@ public final class ReaderNode implements Node {
             metrics);
     node.rpcServer.startListening();
     node.sessionScheduler.execute(node.session::startSession);
+    node.sessionScheduler.execute(node::recordProgress);
     return node;
   }
 
@@ -273,6 +274,12 @@ public final class ReaderNode implements Node {
     store.close();
     workers.shutdownNow();
     List.of(controllerLoop, rpcLoop, historyLoop, networkLoops).forEach(Transport::closeGroup);
+  }
+
+  /** Nothing fences a reader, so it ends its own epoch after a pause. */
+  private void recordProgress() {
+    listener.getServer().getEpoch().recordProgress(System.nanoTime());
+    sessionScheduler.scheduleTick(ControllerSession.HEARTBEAT_INTERVAL_MS, this::recordProgress);
   }
 
   private boolean isServing() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -53,6 +54,8 @@ final class FakePeers implements PeerTransport {
 
   final List<Integer> endedWaitBrokerIds = new ArrayList<>();
   int leaderEpoch = 5;
+  boolean epochEnded;
+  BooleanSupplier lastOwnershipCheck = () -> true;
   private long nextProducerId = 7;
   Supplier<CompletableFuture<Long>> allocateProducerId =
       () -> CompletableFuture.completedFuture(nextProducerId++);
@@ -115,6 +118,18 @@ final class FakePeers implements PeerTransport {
     var call = new Call(header, body, new CompletableFuture<>());
     getCalls(brokerId).add(call);
     return call.response();
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> sendWrite(
+      int brokerId, ByteBuf request, long timeoutMs, BooleanSupplier hasOwnershipEnded) {
+    lastOwnershipCheck = hasOwnershipEnded;
+    return sendRequest(brokerId, request, timeoutMs, false);
+  }
+
+  @Override
+  public boolean hasEpochEnded() {
+    return epochEnded;
   }
 
   @Override

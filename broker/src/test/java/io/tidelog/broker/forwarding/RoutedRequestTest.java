@@ -66,6 +66,7 @@ class RoutedRequestTest implements RoutedRequest.Environment {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final List<Call> calls = new ArrayList<>();
+  private final List<RoutedEpochs> writeEpochs = new ArrayList<>();
   private ClusterView view = createView(1, _ -> 0);
   private boolean viewConfirmed = true;
   private boolean connectionClosed;
@@ -228,6 +229,13 @@ class RoutedRequestTest implements RoutedRequest.Environment {
       KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs) {
     calls.add(new Call(brokerId, parseBody(body, request.getVersion()), new CompletableFuture<>()));
     return calls.getLast().response();
+  }
+
+  @Override
+  public CompletableFuture<ApiMessage> forwardWrite(
+      KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs, RoutedEpochs epochs) {
+    writeEpochs.add(epochs);
+    return forwardRequest(request, brokerId, body, timeoutMs);
   }
 
   @Override

@@ -49,7 +49,10 @@ public interface Log extends ReadableLog {
     /** An append that returned WAL_FULL may now succeed. */
     default void onCapacityAvailable() {}
 
-    /** This broker lost its WAL to another holder, and must close all client connections. */
+    /**
+     * This broker lost its WAL to another holder, or its registration, and must close all client
+     * connections.
+     */
     default void onFenced() {}
   }
 
