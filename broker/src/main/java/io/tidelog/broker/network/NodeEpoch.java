@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * requests elsewhere, so none of them starts or is forwarded. Thread-safe.
  */
 public final class NodeEpoch {
-  /** The silence after which the controllers fence a broker by default. */
+  /** About the pause after which the controllers fence a broker by default. */
   static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final Consumer<String> closeConnections;

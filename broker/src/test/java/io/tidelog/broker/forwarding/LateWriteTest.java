@@ -1,0 +1,324 @@
+package io.tidelog.broker.forwarding;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tidelog.broker.network.ClientStates;
+import io.tidelog.broker.network.ClientState;
+import java.util.concurrent.ExecutionException;
+import java.nio.charset.StandardCharsets;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.forwarding.HoldingProxy.HeldRequest;
+import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicView;
+import io.tidelog.metadata.model.Wal;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Broker 0 forwards each API's write to broker 1, which gets it only after some event. */
+@Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LateWriteTest {
+  /** Long enough for a wrong answer or repetition. A longer wait never fails a test. */
+  private static final long OBSERVATION_MS = 300;
+
+  private final ForwardingNode forwarder = new ForwardingNode(0, 1);
+  private final ForwardingNode receiver = new ForwardingNode(1, 1);
+  private final List<Socket> clients = new ArrayList<>();
+  private HoldingProxy proxy;
+
+  private record LateWrite(AbstractRequest body, Socket client, HeldRequest held) {}
+
+  @BeforeEach
+  void connectNodes() throws IOException {
+    proxy = new HoldingProxy(receiver.rpcAddress, ForwardedWrites.KEY);
+    forwarder.setView(createView(1, 1, Broker.Phase.ACTIVE));
+    receiver.setView(createView(1, 1, Broker.Phase.ACTIVE));
+  }
+
+  @AfterEach
+  void closeNodes() throws IOException {
+    for (Socket client : clients) {
+      client.close();
+    }
+    proxy.close();
+    forwarder.close();
+    receiver.close();
+  }
+
+  @Test
+  void coversEveryRoutedApiThatChangesState() {
+    Set<ApiKeys> others = EnumSet.copyOf(CoordinatorLayouts.createLayouts().keySet());
+    others.addAll(PartitionLayouts.createLayouts().keySet());
+    ForwardedWrites.listRoutedWrites().forEach(write -> others.remove(write.apiKey()));
+    others.removeIf(apiKey -> apiKey.name().contains("DESCRIBE"));
+
+    assertEquals(
+        Set.of(ApiKeys.HEARTBEAT, ApiKeys.OFFSET_FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.OFFSET_FOR_LEADER_EPOCH),
+        others);
+  }
+
+  @Test
+  void executesEachWriteOnceWithoutAFault() throws IOException {
+    for (AbstractRequest write : ForwardedWrites.listAllWrites()) {
+      assertEquals(Set.of(ForwardingNode.HANDLER_ERROR), readErrors(sendRequest(write), write));
+    }
+
+    assertEquals(listApis(ForwardedWrites.listAllWrites()), listHandledApis());
+  }
+
+  @Test
+  void refusesAWriteOfAnEndedLeaderEpochAtAnOwnerThatHasReturned() throws Exception {
+    for (AbstractRequest write : ForwardedWrites.listRoutedWrites()) {
+      receiver.setView(createView(1, 1, Broker.Phase.ACTIVE));
+      LateWrite late = holdWrite(write);
+
+      receiver.setView(createView(2, 3, Broker.Phase.ACTIVE));
+      late.held().deliverRequest();
+
+      assertEquals(List.of(), listHandledApis());
+    }
+  }
+
+  @Test
+  void refusesAWriteOfAFencedForwarder() throws Exception {
+    for (AbstractRequest write : ForwardedWrites.listAllWrites()) {
+      receiver.setView(createView(1, 1, Broker.Phase.ACTIVE));
+      LateWrite late = holdWrite(write);
+
+      receiver.setView(createView(2, 1, Broker.Phase.FENCED));
+      late.held().deliverRequest();
+
+      assertEquals(List.of(), listHandledApis());
+    }
+  }
+
+  @Test
+  void acceptsAForwarderWhoseRegistrationItHasNotSeen() throws IOException {
+    forwarder.setView(createView(2, 1, Broker.Phase.ACTIVE));
+    receiver.setView(createView(1, 1, Broker.Phase.FENCED));
+    AbstractRequest write = ForwardedWrites.getWrite(ApiKeys.END_TXN);
+
+    assertEquals(Set.of(ForwardingNode.HANDLER_ERROR), readErrors(sendRequest(write), write));
+  }
+
+  @Test
+  void refusesAWriteFromAnEarlierEpochOfTheReceiver() throws Exception {
+    for (AbstractRequest write : ForwardedWrites.listAllWrites()) {
+      LateWrite late = holdWrite(write);
+
+      receiver.server.getEpoch().endEpoch("the test fenced it");
+      late.held().deliverRequest();
+
+      assertEquals(List.of(), listHandledApis());
+    }
+  }
+
+  @Test
+  void answersNoLostWriteUntilTheReceiverHasConfirmedItsCancellation() throws Exception {
+    List<LateWrite> writes = holdWrites(ForwardedWrites.listAllWrites());
+    proxy.refusesConnections = true;
+    for (LateWrite late : writes) {
+      late.held().resetSender();
+    }
+    Thread.sleep(OBSERVATION_MS);
+    for (LateWrite late : writes) {
+      assertEquals(0, late.client().getInputStream().available(), late.body().apiKey().name);
+    }
+
+    proxy.refusesConnections = false;
+    for (LateWrite late : writes) {
+      // The cancellation closes the tunnel, before which the request does not arrive.
+      late.held().reaction().join();
+      late.held().deliverRequest();
+    }
+
+    assertEquals(List.of(), listHandledApis());
+    assertFalse(readErrors(writes.getLast().client(), writes.getLast().body()).isEmpty());
+  }
+
+  @Test
+  void confirmsNoCancellationWhileAStartedWriteMayTakeEffect() throws Exception {
+    receiver.handlerGate = new CompletableFuture<>();
+    LateWrite late = holdWrite(ForwardedWrites.getWrite(ApiKeys.DELETE_TOPICS));
+    late.held().receiver().getOutputStream().write(late.held().bytes());
+    while (receiver.handledRequests.isEmpty()) {
+      Thread.sleep(1);
+    }
+    late.held().resetSender();
+    late.held().reaction().join();
+    Thread.sleep(OBSERVATION_MS);
+    assertEquals(0, late.client().getInputStream().available());
+
+    receiver.handlerGate.complete(null);
+
+    assertFalse(readErrors(late.client(), late.body()).isEmpty());
+  }
+
+  @Test
+  void answersALostWriteOfAnUnreachableOwnerOnceItsLeaderEpochHasEnded() throws Exception {
+    LateWrite late = holdWrite(ForwardedWrites.getWrite(ApiKeys.CONSUMER_GROUP_HEARTBEAT));
+    proxy.refusesConnections = true;
+    late.held().resetSender();
+
+    forwarder.setView(createView(2, 2, Broker.Phase.ACTIVE));
+
+    assertEquals(Set.of(Errors.NOT_COORDINATOR), readErrors(late.client(), late.body()));
+  }
+
+  @Test
+  void refusesAWriteWhosePermitHasExpiredAndPassesAChangeWithItsAge() throws Exception {
+    List<LateWrite> writes = holdWrites(ForwardedWrites.listAllWrites());
+    long heldTimeNs = System.nanoTime();
+
+    TimeUnit.NANOSECONDS.sleep(AcceptedTunnel.PERMIT_LIFETIME_NS + 1_000_000);
+    writes.forEach(late -> late.held().deliverRequest());
+
+    assertEquals(listApis(ForwardedWrites.listChanges()), listHandledApis());
+    receiver.handledRequests.forEach(change -> assertTrue(change.arrivalTimeNs() - heldTimeNs < 0));
+  }
+
+  @Test
+  void closesTheConnectionsOfANodeThatWasPaused() throws IOException {
+    AbstractRequest write = ForwardedWrites.getWrite(ApiKeys.DELETE_TOPICS);
+    Socket client = sendRequest(write);
+    assertEquals(Set.of(ForwardingNode.HANDLER_ERROR), readErrors(client, write));
+
+    // The request is the first to run after the pause.
+    forwarder.server.getEpoch().recordProgress(System.nanoTime() - TimeUnit.SECONDS.toNanos(2));
+    writeRequest(client, write);
+
+    assertThrows(IOException.class, () -> readErrors(client, write));
+    assertEquals(List.of(ApiKeys.DELETE_TOPICS), listHandledApis());
+  }
+
+  @Test
+  void failsTheBatchOfADisconnectedClientOnceItsOwnerIsFenced() throws Exception {
+    ClientState client = ClientStates.createClient();
+    ClientTunnels tunnels = forwarder.forwarder.getTunnels(client);
+    proxy.holdNextRequest();
+    CompletableFuture<ByteBuf> response =
+        CompletableFuture.completedFuture(Unpooled.copiedBuffer(ForwardedWrites.KEY, StandardCharsets.UTF_8))
+            .thenComposeAsync(
+                frame -> tunnels.sendRequest(1, frame, Integer.MAX_VALUE, /* outlivesClient= */ true),
+                tunnels.getLoop().eventLoop());
+    proxy.takeHeldRequest();
+    ClientStates.closeClient(client);
+
+    forwarder.setView(createView(2, 1, Broker.Phase.ACTIVE).withOnlyBrokers(Map.of()));
+
+    assertInstanceOf(ForwardingException.class, assertThrows(ExecutionException.class, response::get).getCause());
+  }
+
+  private List<LateWrite> holdWrites(List<AbstractRequest> writes) throws Exception {
+    List<LateWrite> held = new ArrayList<>();
+    for (AbstractRequest write : writes) {
+      held.add(holdWrite(write));
+    }
+    return held;
+  }
+
+  private LateWrite holdWrite(AbstractRequest write) throws Exception {
+    proxy.holdNextRequest();
+    return new LateWrite(write, sendRequest(write), proxy.takeHeldRequest());
+  }
+
+  private Socket sendRequest(AbstractRequest body) throws IOException {
+    clients.add(new Socket(InetAddress.getLoopbackAddress(), forwarder.server.getPort()));
+    writeRequest(clients.getLast(), body);
+    return clients.getLast();
+  }
+
+  private List<ApiKeys> listHandledApis() {
+    return listApis(receiver.handledRequests.stream().map(KafkaRequest::body).toList());
+  }
+
+  private static List<ApiKeys> listApis(List<AbstractRequest> requests) {
+    return requests.stream().map(AbstractRequest::apiKey).toList();
+  }
+
+  private static void writeRequest(Socket client, AbstractRequest body) throws IOException {
+    client
+        .getOutputStream()
+        .write(ByteBufUtil.getBytes(RequestForwarder.encodeFrame(createHeader(body), body.data())));
+  }
+
+  private static Set<Errors> readErrors(Socket client, AbstractRequest body) throws IOException {
+    var input = new DataInputStream(client.getInputStream());
+    return AbstractResponse.parseResponse(
+            ByteBuffer.wrap(input.readNBytes(input.readInt())), createHeader(body))
+        .errorCounts()
+        .keySet();
+  }
+
+  private static RequestHeader createHeader(AbstractRequest body) {
+    // A share consumer cannot have a home.
+    String clientId = body.apiKey() == ApiKeys.SHARE_GROUP_HEARTBEAT ? "owner-client" : "client";
+    return new RequestHeader(body.apiKey(), body.version(), clientId, 7);
+  }
+
+  /** Broker 1 owns all partitions. */
+  private ClusterView createView(long version, int leaderEpoch, Broker.Phase forwarderPhase) {
+    Map<Integer, TopicView> topicsByNumber = new HashMap<>();
+    Map<String, Topic> topicsByName = new HashMap<>();
+    for (String name : List.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE, ForwardedWrites.KEY)) {
+      int number = topicsByNumber.size() + 1;
+      var topic = new Topic(number, new UUID(1, number), name, CoordinatorTopic.PARTITION_COUNT, Map.of());
+      topicsByName.put(name, topic);
+      topicsByNumber.put(
+          number,
+          new TopicView(
+              topic,
+              IntStream.range(0, topic.partitionCount())
+                  .mapToObj(index -> new Partition(PartitionIds.of(number, index), leaderEpoch, 1, null, 0, List.of()))
+                  .toList()));
+    }
+    Address address = proxy.getAddress();
+    return new ClusterView(
+        version,
+        "cluster",
+        Map.of(
+            0, new Broker(0, 10, "host", address, address, forwarderPhase),
+            1, new Broker(1, 11, "host", address, address, Broker.Phase.ACTIVE)),
+        Map.of(1L, new Wal(1, "volume", 0, Wal.Phase.OPEN, 1, 0, Wal.UNKNOWN_END)),
+        topicsByNumber,
+        topicsByName,
+        Map.of(),
+        ActiveFeatureLevel.createEntry(FeatureLevel.REQUEST_FORWARDING));
+  }
+}
