@@ -141,7 +141,6 @@ final class ForwardedProduce {
   final @Nullable String transactionalId;
   final short acks;
   final long arrivalNs;
-  final long deadlineNs;
   final List<Batch> batches = new ArrayList<>();
   final CompletableFuture<Void> completion = new CompletableFuture<>();
 
@@ -151,6 +150,7 @@ final class ForwardedProduce {
   /** When the response was written, which also waits for those of earlier requests. */
   volatile OptionalLong responseTimeNs = OptionalLong.empty();
 
+  private final long timeoutNs;
   private final ByteBuf bytes;
   private int completedCount;
 
@@ -162,9 +162,7 @@ final class ForwardedProduce {
     transactionalId = reader.readNullableString();
     acks = reader.readShort();
     arrivalNs = nowNs;
-    deadlineNs =
-        nowNs
-            + Math.max(
+    timeoutNs = Math.max(
                 TimeUnit.MILLISECONDS.toNanos(reader.readInt()),
                 acks == 0 ? PartitionOutages.MAX_HOLD_NS : MIN_TIMEOUT_NS);
     int topicCount = reader.readCount(MAX_BATCH_COUNT);
@@ -189,6 +187,11 @@ final class ForwardedProduce {
     ByteBuf source = reader.getBuffer().slice(reader.getStartIndex(), reader.getSizeBytes());
     // A small request must not retain a large buffer while it is held.
     bytes = source.capacity() < reader.getBuffer().capacity() / 2 ? source.copy() : source.retain();
+  }
+
+  /** With acks=0, the timeout applies to each attempt, since the client never learns of it. */
+  long getRemainingNs(long nowNs) {
+    return acks == 0 ? timeoutNs : timeoutNs - (nowNs - arrivalNs);
   }
 
   void completeIfDone() {

@@ -13,26 +13,33 @@ final class PartitionOutages {
   /** Exceeds a takeover, and is below the shortest default request timeout of a client, 10 s. */
   static final long MAX_HOLD_NS = TimeUnit.SECONDS.toNanos(8);
 
-  /** After this time without a failure, the partition may have been available in between. */
-  private static final long MAX_FAILURE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+  /**
+   * After this time without a failure, the owner may have been available in between. It exceeds the
+   * time that an attempt to open a tunnel takes.
+   */
+  private static final long MAX_FAILURE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(6);
 
-  private record Outage(int leaderEpoch, long startNs, long lastFailureNs) {}
+  private static final long RETENTION_NS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Outage(int leaderEpoch, boolean ownerless, long startNs, long lastFailureNs) {
+    /** A partition that had no owner at both failures of one leader epoch had none in between. */
+    boolean isContinuedBy(Outage failure) {
+      return failure.leaderEpoch == leaderEpoch
+          && ((ownerless && failure.ownerless)
+              || failure.startNs - lastFailureNs <= MAX_FAILURE_INTERVAL_NS);
+    }
+  }
 
   private final Map<Long, Outage> outagesByPartitionId = new ConcurrentHashMap<>();
 
   /** Returns whether requests for the partition should still be held. */
   boolean recordFailure(long partitionId, int leaderEpoch, long nowNs) {
-    Outage outage =
-        outagesByPartitionId.compute(
-            partitionId,
-            (_, previous) ->
-                new Outage(
-                    leaderEpoch,
-                    previous == null || previous.leaderEpoch() != leaderEpoch
-                        ? nowNs
-                        : previous.startNs(),
-                    nowNs));
-    return nowNs - outage.startNs() < MAX_HOLD_NS;
+    return extendOutage(partitionId, new Outage(leaderEpoch, false, nowNs, nowNs));
+  }
+
+  /** As {@link #recordFailure}, for a partition that has no owner in the view. */
+  boolean recordMissingOwner(long partitionId, int leaderEpoch, long nowNs) {
+    return extendOutage(partitionId, new Outage(leaderEpoch, true, nowNs, nowNs));
   }
 
   void recordSuccess(long partitionId) {
@@ -44,6 +51,17 @@ final class PartitionOutages {
   void removeOldOutages(long nowNs) {
     outagesByPartitionId
         .values()
-        .removeIf(outage -> nowNs - outage.lastFailureNs() > MAX_FAILURE_INTERVAL_NS);
+        .removeIf(outage -> nowNs - outage.lastFailureNs() > RETENTION_NS);
+  }
+
+  private boolean extendOutage(long partitionId, Outage failure) {
+    Outage outage =
+        outagesByPartitionId.compute(
+            partitionId,
+            (_, previous) ->
+                previous != null && previous.isContinuedBy(failure)
+                    ? new Outage(failure.leaderEpoch(), failure.ownerless(), previous.startNs(), failure.lastFailureNs())
+                    : failure);
+    return outage.lastFailureNs() - outage.startNs() < MAX_HOLD_NS;
   }
 }

@@ -30,11 +30,26 @@ final class PooledProducer {
     }
 
     /**
+     * Returns whether only a repetition with this sequence can tell if the batch is stored, because
+     * no earlier batch of the epoch has failed.
+     */
+    boolean isUndecided() {
+      return !followsGap() && !followsRejection() && !epoch.hasUnknownOutcome;
+    }
+
+    private boolean followsRejection() {
+      return baseSequence > epoch.rejectedSequence;
+    }
+
+    /**
      * Records that the batch has completed with an error, after which its epoch gets no new batch.
      */
     void recordFailure(boolean hasUnknownOutcome) {
       epoch.ended = true;
       epoch.hasUnknownOutcome |= hasUnknownOutcome;
+      if (!hasUnknownOutcome) {
+        epoch.rejectedSequence = Math.min(epoch.rejectedSequence, baseSequence);
+      }
     }
   }
 
@@ -44,6 +59,7 @@ final class PooledProducer {
     final short producerEpoch;
     private int nextSequence;
     private int gapSequence = Integer.MAX_VALUE;
+    private int rejectedSequence = Integer.MAX_VALUE;
     private boolean ended;
     private boolean hasUnknownOutcome;
 
@@ -102,20 +118,19 @@ final class PooledProducer {
   }
 
   /**
-   * Records an owner's {@code error} about a batch's producer id, epoch or sequence, and returns
-   * whether it proves that the batch is not stored.
+   * Records an owner's error about a batch's producer id, epoch or sequence, and returns whether
+   * the batch is known not to be stored.
    *
-   * <p>An owner acknowledges a stored batch, with two exceptions. It answers NOT_ENOUGH_REPLICAS
-   * behind a sequence 0 that it has refused, and a sequence error for an old batch of Sarama.
-   * Neither applies if an earlier batch of the epoch was rejected.
+   * <p>The error alone proves nothing about an earlier attempt. An owner also refuses a stored batch
+   * behind a refused sequence 0, after it has evicted the producer, for a paused link, and for
+   * Sarama. An earlier batch of the epoch must therefore have been rejected.
    */
-  boolean recordRefusal(Sequence sequence, Errors error, boolean mayBeStored, long nowNs) {
+  boolean recordRefusal(Sequence sequence, boolean mayBeStored, long nowNs) {
     Epoch refused = sequence.epoch();
     boolean absent =
         !mayBeStored
             || sequence.followsGap()
-            || (!refused.hasUnknownOutcome
-                && (refused.ended || error == Errors.NOT_ENOUGH_REPLICAS));
+            || (!refused.hasUnknownOutcome && sequence.followsRejection());
     sequence.recordFailure(!absent);
     if (absent) {
       refused.gapSequence = Math.min(refused.gapSequence, sequence.baseSequence());

@@ -145,7 +145,7 @@ final class ProduceForwarder {
         }
       }
     }
-    int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(request.deadlineNs - nowNs);
+    int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(request.getRemainingNs(nowNs));
     batchesByDestination.forEach(
         (destination, batches) -> sendBatches(request, destination, batches, timeoutMs));
   }
@@ -159,7 +159,7 @@ final class ProduceForwarder {
     PartitionRoute route = context.findRoute().apply(batch.partitionId);
     boolean offline = route != null && !route.hasOwner();
     if (isCancelled(request)
-        || nowNs - request.deadlineNs >= 0
+        || request.getRemainingNs(nowNs) <= 0
         || (request.acks != 0 && queue.precedesRetry(request.arrivalNs))
         || (offline && !recordFailure(batch))) {
       removeUnsent(queue);
@@ -275,8 +275,13 @@ final class ProduceForwarder {
       // The client must get no error about a sequence that it did not send.
       batch.error = Errors.NOT_LEADER_OR_FOLLOWER;
       repeats =
-          requireNonNull(queue.producer)
-              .recordRefusal(sequence, error, batch.mayBeStored, context.scheduler().getTimeNs());
+          batch.mayBeStored && error == Errors.NOT_ENOUGH_REPLICAS && sequence.isUndecided()
+              ? recordFailure(batch)
+              : requireNonNull(queue.producer)
+                  .recordRefusal(sequence, batch.mayBeStored, context.scheduler().getTimeNs());
+    } else if (result != null && error == Errors.REQUEST_TIMED_OUT && batch.getRequest().acks == 0) {
+      // The owner waits, as for a full WAL. That is no outage, and no client repeats this batch.
+      repeats = batch.isIdempotent();
     } else {
       repeats = shouldRepeat(batch, error);
     }
@@ -306,11 +311,13 @@ final class ProduceForwarder {
   /** Returns whether the batch should still be held. */
   private boolean recordFailure(Batch batch) {
     PartitionRoute route = context.findRoute().apply(batch.partitionId);
-    return route != null
-        && !isCancelled(batch.getRequest())
-        && context
-            .outages()
-            .recordFailure(batch.partitionId, route.leaderEpoch(), context.scheduler().getTimeNs());
+    if (route == null || isCancelled(batch.getRequest())) {
+      return false;
+    }
+    long nowNs = context.scheduler().getTimeNs();
+    return route.hasOwner()
+        ? context.outages().recordFailure(batch.partitionId, route.leaderEpoch(), nowNs)
+        : context.outages().recordMissingOwner(batch.partitionId, route.leaderEpoch(), nowNs);
   }
 
   private void removeUnsent(PartitionQueue queue) {

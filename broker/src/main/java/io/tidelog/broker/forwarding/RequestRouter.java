@@ -34,8 +34,13 @@ public final class RequestRouter implements RoutedRequest.Environment {
 
   public RequestRouter(
       int brokerId, RequestForwarder forwarder, HomeService homes, FenceCheck fenceCheck) {
-    outages = homes.getOutages();
-    reader = homes.isReader();
+    this(brokerId, forwarder, homes.getOutages(), homes.isReader(), fenceCheck);
+  }
+
+  RequestRouter(
+      int brokerId, RequestForwarder forwarder, PartitionOutages outages, boolean reader, FenceCheck fenceCheck) {
+    this.outages = outages;
+    this.reader = reader;
     this.brokerId = brokerId;
     this.forwarder = forwarder;
     this.fenceCheck = fenceCheck;
@@ -73,7 +78,7 @@ public final class RequestRouter implements RoutedRequest.Environment {
 
   @Override
   public boolean recordOutage(long partitionId, int leaderEpoch) {
-    return outages.recordFailure(partitionId, leaderEpoch, getTimeNs());
+    return outages.recordMissingOwner(partitionId, leaderEpoch, getTimeNs());
   }
 
   /**

@@ -43,7 +43,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
     /** Returns whether this broker cannot have been fenced before {@code startNs}. */
     boolean isViewConfirmed(long startNs);
 
-    /** See {@link PartitionOutages#recordFailure}. */
+    /** See {@link PartitionOutages#recordMissingOwner}. */
     boolean recordOutage(long partitionId, int leaderEpoch);
 
     /** Returns whether even this broker's own part of {@code request} must be forwarded. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.PartitionIds;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.produce.RefusedPartitions;
@@ -54,6 +55,10 @@ class ProduceForwarderTest {
   private final Set<Long> invalidSequences = new HashSet<>();
 
   private boolean producerStateFull;
+  private short acks = -1;
+
+  /** Unless it is NONE, the owners answer each batch with it, and store nothing. */
+  private Errors forcedError = Errors.NONE;
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
@@ -192,6 +197,94 @@ class ProduceForwarderTest {
     assertEquals(0, peers.getCalls(1).size());
   }
 
+  @Test
+  void sendsNoBatchAfterTheEpochOfItsConnection() {
+    acks = 0;
+    peers.ownerIds[0] = Broker.NO_BROKER;
+    ForwardedProduce held = startRequest(false, 0);
+    peers.epochEnded = true;
+    peers.ownerIds[0] = 1;
+    peers.scheduler.runFor(100);
+
+    assertTrue(held.completion.isDone());
+    assertEquals(0, peers.getCalls(1).size());
+  }
+
+  @Test
+  void letsALostBatchFailOnlyAfterItsLeaderEpoch() {
+    startRequest(false, 0);
+    peers.ownerIds[0] = Broker.NO_BROKER;
+    assertFalse(peers.lastOwnershipCheck.getAsBoolean());
+
+    peers.leaderEpoch++;
+    assertTrue(peers.lastOwnershipCheck.getAsBoolean());
+  }
+
+  @Test
+  void holdsABatchLongAfterAnEarlierFailure() {
+    long partitionId = PartitionIds.of(1, 0);
+    assertTrue(peers.context.outages().recordFailure(partitionId, peers.leaderEpoch, peers.scheduler.getTimeNs()));
+    peers.scheduler.runFor(10_000);
+
+    peers.ownerIds[0] = Broker.NO_BROKER;
+    ForwardedProduce held = startRequest(false, 0);
+    peers.scheduler.runFor(2_000);
+    peers.ownerIds[0] = 1;
+    peers.scheduler.runFor(100);
+    answerRequest(1, false);
+
+    assertErrors(held, Errors.NONE);
+  }
+
+  @Test
+  void repeatsABatchWithoutAcknowledgementWhileItsOwnerTimesOut() {
+    acks = 0;
+    startRequest(false, 0);
+    startRequest(false, 0);
+    forcedError = Errors.REQUEST_TIMED_OUT;
+    for (int attemptIndex = 0; attemptIndex < 20; attemptIndex++) {
+      peers.scheduler.runFor(5_000);
+      answerRequest(1, false);
+    }
+
+    forcedError = Errors.NONE;
+    answerAllRequests();
+
+    assertEquals(List.of(0L, 1L), logs.getFirst());
+  }
+
+  @Test
+  void keepsTheSequenceOfAStoredBatchWhoseRepetitionIsRefused() {
+    ForwardedProduce request = startRequest(false, 0);
+    answerRequest(1, /* losesResponse= */ true);
+    peers.scheduler.runFor(30);
+    forcedError = Errors.NOT_ENOUGH_REPLICAS;
+    answerRequest(1, false);
+
+    forcedError = Errors.NONE;
+    answerAllRequests();
+
+    assertEquals(List.of(0L), logs.getFirst());
+    assertErrors(request, Errors.NONE);
+  }
+
+  @Test
+  void takesNoLaterRejectionAsProofThatABatchIsAbsent() {
+    var producer = new PooledProducer(() -> CompletableFuture.completedFuture(7L));
+    assertFalse(producer.awaitProducerId(0, () -> {}));
+    PooledProducer.Sequence earlier = producer.assignSequence(1, 0);
+    producer.assignSequence(1, 0).recordFailure(/* hasUnknownOutcome= */ false);
+
+    assertFalse(producer.recordRefusal(earlier, /* mayBeStored= */ true, 0));
+  }
+
+  private void answerAllRequests() {
+    for (int step = 0; step < 100; step++) {
+      peers.scheduler.runFor(30);
+      answerRequest(1, false);
+    }
+  }
+
   /** Each batch has its sequence as its timestamp. */
   @CanIgnoreReturnValue
   private ForwardedProduce startRequest(boolean idempotent, int... partitionIndexes) {
@@ -210,7 +303,7 @@ class ProduceForwarderTest {
                               Compression.NONE, 1, (short) 0, sequence, record)
                           : MemoryRecords.withRecords(Compression.NONE, record)));
     }
-    var body = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    var body = new ProduceRequestData().setAcks(acks).setTimeoutMs(30_000);
     body.topicData().add(topic);
     var header = new RequestHeader(ApiKeys.PRODUCE, (short) (idempotent ? 9 : 7), "client", 0);
     var request =
@@ -237,7 +330,9 @@ class ProduceForwarderTest {
       int index = partition.index();
       var result = new ProduceResponseData.PartitionProduceResponse().setIndex(index);
       RecordBatch batch = ((MemoryRecords) partition.records()).firstBatch();
-      if (invalidSequences.contains(batch.maxTimestamp())) {
+      if (forcedError != Errors.NONE) {
+        result.setErrorCode(forcedError.code());
+      } else if (invalidSequences.contains(batch.maxTimestamp())) {
         result.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
       } else if (!refusals.tryAdmitBatch(index, call.header().correlationId())
           || ownerIds[index] != brokerId) {

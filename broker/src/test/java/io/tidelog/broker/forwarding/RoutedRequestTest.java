@@ -66,7 +66,6 @@ class RoutedRequestTest implements RoutedRequest.Environment {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final List<Call> calls = new ArrayList<>();
-  private final List<RoutedEpochs> writeEpochs = new ArrayList<>();
   private ClusterView view = createView(1, _ -> 0);
   private boolean viewConfirmed = true;
   private boolean connectionClosed;
@@ -216,7 +215,7 @@ class RoutedRequestTest implements RoutedRequest.Environment {
 
   @Override
   public boolean recordOutage(long partitionId, int leaderEpoch) {
-    return outages.recordFailure(partitionId, leaderEpoch, getTimeNs());
+    return outages.recordMissingOwner(partitionId, leaderEpoch, getTimeNs());
   }
 
   @Override
@@ -234,7 +233,6 @@ class RoutedRequestTest implements RoutedRequest.Environment {
   @Override
   public CompletableFuture<ApiMessage> forwardWrite(
       KafkaRequest request, int brokerId, ApiMessage body, long timeoutMs, RoutedEpochs epochs) {
-    writeEpochs.add(epochs);
     return forwardRequest(request, brokerId, body, timeoutMs);
   }
 
