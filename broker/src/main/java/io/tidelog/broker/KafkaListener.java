@@ -294,10 +294,7 @@ public final class KafkaListener implements AutoCloseable {
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
     EncodingHandler guarded =
-        // Only the reader checks the credential of a change that it forwards.
-        reader != null && RequestForwarder.FORWARDED_CHANGE_APIS.contains(apiKey)
-            ? new StaleViewGuard(handler, fenceCheck)
-            : StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
+reader != null ? StaleViewGuard.guardReaderHandler(apiKey, handler, fenceCheck)            : StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
     ApiEndpoint previous =
         endpoints.put(
             apiKey,

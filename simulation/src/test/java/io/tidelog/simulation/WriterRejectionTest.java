@@ -1,7 +1,12 @@
 package io.tidelog.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.protocol.SupervisorCommand;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tidelog.log.api.Log;
+import io.tidelog.log.BrokerLog;
 import io.tidelog.emulator.volume.model.VolumeFault;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
@@ -32,6 +37,27 @@ class WriterRejectionTest {
 
     scheduler.runUntil(producer::isIdle, 3_000);
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  @Test
+  void reportsTheFenceOfABrokerWhoseWalHadAlreadyStopped() {
+    BrokerLog log = cluster.getBroker(0).getLog();
+    var fenced = new AtomicBoolean();
+    log.addListener(
+        new Log.Listener() {
+          @Override
+          public void onFenced() {
+            fenced.set(true);
+          }
+        });
+    long brokerEpoch = log.getView().brokers().get(0).brokerEpoch();
+    cluster.submitCommand(new BrokerCommand.RetireWal(wal.walEpoch(), true));
+    scenario.runUntil(() -> !log.hasOpenWal());
+
+    cluster.submitCommand(new SupervisorCommand.FenceBroker(0, brokerEpoch));
+    scenario.runUntil(() -> log.getView().brokers().get(0).brokerEpoch() > brokerEpoch);
+
+    assertTrue(fenced.get());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidelog.broker.discovery;
 
+import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
@@ -41,7 +42,7 @@ public final class StaleViewGuard implements EncodingHandler {
   private final EncodingHandler handler;
   private final FenceCheck fenceCheck;
 
-  public StaleViewGuard(EncodingHandler handler, FenceCheck fenceCheck) {
+  private StaleViewGuard(EncodingHandler handler, FenceCheck fenceCheck) {
     this.handler = handler;
     this.fenceCheck = fenceCheck;
   }
@@ -50,6 +51,14 @@ public final class StaleViewGuard implements EncodingHandler {
   public static EncodingHandler guardHandler(
       ApiKeys apiKey, EncodingHandler handler, FenceCheck fenceCheck) {
     return VIEW_APIS.contains(apiKey) ? new StaleViewGuard(handler, fenceCheck) : handler;
+  }
+
+  /** As {@link #guardHandler} for a reader, which alone checks the credential of a change. */
+  public static EncodingHandler guardReaderHandler(
+      ApiKeys apiKey, EncodingHandler handler, FenceCheck fenceCheck) {
+    return RequestForwarder.FORWARDED_CHANGE_APIS.contains(apiKey)
+        ? new StaleViewGuard(handler, fenceCheck)
+        : guardHandler(apiKey, handler, fenceCheck);
   }
 
   @Override

@@ -3,6 +3,12 @@ package io.tidelog.broker.network;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
 import io.tidelog.broker.discovery.StaleViewGuard;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.controller.client.ViewFreshness;
@@ -40,9 +46,19 @@ class StaleViewGuardTest {
     assertFalse(isRefused(versionProbe));
   }
 
+  @Test
+  void refusesTheChangesOfAReaderThatMayHaveMissedARevocation() {
+    freshness.recordRegistration(System.nanoTime() - 60_000_000_000L);
+    freshness.recordUpdate(System.nanoTime() - 60_000_000_000L);
+
+    assertTrue(isRefused(new CreateTopicsRequest.Builder(new CreateTopicsRequestData()).build()));
+    assertTrue(isRefused(new CreatePartitionsRequest.Builder(new CreatePartitionsRequestData()).build()));
+    assertTrue(isRefused(new DeleteTopicsRequest.Builder(new DeleteTopicsRequestData()).build()));
+  }
+
   private boolean isRefused(AbstractRequest body) {
     var context = client.createContext(new RequestHeader(body.apiKey(), body.version(), "", 1));
-    return StaleViewGuard.guardHandler(
+    return StaleViewGuard.guardReaderHandler(
             body.apiKey(), (_, _) -> new CompletableFuture<>(), fenceCheck)
         .handleRequest(new KafkaRequest(context, body, Runnable::run, client), client)
         .isCompletedExceptionally();
