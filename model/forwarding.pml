@@ -1,4 +1,4 @@
-/* A write on its way from a forwarder to its owner. See docs/internals/forwarding.md.
+/* A write on its way from a forwarder to its owner. See docs/reference/homes.md#late-requests.
 
    A client sends write 1 to the forwarder. After an error, or once its connection has ended, it repeats
    the write at the current owner, and then sends write 2. The partition moves between brokers 0 and 1,
