@@ -294,7 +294,9 @@ public final class KafkaListener implements AutoCloseable {
   private void addEndpoint(
       ApiKeys apiKey, int minVersion, int maxVersion, EncodingHandler handler) {
     EncodingHandler guarded =
-reader != null ? StaleViewGuard.guardReaderHandler(apiKey, handler, fenceCheck)            : StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
+        reader != null
+            ? StaleViewGuard.guardReaderHandler(apiKey, handler, fenceCheck)
+            : StaleViewGuard.guardHandler(apiKey, handler, fenceCheck);
     ApiEndpoint previous =
         endpoints.put(
             apiKey,

@@ -3,16 +3,16 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.metadata.protocol.SupervisorCommand;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tidelog.log.api.Log;
-import io.tidelog.log.BrokerLog;
 import io.tidelog.emulator.volume.model.VolumeFault;
+import io.tidelog.log.BrokerLog;
+import io.tidelog.log.api.Log;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A writer loses the access to its volume, although the controller has not revoked the WAL. */

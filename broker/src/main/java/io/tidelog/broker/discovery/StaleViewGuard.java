@@ -1,7 +1,7 @@
 package io.tidelog.broker.discovery;
 
-import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.compatibility.ClientTrait;
+import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;

@@ -162,9 +162,10 @@ final class ForwardedProduce {
     transactionalId = reader.readNullableString();
     acks = reader.readShort();
     arrivalNs = nowNs;
-    timeoutNs = Math.max(
-                TimeUnit.MILLISECONDS.toNanos(reader.readInt()),
-                acks == 0 ? PartitionOutages.MAX_HOLD_NS : MIN_TIMEOUT_NS);
+    timeoutNs =
+        Math.max(
+            TimeUnit.MILLISECONDS.toNanos(reader.readInt()),
+            acks == 0 ? PartitionOutages.MAX_HOLD_NS : MIN_TIMEOUT_NS);
     int topicCount = reader.readCount(MAX_BATCH_COUNT);
     for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
       WireTopic topic = topics.readTopic(reader, header.apiVersion());

@@ -49,9 +49,7 @@ final class PartitionOutages {
   }
 
   void removeOldOutages(long nowNs) {
-    outagesByPartitionId
-        .values()
-        .removeIf(outage -> nowNs - outage.lastFailureNs() > RETENTION_NS);
+    outagesByPartitionId.values().removeIf(outage -> nowNs - outage.lastFailureNs() > RETENTION_NS);
   }
 
   private boolean extendOutage(long partitionId, Outage failure) {
@@ -60,7 +58,11 @@ final class PartitionOutages {
             partitionId,
             (_, previous) ->
                 previous != null && previous.isContinuedBy(failure)
-                    ? new Outage(failure.leaderEpoch(), failure.ownerless(), previous.startNs(), failure.lastFailureNs())
+                    ? new Outage(
+                        failure.leaderEpoch(),
+                        failure.ownerless(),
+                        previous.startNs(),
+                        failure.lastFailureNs())
                     : failure);
     return outage.lastFailureNs() - outage.startNs() < MAX_HOLD_NS;
   }

@@ -4,7 +4,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,9 +120,9 @@ final class PooledProducer {
    * Records an owner's error about a batch's producer id, epoch or sequence, and returns whether
    * the batch is known not to be stored.
    *
-   * <p>The error alone proves nothing about an earlier attempt. An owner also refuses a stored batch
-   * behind a refused sequence 0, after it has evicted the producer, for a paused link, and for
-   * Sarama. An earlier batch of the epoch must therefore have been rejected.
+   * <p>The error alone proves nothing about an earlier attempt. An owner also refuses a stored
+   * batch behind a refused sequence 0, after it has evicted the producer, for a paused link, and
+   * for Sarama. An earlier batch of the epoch must therefore have been rejected.
    */
   boolean recordRefusal(Sequence sequence, boolean mayBeStored, long nowNs) {
     Epoch refused = sequence.epoch();

@@ -279,7 +279,9 @@ final class ProduceForwarder {
               ? recordFailure(batch)
               : requireNonNull(queue.producer)
                   .recordRefusal(sequence, batch.mayBeStored, context.scheduler().getTimeNs());
-    } else if (result != null && error == Errors.REQUEST_TIMED_OUT && batch.getRequest().acks == 0) {
+    } else if (result != null
+        && error == Errors.REQUEST_TIMED_OUT
+        && batch.getRequest().acks == 0) {
       // The owner waits, as for a full WAL. That is no outage, and no client repeats this batch.
       repeats = batch.isIdempotent();
     } else {

@@ -38,7 +38,11 @@ public final class RequestRouter implements RoutedRequest.Environment {
   }
 
   RequestRouter(
-      int brokerId, RequestForwarder forwarder, PartitionOutages outages, boolean reader, FenceCheck fenceCheck) {
+      int brokerId,
+      RequestForwarder forwarder,
+      PartitionOutages outages,
+      boolean reader,
+      FenceCheck fenceCheck) {
     this.outages = outages;
     this.reader = reader;
     this.brokerId = brokerId;

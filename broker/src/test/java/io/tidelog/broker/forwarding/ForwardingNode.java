@@ -16,9 +16,9 @@ import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.network.RequestExecutors;
 import io.tidelog.broker.network.SocketServer;
 import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ViewFreshness;
-import io.tidelog.common.Address;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
@@ -52,7 +52,16 @@ final class ForwardingNode implements ConnectionAdmission, AutoCloseable {
     var settings =
         new Settings(
             Map.of(
-                "node.id", Integer.toString(nodeId), "network.threads", "2", "kafka.routing.owner.client.ids", "owner-client", "kafka.port", "0", "bind.host", "127.0.0.1"));
+                "node.id",
+                Integer.toString(nodeId),
+                "network.threads",
+                "2",
+                "kafka.routing.owner.client.ids",
+                "owner-client",
+                "kafka.port",
+                "0",
+                "bind.host",
+                "127.0.0.1"));
     var metrics = new PrometheusRegistry();
     loops = new NetworkLoops(settings, new Pacer(settings, System.nanoTime()));
     rpcServer = new RpcServer(rpcLoop, settings);

@@ -17,7 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** A network between two nodes that delivers a chosen request late. */
 final class HoldingProxy implements AutoCloseable {
   /** {@code reaction} completes with the receiver's next response or its close. */
-  record HeldRequest(Socket sender, Socket receiver, byte[] bytes, CompletableFuture<Void> reaction) {
+  record HeldRequest(
+      Socket sender, Socket receiver, byte[] bytes, CompletableFuture<Void> reaction) {
     void resetSender() throws IOException {
       sender.setSoLinger(true, 0);
       sender.close();
@@ -98,7 +99,8 @@ final class HoldingProxy implements AutoCloseable {
         if (new String(buffer, 0, count, StandardCharsets.ISO_8859_1).contains(marker)
             && holding.getAndSet(false)) {
           held.complete(
-              new HeldRequest(sender, receiver, Arrays.copyOf(buffer, count), new CompletableFuture<>()));
+              new HeldRequest(
+                  sender, receiver, Arrays.copyOf(buffer, count), new CompletableFuture<>()));
           heldRequests.add(held.join());
           return;
         }

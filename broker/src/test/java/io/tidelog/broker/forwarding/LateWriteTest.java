@@ -2,23 +2,21 @@ package io.tidelog.broker.forwarding;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.broker.network.ClientStates;
-import io.tidelog.broker.network.ClientState;
-import java.util.concurrent.ExecutionException;
-import java.nio.charset.StandardCharsets;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.forwarding.HoldingProxy.HeldRequest;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.ClientStates;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.common.Address;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
-import io.tidelog.common.Address;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
@@ -31,6 +29,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -39,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -89,7 +89,11 @@ class LateWriteTest {
     others.removeIf(apiKey -> apiKey.name().contains("DESCRIBE"));
 
     assertEquals(
-        Set.of(ApiKeys.HEARTBEAT, ApiKeys.OFFSET_FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.OFFSET_FOR_LEADER_EPOCH),
+        Set.of(
+            ApiKeys.HEARTBEAT,
+            ApiKeys.OFFSET_FETCH,
+            ApiKeys.LIST_OFFSETS,
+            ApiKeys.OFFSET_FOR_LEADER_EPOCH),
         others);
   }
 
@@ -233,16 +237,20 @@ class LateWriteTest {
     ClientTunnels tunnels = forwarder.forwarder.getTunnels(client);
     proxy.holdNextRequest();
     CompletableFuture<ByteBuf> response =
-        CompletableFuture.completedFuture(Unpooled.copiedBuffer(ForwardedWrites.KEY, StandardCharsets.UTF_8))
+        CompletableFuture.completedFuture(
+                Unpooled.copiedBuffer(ForwardedWrites.KEY, StandardCharsets.UTF_8))
             .thenComposeAsync(
-                frame -> tunnels.sendRequest(1, frame, Integer.MAX_VALUE, /* outlivesClient= */ true),
+                frame ->
+                    tunnels.sendRequest(1, frame, Integer.MAX_VALUE, /* outlivesClient= */ true),
                 tunnels.getLoop().eventLoop());
     proxy.takeHeldRequest();
     ClientStates.closeClient(client);
 
     forwarder.setView(createView(2, 1, Broker.Phase.ACTIVE).withOnlyBrokers(Map.of()));
 
-    assertInstanceOf(ForwardingException.class, assertThrows(ExecutionException.class, response::get).getCause());
+    assertInstanceOf(
+        ForwardingException.class,
+        assertThrows(ExecutionException.class, response::get).getCause());
   }
 
   private List<LateWrite> holdWrites(List<AbstractRequest> writes) throws Exception {
@@ -296,16 +304,21 @@ class LateWriteTest {
   private ClusterView createView(long version, int leaderEpoch, Broker.Phase forwarderPhase) {
     Map<Integer, TopicView> topicsByNumber = new HashMap<>();
     Map<String, Topic> topicsByName = new HashMap<>();
-    for (String name : List.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE, ForwardedWrites.KEY)) {
+    for (String name :
+        List.of(Topic.CONSUMER_OFFSETS, Topic.TRANSACTION_STATE, ForwardedWrites.KEY)) {
       int number = topicsByNumber.size() + 1;
-      var topic = new Topic(number, new UUID(1, number), name, CoordinatorTopic.PARTITION_COUNT, Map.of());
+      var topic =
+          new Topic(number, new UUID(1, number), name, CoordinatorTopic.PARTITION_COUNT, Map.of());
       topicsByName.put(name, topic);
       topicsByNumber.put(
           number,
           new TopicView(
               topic,
               IntStream.range(0, topic.partitionCount())
-                  .mapToObj(index -> new Partition(PartitionIds.of(number, index), leaderEpoch, 1, null, 0, List.of()))
+                  .mapToObj(
+                      index ->
+                          new Partition(
+                              PartitionIds.of(number, index), leaderEpoch, 1, null, 0, List.of()))
                   .toList()));
     }
     Address address = proxy.getAddress();

@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.metadata.model.PartitionIds;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.produce.RefusedPartitions;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.PartitionIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -223,7 +223,11 @@ class ProduceForwarderTest {
   @Test
   void holdsABatchLongAfterAnEarlierFailure() {
     long partitionId = PartitionIds.of(1, 0);
-    assertTrue(peers.context.outages().recordFailure(partitionId, peers.leaderEpoch, peers.scheduler.getTimeNs()));
+    assertTrue(
+        peers
+            .context
+            .outages()
+            .recordFailure(partitionId, peers.leaderEpoch, peers.scheduler.getTimeNs()));
     peers.scheduler.runFor(10_000);
 
     peers.ownerIds[0] = Broker.NO_BROKER;

@@ -3,21 +3,21 @@ package io.tidelog.broker.network;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
-import org.apache.kafka.common.requests.DeleteTopicsRequest;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.requests.CreatePartitionsRequest;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.requests.CreateTopicsRequest;
 import io.tidelog.broker.discovery.StaleViewGuard;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.controller.client.ViewFreshness;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.CreatePartitionsRequest;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,8 @@ class StaleViewGuardTest {
     freshness.recordUpdate(System.nanoTime() - 60_000_000_000L);
 
     assertTrue(isRefused(new CreateTopicsRequest.Builder(new CreateTopicsRequestData()).build()));
-    assertTrue(isRefused(new CreatePartitionsRequest.Builder(new CreatePartitionsRequestData()).build()));
+    assertTrue(
+        isRefused(new CreatePartitionsRequest.Builder(new CreatePartitionsRequestData()).build()));
     assertTrue(isRefused(new DeleteTopicsRequest.Builder(new DeleteTopicsRequestData()).build()));
   }
 
