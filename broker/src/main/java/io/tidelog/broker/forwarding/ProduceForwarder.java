@@ -275,7 +275,7 @@ final class ProduceForwarder {
       // The client must get no error about a sequence that it did not send.
       batch.error = Errors.NOT_LEADER_OR_FOLLOWER;
       repeats =
-          batch.mayBeStored && error == Errors.NOT_ENOUGH_REPLICAS && sequence.isUndecided()
+          (batch.mayBeStored && error == Errors.NOT_ENOUGH_REPLICAS && sequence.isUndecided())
               ? recordFailure(batch)
               : requireNonNull(queue.producer)
                   .recordRefusal(sequence, batch.mayBeStored, context.scheduler().getTimeNs());
