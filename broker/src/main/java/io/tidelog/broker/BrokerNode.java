@@ -11,6 +11,8 @@ import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.limits.HeapPlan;
+import io.tidelog.broker.link.LinkControl;
+import io.tidelog.broker.link.LinkProtocol;
 import io.tidelog.broker.membership.BrokerBackends;
 import io.tidelog.broker.membership.BrokerIdentities;
 import io.tidelog.broker.membership.BrokerMonitor;
@@ -20,6 +22,7 @@ import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
+import io.tidelog.broker.produce.CopiedBatchHasher;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.share.ShareService;
 import io.tidelog.broker.warmup.WarmUp;
@@ -172,7 +175,9 @@ public final class BrokerNode implements Node {
             settings,
             log,
             controller,
-            KafkaSourceClient.createFactory(linkMemory),
+            KafkaSourceClient.createFactory(linkMemory, LinkControl.createCipher(settings)),
+            LinkProtocol.createOwnerClient(rpcClient),
+            new CopiedBatchHasher(),
             linkMemory.getLimitBytes());
     log.addListener(copiers);
     var fenceCheck = new FenceCheck(this::getViewFreshness, log::confirmOwnership);

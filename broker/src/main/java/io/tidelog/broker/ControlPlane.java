@@ -162,7 +162,8 @@ public final class ControlPlane implements AutoCloseable {
             rpcClient,
             topicCreator,
             positions,
-            security.getAccessControl());
+            security.getAccessControl(),
+            LinkControl.createCipher(settings));
     links.addHandlers(rpcServer, linkProgress, metrics);
     log.addListener(links);
     registry.wrapHandler(ApiKeys.OFFSET_FETCH, handler -> positions.wrapHandler(handler, links));

@@ -72,8 +72,32 @@ final class LinkAppender implements MirroredPartition {
   }
 
   @Override
-  public boolean hasFirstSequence(long producerId) {
-    return state.hasFirstSequence(producerId);
+  public long getSourceEndOffset() {
+    return state.getSourcePosition().sourceEndOffset();
+  }
+
+  @Override
+  public void setSourceEndOffset(long offset) {
+    state.setSourceEndOffset(offset);
+  }
+
+  @Override
+  public long getDeletedEndOffset() {
+    long offset = state.getSourcePosition().deletedEndOffset();
+    return offset <= partition.getTail().getConfirmedEndOffset() ? offset : 0;
+  }
+
+  @Override
+  public void checkBatch(
+      ByteBuf source, int batchIndex, boolean oldest, long digest, AppendResult outcome) {
+    partition
+        .getTail()
+        .checkBatch(source, batchIndex, oldest, digest, appender.getProducerBudget(), outcome);
+  }
+
+  @Override
+  public boolean hasRetainedDigest(long producerId) {
+    return state.hasRetainedDigest(producerId);
   }
 
   @Override
@@ -88,7 +112,7 @@ final class LinkAppender implements MirroredPartition {
   }
 
   @Override
-  public Status appendCopy(ByteBuf source, int batchIndex, boolean producerExpired) {
+  public Status appendCopy(ByteBuf source, int batchIndex, boolean producerExpired, long digest) {
     checkState(
         RecordBatches.getBaseOffset(source, batchIndex) == getEndOffset(),
         "The copy for %s does not start at its end offset",
@@ -106,26 +130,41 @@ final class LinkAppender implements MirroredPartition {
     return appendBatch(
         source,
         batchIndex,
-        BatchDigests.createMirrorDigest(
-            RecordBatches.getLeaderEpoch(source, batchIndex), untracked));
+        BatchDigests.addProducerDigest(
+            BatchDigests.createMirrorDigest(
+                RecordBatches.getLeaderEpoch(source, batchIndex), untracked),
+            digest));
   }
 
   @Override
   public Status fillGap(long endOffset, int sourceLeaderEpoch) {
+    return appendEmptyBatches(endOffset, sourceLeaderEpoch, /* deleted= */ false);
+  }
+
+  @Override
+  public Status skipDeletedOffsets(long endOffset, int sourceLeaderEpoch) {
+    Status status = abortOpenTransactions(/* deleted= */ true);
+    return status == Status.APPENDED
+        ? appendEmptyBatches(endOffset, sourceLeaderEpoch, /* deleted= */ true)
+        : status;
+  }
+
+  private Status appendEmptyBatches(long endOffset, int sourceLeaderEpoch, boolean deleted) {
     Status status = Status.APPENDED;
     while (status == Status.APPENDED && getEndOffset() < endOffset) {
       long batchEndOffset = Math.min(endOffset, getEndOffset() + Integer.MAX_VALUE);
       status =
           appendSyntheticBatch(
-              RecordBatches.createEmptyBatch(getEndOffset(), batchEndOffset, sourceLeaderEpoch));
+              RecordBatches.createEmptyBatch(getEndOffset(), batchEndOffset, sourceLeaderEpoch),
+              deleted);
     }
     return status;
   }
 
-  @Override
-  public Status abortOpenTransactions() {
+  private Status abortOpenTransactions(boolean deleted) {
     for (OpenTransaction open : listSourceTransactions()) {
-      Status status = appendSyntheticBatch(LostTails.createMarker(open, false, getEndOffset()));
+      Status status =
+          appendSyntheticBatch(LostTails.createMarker(open, false, getEndOffset()), deleted);
       if (status != Status.APPENDED) {
         return status;
       }
@@ -144,7 +183,7 @@ final class LinkAppender implements MirroredPartition {
    */
   boolean finishCopy(long firstWritableOffset) {
     return fillGap(firstWritableOffset, NO_EPOCH) == Status.APPENDED
-        && abortOpenTransactions() == Status.APPENDED;
+        && abortOpenTransactions(/* deleted= */ false) == Status.APPENDED;
   }
 
   private List<OpenTransaction> listSourceTransactions() {
@@ -153,9 +192,9 @@ final class LinkAppender implements MirroredPartition {
         .toList();
   }
 
-  private Status appendSyntheticBatch(ByteBuf batch) {
-    return appendBatch(
-        batch, 0, BatchDigests.createMirrorDigest(RecordBatches.getLeaderEpoch(batch, 0), false));
+  private Status appendSyntheticBatch(ByteBuf batch, boolean deleted) {
+    long digest = BatchDigests.createMirrorDigest(RecordBatches.getLeaderEpoch(batch, 0), false);
+    return appendBatch(batch, 0, deleted ? BatchDigests.markAsDeleted(digest) : digest);
   }
 
   private Status appendBatch(ByteBuf source, int batchIndex, long digest) {

@@ -143,7 +143,9 @@ final class OwnedPartition implements LeaderPartition {
     }
     logStartOffset = newLogStartOffset;
     // An aborted handoff leaves its dual writes to this tail.
-    if (getHighWatermark() < tail.getConfirmedEndOffset()) {
+    if (getHighWatermark() != getVisibleEndOffset()) {
+      // A reader of the new offsets must also see the new logStartOffset.
+      version = published.advanceVersion(slot);
       publishOffsets();
     }
     // Other threads must not see a deleted topic as ACTIVE in between.
@@ -227,9 +229,20 @@ final class OwnedPartition implements LeaderPartition {
     published.setMinHotOffset(slot, offset);
   }
 
+  /**
+   * A consumer would cross a link's deleted range without an error, unless the log starts later.
+   */
+  private long getVisibleEndOffset() {
+    return firstWritableOffset < 0 && logStartOffset < state.getSourcePosition().deletedEndOffset()
+        ? Math.min(
+            tail.getConfirmedEndOffset(),
+            Math.max(logStartOffset, state.getSourcePosition().deletedStartOffset()))
+        : tail.getConfirmedEndOffset();
+  }
+
   private void publishOffsets() {
     if (status != Status.CLOSED) {
-      long highWatermark = tail.getConfirmedEndOffset();
+      long highWatermark = getVisibleEndOffset();
       published.publishOffsets(
           slot,
           tail.getLastEntryId(),

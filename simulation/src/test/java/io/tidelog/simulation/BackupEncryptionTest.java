@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.CredentialCipher;
 import io.tidelog.controller.backup.BackupStore;
-import io.tidelog.controller.backup.CredentialCipher;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.protocol.TopicCommand;

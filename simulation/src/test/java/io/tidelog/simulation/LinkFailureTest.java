@@ -3,15 +3,20 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.TopicLink;
+import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -50,6 +55,192 @@ class LinkFailureTest {
     assertFailure("truncated its log: its leader epoch 3 ends at offset 2, and the copy at 3");
     assertEquals(3, findPartition().getHighWatermark());
     assertEquals(Errors.POLICY_VIOLATION, getError(sendBatch(createBatch())));
+  }
+
+  @Test
+  void aLeaderThatLacksTheLastCopiedEpochStopsTheTopicEvenIfItsLogIsLongEnough() {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(2);
+    source.electLeader(1);
+    appendRecords(1);
+    waitUntilCopied();
+    source.replaceLastEpoch();
+    assertFailure("diverged: its leader lacks leader epoch 4");
+  }
+
+  @Test
+  void theEpochOfAnEmptyLogNeedNotSurviveAnElection() {
+    startLink(Map.of(), Map.of(), 0);
+    setPaused(true);
+    appendRecords(2);
+    source.electLeader(1);
+    source.deleteRecords(2);
+    setPaused(false);
+    waitUntilCopied();
+    source.replaceLastEpoch();
+    appendRecords(1);
+    waitUntilCopied();
+  }
+
+  @Test
+  void theCopyLeavesALeaderThatHasLostItsController() {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(1);
+    waitUntilCopied();
+    cluster.getSource().fenceBroker(0, TOPIC);
+    source.electLeader(1);
+    appendRecords(1);
+    waitUntilCopied();
+    // The stale broker has further turns.
+    for (int count = 0; count < 4; count++) {
+      cluster.getScheduler().runFor(5000);
+      assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
+    }
+  }
+
+  @Test
+  void offsetsThatWereDeletedBeforeTheirCopyStayHiddenUntilTheLogStartsAfterThem() {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(10);
+    waitUntilCopied();
+    setPaused(true);
+    appendRecords(100);
+    source.deleteRecords(60);
+    operator.setPaused(false);
+    for (int count = 0; count < 2000; count++) {
+      cluster.getScheduler().runFor(1);
+      LeaderPartition partition = findPartition();
+      assertTrue(partition.getHighWatermark() == 10 || partition.getLogStartOffset() == 60);
+    }
+    assertEquals(110, findPartition().getHighWatermark());
+  }
+
+  @Test
+  void aNewOwnerKnowsTheEndOfASourceThatHasFailed() {
+    startLink(Map.of(), Map.of(), 20_000);
+    appendRecords(1000);
+    cluster.getScheduler().runFor(3000);
+    cluster.getSource().getProcess().setPaused(true);
+    movePartition();
+    var progress = cluster.findHolder(partitionId).getListener().getCopiers().readProgress("link");
+    assertEquals(1000, cluster.getScheduler().awaitResult(progress).getFirst().sourceEndOffset());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchInFlightWaitsForItsCopyThroughAMoveOrAPause(boolean moves) {
+    startLink(Map.of(), Map.of(), 0);
+    assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
+    cluster.getSource().getProcess().setPaused(true);
+    CompletableFuture<Long> endAtAcknowledgement =
+        sendBatch(createBatch())
+            .thenApply(
+                response -> response.errorCode() == 0 ? findPartition().getHighWatermark() : -1);
+    cluster.getScheduler().runFor(20);
+    if (moves) {
+      movePartition();
+    } else {
+      setPaused(true);
+    }
+    cluster.getSource().getProcess().setPaused(false);
+    assertEquals(2, cluster.getScheduler().awaitResult(endAtAcknowledgement));
+  }
+
+  @Test
+  void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
+    startLink(Map.of(), Map.of(), 0);
+    assertEquals(Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
+    source.electLeader(-1);
+    source.forgetProducers();
+    var first = sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 1));
+    cluster.getScheduler().runFor(7000);
+    var second = sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 2));
+    assertEquals(Errors.REQUEST_TIMED_OUT, getError(first));
+    source.electLeader(0);
+    assertEquals(Errors.NOT_ENOUGH_REPLICAS, getError(second));
+    assertEquals(1, source.endOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void newRecordsWithAUsedSequenceAreRefused(boolean isPipelined, boolean isPromoted) {
+    startLink(Map.of(), Map.of(), 0);
+    int ownerId = cluster.findHolder(partitionId).getBrokerId();
+    BiFunction<Integer, String, CompletableFuture<PartitionProduceResponse>> send =
+        (sequence, value) ->
+            sendBatch(
+                new SimulatedConnection(cluster, ownerId, "other-client").withTimeout(60_000),
+                MemoryRecords.withIdempotentRecords(
+                    Compression.gzip().build(),
+                    OWN_PRODUCER_ID,
+                    EPOCH,
+                    sequence,
+                    new SimpleRecord(
+                        cluster.getScheduler().getWallTimeMs(),
+                        value.getBytes(StandardCharsets.UTF_8))));
+    assertEquals(Errors.NONE, getError(send.apply(0, "first")));
+    cluster.getSource().getProcess().setPaused(isPipelined);
+    var stored = send.apply(1, "stored");
+    cluster.getScheduler().runFor(500);
+    if (isPromoted) {
+      assertTrue(
+          cluster
+              .getScheduler()
+              .awaitResult(operator.promoteTopics(List.of(operator.getTopic(TOPIC)))));
+    }
+    var reused = send.apply(1, "other");
+    cluster.getScheduler().runFor(100);
+    cluster.getSource().getProcess().setPaused(false);
+    assertEquals(
+        List.of(Errors.NONE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.NONE),
+        List.of(getError(stored), getError(reused), getError(send.apply(1, "stored"))));
+    assertEquals(2, source.endOffset);
+  }
+
+  @Test
+  void aLostWalStopsTheTopicAndNamesThisCluster() {
+    startLink(Map.of("flush.interval.ms", "600000"), Map.of(), 0);
+    appendRecords(3);
+    waitUntilCopied();
+    SimulatedBroker formerOwner = cluster.findHolder(partitionId);
+    long walEpoch = formerOwner.getView().findPartition(partitionId).walEpoch();
+    cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(true));
+    formerOwner.killProcess(false);
+    cluster.runUntil(
+        "the revocation", () -> !cluster.getState().getFleet().findWal(walEpoch).isWritable());
+    cluster.submitCommand(new OperatorCommand.AbandonWal(walEpoch));
+    cluster.getScheduler().runFor(1000);
+    cluster.getBrokers().forEach(broker -> broker.getVolumeHost().setPartitioned(false));
+    assertFailure("This cluster has lost its copy of the offsets from 0");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unlisted-6")
+  void aForcedPromotionKeepsATransactionWhole() {
+    startLink(Map.of(), Map.of(), 0);
+    var _ = operator.createTopic("other", Map.of(), List.of(0L));
+    SourceLog other = cluster.getSource().getLog("other", 0);
+    other.electLeader(-1);
+    for (SourceLog log : List.of(source, other)) {
+      var _ =
+          log.appendBatch(
+              MemoryRecords.withTransactionalRecords(
+                  Compression.NONE, 1, EPOCH, 0, createRecord()));
+      var _ =
+          log.appendBatch(
+              MemoryRecords.withEndTransactionMarker(
+                  0, 1, EPOCH, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
+    }
+    cluster.getScheduler().runFor(2000);
+    assertTrue(
+        cluster
+            .getScheduler()
+            .awaitResult(
+                operator.promoteByForce(
+                    List.of(operator.getTopic(TOPIC), operator.getTopic("other")))));
+    assertEquals(
+        operator.getTopic(TOPIC).link().promotion().getEndOffset(0),
+        operator.getTopic("other").link().promotion().getEndOffset(0));
   }
 
   @Test
@@ -162,7 +353,7 @@ class LinkFailureTest {
   }
 
   @Test
-  void aRelayedWriteIsAcknowledgedOnlyWithItsCopyUnlessTheCopyLags() {
+  void aRelayedWriteIsAcknowledgedOnlyWithItsCopyAndRefusedDuringABacklog() {
     startLink(Map.of(), Map.of(), 20_000);
     assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
     assertEquals(1, findPartition().getHighWatermark());
@@ -170,8 +361,9 @@ class LinkFailureTest {
     appendRecords(1000);
     long startNs = cluster.getScheduler().getTimeNs();
     cluster.getScheduler().runFor(1000);
-    assertEquals(1001, cluster.getScheduler().awaitResult(sendBatch(createBatch())).baseOffset());
-    assertTrue(findPartition().getHighWatermark() < 1000);
+    assertEquals(Errors.NOT_ENOUGH_REPLICAS, getError(sendBatch(createBatch())));
+    assertEquals(1001, source.endOffset);
+
     waitUntilCopied();
     double bytesPerSecond =
         1000
@@ -179,6 +371,7 @@ class LinkFailureTest {
             * 1e9
             / (double) (cluster.getScheduler().getTimeNs() - startNs);
     assertEquals(20_000, bytesPerSecond, 3000);
+    assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
   }
 
   /** librdkafka would take a plain success to mean that the earlier batch is stored, too. */
@@ -279,6 +472,19 @@ class LinkFailureTest {
         PartitionIds.of(operator.createTopic(TOPIC, topicConfigs, List.of(0L)).topicNumber(), 0);
     source = cluster.getSource().getLog(TOPIC, 0);
     waitUntilCopied();
+  }
+
+  private void setPaused(boolean paused) {
+    operator.setPaused(paused);
+    cluster.getScheduler().runFor(500);
+  }
+
+  private void movePartition() {
+    int targetId = 1 - cluster.findHolder(partitionId).getBrokerId();
+    cluster.submitCommand(new TopicCommand.ReassignPartitions(Map.of(partitionId, targetId)));
+    cluster.runUntil(
+        "the partition has moved",
+        () -> findPartition() != null && cluster.findHolder(partitionId).getBrokerId() == targetId);
   }
 
   private void appendRecords(int count) {

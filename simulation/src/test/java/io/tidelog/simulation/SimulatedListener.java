@@ -14,6 +14,7 @@ import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.PartitionDirectory;
 import io.tidelog.broker.partition.TrafficMetrics;
+import io.tidelog.broker.produce.CopiedBatchHasher;
 import io.tidelog.broker.produce.ProduceService;
 import io.tidelog.broker.security.BrokerSecurity;
 import io.tidelog.broker.transaction.EmbeddedTransactions;
@@ -93,7 +94,22 @@ final class SimulatedListener {
     var security = new BrokerSecurity(settings, log::getView, metrics);
     copiers =
         new LinkCopiers(
-            settings, log, controller, (_, _) -> cluster.getSource().openClient(process), 64 << 10);
+            settings,
+            log,
+            controller,
+            (_, _) -> cluster.getSource().openClient(process),
+            (owner, linkName, timeoutMs) -> {
+              SimulatedBroker target = cluster.getBrokers().get(owner.brokerId());
+              return cluster
+                  .getNetwork()
+                  .callProcess(
+                      process,
+                      target.getProcess(),
+                      timeoutMs,
+                      () -> target.getListener().getCopiers().readProgress(linkName));
+            },
+            new CopiedBatchHasher(),
+            64 << 10);
     log.addListener(copiers);
     var produce =
         new ProduceService(

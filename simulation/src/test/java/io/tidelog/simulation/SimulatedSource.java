@@ -59,6 +59,9 @@ final class SimulatedSource {
   private final Map<String, Uuid> topicIdsByName = new TreeMap<>();
   private final List<SourceLog> logs = new ArrayList<>();
 
+  /** What a broker that has lost its controller still answers. */
+  private final Map<Integer, MetadataResponse> staleMetadataByBrokerId = new TreeMap<>();
+
   SimulatedSource(SimulatedCluster cluster) {
     this.cluster = cluster;
     process = cluster.createProcess("source");
@@ -90,12 +93,28 @@ final class SimulatedSource {
         .orElseThrow();
   }
 
+  /** The broker keeps its metadata of the topic, and answers each Fetch without new records. */
+  void fenceBroker(int brokerId, String topicName) {
+    staleMetadataByBrokerId.put(
+        brokerId, describeTopics(new MetadataRequest.Builder(List.of(topicName), false).build()));
+  }
+
   /** Returns a client that runs in the broker's process. */
   SourceClient openClient(SimulatedProcess broker) {
     return new Client(broker);
   }
 
   private CompletableFuture<AbstractResponse> handleRequest(int brokerId, AbstractRequest request) {
+    MetadataResponse staleMetadata = staleMetadataByBrokerId.get(brokerId);
+    if (staleMetadata != null) {
+      var response = new CompletableFuture<AbstractResponse>();
+      process.scheduleMs(
+          POLL_INTERVAL_MS,
+          () ->
+              response.complete(
+                  request instanceof FetchRequest fetch ? repeatEnds(fetch) : staleMetadata));
+      return response;
+    }
     if (request instanceof FetchRequest fetch) {
       var response = new CompletableFuture<AbstractResponse>();
       pollRecords(brokerId, fetch.data(), fetch.maxWait(), response);
@@ -109,6 +128,22 @@ final class SimulatedSource {
           case OffsetsForLeaderEpochRequest epochs -> findEpochEnds(brokerId, epochs);
           default -> throw new IllegalArgumentException("Unexpected " + request);
         });
+  }
+
+  private static FetchResponse repeatEnds(FetchRequest request) {
+    var data = new FetchResponseData();
+    for (var topic : request.data().topics()) {
+      var answers = new FetchResponseData.FetchableTopicResponse().setTopicId(topic.topicId());
+      data.responses().add(answers);
+      for (var partition : topic.partitions()) {
+        answers
+            .partitions()
+            .add(
+                FetchResponse.partitionResponse(partition.partition(), Errors.NONE)
+                    .setHighWatermark(partition.fetchOffset()));
+      }
+    }
+    return FetchResponse.of(data);
   }
 
   private MetadataResponse describeTopics(MetadataRequest request) {
@@ -241,6 +276,7 @@ final class SimulatedSource {
                     .setPartition(log.partitionIndex)
                     .setErrorCode(
                         checkLeader(brokerId, log, null, partition.currentLeaderEpoch()).code())
+                    .setLeaderEpoch(log.findEpoch(partition.leaderEpoch()))
                     .setEndOffset(log.getEpochEnd(partition.leaderEpoch())));
       }
     }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -73,6 +74,22 @@ final class SourceLog {
         true,
         true);
     batchesByOffset.put(marker.baseOffset(), MemoryRecords.readableRecords(empty.flip()));
+  }
+
+  /** Elects a leader that lacks the last epoch, and has as many records of the previous one. */
+  void replaceLastEpoch() {
+    startOffsetsByEpoch.pollLastEntry();
+    electLeader(leaderId);
+  }
+
+  /** Returns the highest epoch up to {@code epoch} that the leader knows, as in KIP-279. */
+  int findEpoch(int epoch) {
+    return Objects.requireNonNullElse(startOffsetsByEpoch.floorKey(epoch), epoch);
+  }
+
+  /** Kafka does so in a restart if the producers' last timestamps are over a day old. */
+  void forgetProducers() {
+    recentBatchesByProducerId.clear();
   }
 
   long getEpochEnd(int epoch) {

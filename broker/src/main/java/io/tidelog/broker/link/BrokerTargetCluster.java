@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
@@ -223,9 +224,9 @@ final class BrokerTargetCluster implements TargetCluster {
   }
 
   @Override
-  public List<String> addAcls(Collection<AclBinding> acls) {
+  public List<String> replaceAcls(UUID linkId, Collection<AclBinding> acls) {
     List<String> problems =
-        new ArrayList<>(submitRules(CopiedAccessRules.planAcls(getView(), acls)));
+        new ArrayList<>(submitRules(CopiedAccessRules.planAcls(getView(), linkId, acls)));
     if (!aclsEnabled && !acls.isEmpty()) {
       problems.add("They are stored, but have no effect while this cluster's ACLs are off.");
     }

@@ -9,6 +9,8 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.group.LinkedPositions;
 import io.tidelog.broker.link.LinkProtocol.LinkQuery;
 import io.tidelog.broker.security.AccessControl;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.link.LinkCipher;
 import io.tidelog.link.ProgressReader;
 import io.tidelog.link.control.AdminSourceCluster;
 import io.tidelog.link.control.LinkException;
@@ -28,6 +30,7 @@ import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
+import io.tidelog.rpc.RpcSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,20 +75,31 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
       RpcClient rpcClient,
       TopicCreator topicCreator,
       LinkedPositions positions,
-      AccessControl access) {
+      AccessControl access,
+      LinkCipher cipher) {
     this.brokerId = brokerId;
     this.logAccess = logAccess;
     this.positions = positions;
     connections =
         new SourceConnections(
-            AdminSourceCluster::new, logAccess::getView, this::storePositions, Time.SYSTEM);
+            (servers, credentials) -> new AdminSourceCluster(servers, credentials, cipher),
+            logAccess::getView,
+            this::storePositions,
+            Time.SYSTEM);
     manager =
         new LinkManager(
             new BrokerTargetCluster(
                 logAccess, controller, rpcClient, topicCreator, access.isEnabled()),
             connections,
+            cipher,
             threads,
             Time.SYSTEM);
+  }
+
+  public static LinkCipher createCipher(Settings settings) {
+    return new LinkCipher(
+        settings.getValue(RpcSettings.CLUSTER_SECRET),
+        settings.getValue(RpcSettings.PREVIOUS_CLUSTER_SECRET));
   }
 
   public void addHandlers(

@@ -1,9 +1,11 @@
 package io.tidelog.broker.link;
 
+import io.tidelog.link.OwnerClient;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.control.LinkRequest;
 import io.tidelog.link.control.LinkResponse;
 import io.tidelog.link.control.TargetCluster;
+import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
@@ -34,4 +36,11 @@ public final class LinkProtocol {
   record GroupProblems(Map<String, String> byGroupId) {}
 
   private LinkProtocol() {}
+
+  public static OwnerClient createOwnerClient(RpcClient client) {
+    return (owner, linkName, timeoutMs) ->
+        client
+            .callMethod(owner.rpcAddress(), READ_PROGRESS, new LinkQuery(linkName, 0), timeoutMs)
+            .thenApply(Progress::partitions);
+  }
 }

@@ -34,6 +34,7 @@ final class RelayedEntries {
             operation.getStartIndex() + operation.request.commands.getPosition(index),
             operation.getProcessor(),
             entry.oldest,
+            entry.digest,
             operation.deadlineNs);
     operation.relayCount++;
     if (!relay.tryRelayBatch(partition, request, result -> finishEntry(operation, entry, result))) {
@@ -46,15 +47,21 @@ final class RelayedEntries {
 
   private void finishEntry(ProduceOperation operation, ProduceEntry entry, RelayResult result) {
     // The response to a sequence error depends on the client, as for a local append.
+    AppendResult verdict = result.verdict();
     entry.status =
-        switch (result.error()) {
-          case NONE -> Status.APPENDED;
-          case DUPLICATE_SEQUENCE_NUMBER -> result.baseOffset() < 0 ? Status.OLD_DUPLICATE : null;
-          case OUT_OF_ORDER_SEQUENCE_NUMBER -> Status.OUT_OF_ORDER_SEQUENCE;
-          case UNKNOWN_PRODUCER_ID -> entry.oldest ? null : Status.UNKNOWN_SEQUENCE;
-          default -> null;
-        };
-    if (entry.status == Status.OLD_DUPLICATE) {
+        verdict != null
+            ? verdict.getStatus()
+            : switch (result.error()) {
+              case NONE -> Status.APPENDED;
+              case DUPLICATE_SEQUENCE_NUMBER ->
+                  result.baseOffset() < 0 ? Status.OLD_DUPLICATE : null;
+              case OUT_OF_ORDER_SEQUENCE_NUMBER -> Status.OUT_OF_ORDER_SEQUENCE;
+              case UNKNOWN_PRODUCER_ID -> entry.oldest ? null : Status.UNKNOWN_SEQUENCE;
+              default -> null;
+            };
+    if (verdict != null) {
+      entry.duplicateEvidence = verdict.getDuplicateEvidence();
+    } else if (entry.status == Status.OLD_DUPLICATE) {
       entry.duplicateEvidence = AppendResult.DuplicateEvidence.OLD_SEQUENCE;
     }
     entry.error = result.error();

@@ -2,22 +2,30 @@ package io.tidelog.broker.security;
 
 import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.metadata.ClientQuotaRecord;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * The commands with which this cluster gets another cluster's ACLs and quotas.
@@ -27,25 +35,103 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 public record CopiedAccessRules(List<Command> commands, List<String> problems) {
   private static final int MAX_ACLS_PER_COMMAND = 1000;
 
-  /** The DENY ACLs come first, so that no state between two commands allows more. */
-  public static CopiedAccessRules planAcls(ClusterView view, Collection<AclBinding> bindings) {
-    List<Acl> added = new ArrayList<>();
+  /** Leaves half of the entries' space to users, quotas and configs. */
+  private static final int MAX_HASH_BYTES = 2 << 20;
+
+  /**
+   * Replaces the ACLs that the link has copied. No state between two commands allows more than the
+   * first or the last, and each copied ACL has its hash in the link's entry for as long as it
+   * exists.
+   */
+  public static CopiedAccessRules planAcls(
+      ClusterView view, UUID linkId, Collection<AclBinding> bindings) {
+    Set<Acl> expected = new TreeSet<>();
     List<String> problems = new ArrayList<>();
     for (AclBinding binding : bindings) {
       try {
-        added.add(AclFinder.fromBinding(AclHandlers.validateAcl(binding)));
+        expected.add(AclFinder.fromBinding(AclHandlers.validateAcl(binding)));
       } catch (IllegalArgumentException e) {
         problems.add(binding + ": " + e.getMessage());
       }
     }
-    return new CopiedAccessRules(
-        added.stream()
-            .filter(acl -> !view.acls().containsAcl(acl))
-            .sorted(Comparator.comparing(Acl::isDenial).reversed())
-            .gather(Gatherers.windowFixed(MAX_ACLS_PER_COMMAND))
-            .<Command>map(acls -> new TopicCommand.UpdateAcls(acls, List.of()))
-            .toList(),
-        problems);
+    String key = LinkEntries.getAclsKey(linkId);
+    Set<Long> storedHashes = decodeHashes(view.entries().getOrDefault(key, new byte[0]));
+    Set<Long> expectedHashes =
+        expected.stream().map(CopiedAccessRules::computeHash).collect(Collectors.toSet());
+    Set<Long> allHashes = new HashSet<>(storedHashes);
+    allHashes.addAll(expectedHashes);
+    List<Acl> added = expected.stream().filter(acl -> !view.acls().containsAcl(acl)).toList();
+    List<Acl> removed =
+        allHashes.equals(expectedHashes)
+            ? List.of()
+            : view.acls().listAll().stream()
+                .filter(
+                    acl ->
+                        !expected.contains(acl)
+                            && storedHashes.contains(computeHash(acl))
+                            && !isForPromotedTopic(view, acl))
+                .toList();
+    List<Command> commands = new ArrayList<>();
+    // A revocation must not depend on the room for further ACLs.
+    splitAcls(removed, false)
+        .forEach(acls -> commands.add(new TopicCommand.UpdateAcls(List.of(), acls)));
+    if (!allHashes.equals(storedHashes)) {
+      commands.add(storeHashes(key, allHashes));
+    }
+    Stream.concat(splitAcls(added, true), splitAcls(added, false))
+        .forEach(acls -> commands.add(new TopicCommand.UpdateAcls(acls, List.of())));
+    splitAcls(removed, true)
+        .forEach(acls -> commands.add(new TopicCommand.UpdateAcls(List.of(), acls)));
+    if (!allHashes.equals(expectedHashes)) {
+      commands.add(storeHashes(key, expectedHashes));
+    }
+    return new CopiedAccessRules(commands, problems);
+  }
+
+  private static Stream<List<Acl>> splitAcls(List<Acl> acls, boolean denials) {
+    return acls.stream()
+        .filter(acl -> acl.isDenial() == denials)
+        .gather(Gatherers.windowFixed(MAX_ACLS_PER_COMMAND));
+  }
+
+  private static boolean isForPromotedTopic(ClusterView view, Acl acl) {
+    Topic topic =
+        acl.resourceType() == ResourceType.TOPIC.code()
+            ? view.topicsByName().get(acl.resourceName())
+            : null;
+    return topic != null && topic.link() != null && !topic.isUnpromoted();
+  }
+
+  /** The result is stored, so it must not change. */
+  private static long computeHash(Acl acl) {
+    String text =
+        "%d %d %d %d %s\0%s\0%s"
+            .formatted(
+                acl.resourceType(),
+                acl.patternType(),
+                acl.operation(),
+                acl.permissionType(),
+                acl.host(),
+                acl.principal(),
+                acl.resourceName());
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  }
+
+  private static Set<Long> decodeHashes(byte[] value) {
+    Set<Long> hashes = new HashSet<>();
+    for (var buffer = ByteBuffer.wrap(value); buffer.remaining() >= Long.BYTES; ) {
+      hashes.add(buffer.getLong());
+    }
+    return hashes;
+  }
+
+  private static Command storeHashes(String key, Set<Long> hashes) {
+    var buffer = ByteBuffer.allocate(hashes.size() * Long.BYTES);
+    hashes.stream().sorted().forEach(buffer::putLong);
+    return new TopicCommand.UpdateEntries(
+        Map.of(key, buffer.array()),
+        List.of(),
+        Map.of(LinkEntries.ACLS_KEY_PREFIX, MAX_HASH_BYTES));
   }
 
   public static CopiedAccessRules planQuotas(

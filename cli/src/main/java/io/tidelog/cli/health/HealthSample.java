@@ -41,12 +41,13 @@ public record HealthSample(
     }
   }
 
-  /** What the broker that manages a link reports of it. */
-  public record LinkSummary(String name, long lagRecords, long strandedRecords, long alertCount) {}
+  /** What the broker that manages a link reports of it. An unknown count is null. */
+  public record LinkSummary(
+      String name, @Nullable Long lagRecords, @Nullable Long strandedRecords, long alertCount) {}
 
   /** Takes the larger figure while two brokers report a link. */
   public List<LinkSummary> listLinks() {
-    Function<String, Map<String, Long>> getValues =
+    Function<String, Map<String, Double>> getValues =
         metric ->
             metricsByBrokerId.values().stream()
                 .flatMap(samples -> samples.getSeries(metric).entrySet().stream())
@@ -54,20 +55,24 @@ public record HealthSample(
                     Collectors.toMap(
                         // A link's name needs no escapes.
                         series -> series.getKey().replaceFirst(".*\\blink=\"([^\"]*)\".*", "$1"),
-                        series -> series.getValue().longValue(),
+                        Map.Entry::getValue,
                         Math::max,
                         TreeMap::new));
-    Map<String, Long> stranded = getValues.apply("tidelog_link_stranded_records");
-    Map<String, Long> alerts = getValues.apply("tidelog_link_alerts");
+    Map<String, Double> stranded = getValues.apply("tidelog_link_stranded_records");
+    Map<String, Double> alerts = getValues.apply("tidelog_link_alerts");
     return getValues.apply("tidelog_link_lag_records").entrySet().stream()
         .map(
             lag ->
                 new LinkSummary(
                     lag.getKey(),
-                    lag.getValue(),
-                    stranded.getOrDefault(lag.getKey(), 0L),
-                    alerts.getOrDefault(lag.getKey(), 0L)))
+                    toCount(lag.getValue()),
+                    toCount(stranded.getOrDefault(lag.getKey(), Double.NaN)),
+                    alerts.getOrDefault(lag.getKey(), 0.0).longValue()))
         .toList();
+  }
+
+  private static @Nullable Long toCount(double sample) {
+    return Double.isNaN(sample) ? null : (long) sample;
   }
 
   /**

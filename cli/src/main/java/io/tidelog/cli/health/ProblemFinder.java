@@ -73,7 +73,7 @@ public final class ProblemFinder {
     problems.add(
         Problem.of(
             Kind.LINK_ALERT,
-            link.strandedRecords() > 0
+            link.strandedRecords() != null && link.strandedRecords() > 0
                 ? "The source of link %s has %d records from after the promotion"
                     .formatted(link.name(), link.strandedRecords())
                 : "Link "

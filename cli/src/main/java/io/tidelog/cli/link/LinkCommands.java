@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.command.TargetOptions;
@@ -157,12 +158,22 @@ public final class LinkCommands {
   }
 
   /** The output is ASCII, so that no character needs another escape. */
-  private static List<String> formatJson(LinkStatus status) {
+  static List<String> formatJson(LinkStatus status) {
+    var mapper = new ObjectMapper();
+    ObjectNode json = mapper.valueToTree(status);
+    json.put("lagRecords", status.findLagRecords())
+        .put("strandedRecords", status.findStrandedRecords());
+    for (int index = 0; index < status.topics().size(); index++) {
+      LinkStatus.TopicStatus topic = status.topics().get(index);
+      ((ObjectNode) json.get("topics").get(index))
+          .put("lagRecords", topic.findLagRecords())
+          .put("strandedRecords", topic.findStrandedRecords());
+    }
     try {
-      return new ObjectMapper()
+      return mapper
           .writerWithDefaultPrettyPrinter()
           .with(JsonWriteFeature.ESCAPE_NON_ASCII)
-          .writeValueAsString(status)
+          .writeValueAsString(json)
           .lines()
           .toList();
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -36,9 +37,8 @@ final class LinkStatusText {
             + ".");
     lines.add(
         "Lag: "
-            + status.lagRecords()
-            + " records"
-            + (status.unknownPartitionCount() == 0
+            + (status.findLagRecords() == null ? "unknown" : status.lagRecords() + " records")
+            + (status.unknownPartitionCount() == 0 || status.lagRecords() == 0
                 ? ""
                 : ", as last known for " + status.unknownPartitionCount() + " partitions")
             + (status.maxBytesPerSecond() == 0
@@ -72,8 +72,8 @@ final class LinkStatusText {
                         topic.name(),
                         topic.state(),
                         topic.partitionCount(),
-                        topic.lagRecords(),
-                        topic.strandedRecords(),
+                        Objects.toString(topic.findLagRecords(), "unknown"),
+                        Objects.toString(topic.findStrandedRecords(), "unknown"),
                         topic.error())));
     List<String> lines = new ArrayList<>(TextFormats.formatTable(rows).lines().toList());
     if (topics.size() > MAX_TOPIC_COUNT) {

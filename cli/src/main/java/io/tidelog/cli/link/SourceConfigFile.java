@@ -8,6 +8,8 @@ import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -49,7 +51,7 @@ final class SourceConfigFile {
     var config = new SourceConfigFile();
     try {
       var parsed = new Properties();
-      parsed.load(new ByteArrayInputStream(readFile(file.toString())));
+      parsed.load(new StringReader(decodeProperties(readFile(file.toString()))));
       for (String key : new TreeSet<>(parsed.stringPropertyNames())) {
         if (key.startsWith("security.") || key.startsWith("sasl.") || key.startsWith("ssl.")) {
           config.properties.put(key, parsed.getProperty(key).strip());
@@ -66,13 +68,27 @@ final class SourceConfigFile {
     return new LinkCredentials(config.properties);
   }
 
+  /**
+   * Kafka's tools read ISO 8859-1. An editor that writes Unicode may start with a byte order mark.
+   */
+  private static String decodeProperties(byte[] content) {
+    for (Charset charset :
+        List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)) {
+      String text = new String(content, charset);
+      if (text.startsWith("\uFEFF")) {
+        return text.substring(1);
+      }
+    }
+    return new String(content, StandardCharsets.ISO_8859_1);
+  }
+
   private void inlineTrustStore() throws IOException, GeneralSecurityException {
     String location = properties.remove(TRUST + "location");
     if (location == null) {
       return;
     }
     String type = properties.put(TRUST + "type", "PEM");
-    if ("PEM".equals(type)) {
+    if ("PEM".equalsIgnoreCase(type)) {
       properties.put(TRUST + "certificates", readText(location));
       return;
     }
@@ -93,7 +109,7 @@ final class SourceConfigFile {
       return;
     }
     String type = properties.put(KEY + "type", "PEM");
-    if ("PEM".equals(type)) {
+    if ("PEM".equalsIgnoreCase(type)) {
       // Kafka's parser takes the blocks that it needs from each.
       properties.put(KEY + "key", readText(location));
       properties.put(KEY + "certificate.chain", readText(location));

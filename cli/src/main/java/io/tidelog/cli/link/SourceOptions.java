@@ -20,6 +20,11 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code link create} and {@code link update}. */
 final class SourceOptions {
+  /**
+   * The source's own brokers write these topics, although Metadata does not mark them as internal.
+   */
+  private static final String DEFAULT_TOPIC_PATTERN = "(?!__remote_log_metadata$|__amazon_msk_).*";
+
   @Option(
       names = "--source",
       paramLabel = "HOST:PORT",
@@ -63,7 +68,8 @@ final class SourceOptions {
     if (bootstrapServers == null) {
       throw new ConfigurationException("Missing required option --source HOST:PORT.");
     }
-    return parseOptions().apply(new Link.Options(bootstrapServers, ".*", 0, false, Set.of()));
+    return parseOptions()
+        .apply(new Link.Options(bootstrapServers, DEFAULT_TOPIC_PATTERN, 0, false, Set.of()));
   }
 
   /** Validates the options that were given, and returns a function that sets them. */

@@ -33,13 +33,15 @@ const serviceTable = new Table(getElement('services'), {
   ],
 });
 
+const formatLinkCount = count => (count == null ? 'unknown' : format.formatInteger(count));
+
 const linkTable = new Table(getElement('links'), {
   getKey: link => link.name,
   sortField: 'name',
   columns: [
     {title: 'Link', field: 'name', className: 'name'},
-    createNumberColumn('Lag', 'lagRecords'),
-    createNumberColumn('On the source since the promotion', 'strandedRecords'),
+    createNumberColumn('Lag', 'lagRecords', formatLinkCount),
+    createNumberColumn('On the source since the promotion', 'strandedRecords', formatLinkCount),
     createNumberColumn('Alerts', 'alertCount'),
   ],
 });

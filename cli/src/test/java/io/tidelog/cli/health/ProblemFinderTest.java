@@ -126,7 +126,7 @@ class ProblemFinderTest {
     String metrics =
         """
         tidelog_link_lag_records{link="healthy"} 5
-        tidelog_link_lag_records{link="kafka"} 0
+        tidelog_link_lag_records{link="kafka"} NaN
         tidelog_link_alerts{link="healthy"} 0
         tidelog_link_alerts{link="kafka"} 1
         tidelog_link_stranded_records{link="kafka"} 3

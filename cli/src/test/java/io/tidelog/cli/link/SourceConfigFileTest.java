@@ -1,5 +1,7 @@
 package io.tidelog.cli.link;
 
+import java.nio.charset.Charset;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -17,6 +19,7 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,18 @@ class SourceConfigFileTest {
       assertNotNull(factory.truststore().getCertificateAlias(bundle.getCertificate()));
     }
     assertEquals(List.of("client.id"), ignoredKeys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void aByteOrderMarkSelectsTheEncoding(String charset) throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("source.properties"),
+            "\uFEFFsecurity.protocol=SSL\r\n".getBytes(Charset.forName(charset)));
+    assertEquals(
+        Map.of("security.protocol", "SSL"),
+        SourceConfigFile.readCredentials(file, ignoredKeys::add).properties());
   }
 
   @Test

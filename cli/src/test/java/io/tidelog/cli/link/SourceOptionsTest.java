@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.metadata.model.Link;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +20,14 @@ class SourceOptionsTest {
         parseArguments("--source a:1,b:2 --max-rate 2MB --start-at-end --exclude acls")
             .createOptions();
     assertEquals(
-        new Link.Options("a:1,b:2", ".*", 2_000_000, true, Set.of(Link.Subject.ACLS)), created);
+        new Link.Options(
+            "a:1,b:2", created.topicPattern(), 2_000_000, true, Set.of(Link.Subject.ACLS)),
+        created);
+    assertEquals(
+        List.of("orders", "__own"),
+        Stream.of("orders", "__own", "__remote_log_metadata", "__amazon_msk_canary")
+            .filter(name -> name.matches(created.topicPattern()))
+            .toList());
     assertEquals(
         new Link.Options("a:1,b:2", "orders", 2_000_000, false, Set.of()),
         parseArguments("--topics orders --no-start-at-end --exclude none")

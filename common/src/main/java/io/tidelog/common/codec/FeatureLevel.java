@@ -97,6 +97,9 @@ public final class FeatureLevel {
    */
   public static final int INCIDENT_SETTINGS = 3;
 
+  /** A link's stored credentials are encrypted. */
+  public static final int ENCRYPTED_LINK_CREDENTIALS = 3;
+
   private FeatureLevel() {}
 
   /** Returns the highest level that this release understands. */

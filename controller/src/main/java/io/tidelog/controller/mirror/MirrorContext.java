@@ -2,10 +2,10 @@ package io.tidelog.controller.mirror;
 
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.common.CredentialCipher;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.VolumeServiceList;
 import io.tidelog.controller.backup.BackupStore;
-import io.tidelog.controller.backup.CredentialCipher;
 import java.util.random.RandomGenerator;
 
 /**

@@ -3,21 +3,34 @@ package io.tidelog.link.control;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 
 /**
- * Copies ACLs and quotas, and names the SCRAM users, whose credentials Kafka does not disclose.
- * Removes nothing, so revoking Write on the source stops no producer here.
+ * Copies ACLs and quotas, and names the SCRAM users, whose credentials Kafka does not disclose. An
+ * ACL ends here when the source deletes it, and opens no other topic than a linked one.
  */
 final class AccessSynchronizer {
+  private static final Set<AclOperation> COPIED_CLUSTER_OPERATIONS =
+      Set.of(
+          AclOperation.CREATE,
+          AclOperation.DESCRIBE,
+          AclOperation.DESCRIBE_CONFIGS,
+          AclOperation.IDEMPOTENT_WRITE);
+
   private AccessSynchronizer() {}
 
   /** Returns what could not be copied. */
@@ -43,23 +56,62 @@ final class AccessSynchronizer {
     }
   }
 
-  /** Omits the ACLs of single topics that the link does not copy, or no longer copies. */
   private static List<String> copyAcls(LinkContext context) {
+    Collection<AclBinding> sourceAcls = context.source().listAcls();
     Predicate<String> pattern = LinkNames.compilePattern(context.link().options().topicPattern());
     Map<String, Topic> topics = context.target().getView().topicsByName();
-    Predicate<String> isCopied =
-        name -> {
-          Topic topic = topics.get(name);
-          return topic == null
-              ? pattern.test(name)
-              : topic.isLinkedBy(context.link().name()) && topic.isUnpromoted();
-        };
-    return context
-        .target()
-        .addAcls(
-            context.source().listAcls().stream()
-                .filter(acl -> !isForOneTopic(acl.pattern()) || isCopied.test(acl.pattern().name()))
-                .toList());
+    NavigableSet<String> linkedNames =
+        context.listTopics().stream()
+            .filter(Topic::isUnpromoted)
+            .map(Topic::name)
+            .collect(Collectors.toCollection(TreeSet::new));
+    List<AclBinding> copies = new ArrayList<>();
+    Set<String> narrowedPatterns = new TreeSet<>();
+    Set<String> administrators = new TreeSet<>();
+    for (AclBinding acl : sourceAcls) {
+      ResourcePattern resource = acl.pattern();
+      String name = resource.name();
+      if (isForOneTopic(resource)) {
+        if (topics.containsKey(name) ? linkedNames.contains(name) : pattern.test(name)) {
+          copies.add(acl);
+        }
+      } else if (resource.resourceType() == ResourceType.TOPIC) {
+        String prefix = resource.patternType() == PatternType.PREFIXED ? name : "";
+        narrowedPatterns.add(prefix + "*");
+        linkedNames.tailSet(prefix).stream()
+            .takeWhile(linkedName -> linkedName.startsWith(prefix))
+            .map(
+                linkedName ->
+                    new AclBinding(
+                        new ResourcePattern(ResourceType.TOPIC, linkedName, PatternType.LITERAL),
+                        acl.entry()))
+            .forEach(copies::add);
+      } else if (grantsAdministration(acl)) {
+        administrators.add(acl.entry().principal());
+      } else {
+        copies.add(acl);
+      }
+    }
+    List<String> problems =
+        new ArrayList<>(context.target().replaceAcls(context.link().linkId(), copies));
+    if (!narrowedPatterns.isEmpty()) {
+      problems.add(
+          "Those for %s apply here only to the linked topics."
+              .formatted(Phrases.abbreviateList(narrowedPatterns)));
+    }
+    if (!administrators.isEmpty()) {
+      problems.add(
+          "%s may administer the source, but not this cluster."
+              .formatted(Phrases.abbreviateList(administrators)));
+    }
+    return problems;
+  }
+
+  /** Whoever may alter the cluster can give itself access to any topic. */
+  private static boolean grantsAdministration(AclBinding acl) {
+    return acl.pattern().resourceType() == ResourceType.CLUSTER
+        && acl.entry().permissionType() == AclPermissionType.ALLOW
+        && !COPIED_CLUSTER_OPERATIONS.contains(acl.entry().operation());
   }
 
   private static boolean isForOneTopic(ResourcePattern resource) {

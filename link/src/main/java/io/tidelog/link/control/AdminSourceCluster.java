@@ -3,6 +3,7 @@ package io.tidelog.link.control;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidelog.link.LinkCipher;
 import io.tidelog.link.source.KafkaSourceClient;
 import io.tidelog.link.source.ResponseMemory;
 import io.tidelog.link.source.SourceClient;
@@ -62,6 +63,7 @@ public final class AdminSourceCluster implements SourceCluster {
 
   private final String bootstrapServers;
   private final LinkCredentials credentials;
+  private final LinkCipher cipher;
   private final Map<String, String> properties;
 
   @GuardedBy("this")
@@ -73,11 +75,13 @@ public final class AdminSourceCluster implements SourceCluster {
   @GuardedBy("this")
   private boolean closed;
 
-  public AdminSourceCluster(String bootstrapServers, LinkCredentials credentials) {
+  public AdminSourceCluster(
+      String bootstrapServers, LinkCredentials credentials, LinkCipher cipher) {
     this.bootstrapServers = bootstrapServers;
+    this.cipher = cipher;
     this.credentials = credentials;
     String timeoutMs = Long.toString(DEFAULT_TIMEOUT.toMillis());
-    properties = new HashMap<>(credentials.properties());
+    properties = new HashMap<>();
     properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     properties.put(AdminClientConfig.CLIENT_ID_CONFIG, "tidelog-link");
     properties.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, timeoutMs);
@@ -120,9 +124,10 @@ public final class AdminSourceCluster implements SourceCluster {
   }
 
   @Override
-  public @Nullable UUID findTopicId(String name, Duration timeout) {
-    TopicLayout layout = getTopicClient().readLayouts(List.of(name), timeout).get(name);
-    return layout == null ? null : layout.topicId();
+  public Map<String, UUID> findTopicIds(Collection<String> names, Duration timeout) {
+    return names.isEmpty()
+        ? Map.of()
+        : SourceCluster.selectIds(getTopicClient().readLayouts(List.copyOf(names), timeout));
   }
 
   @Override
@@ -227,7 +232,7 @@ public final class AdminSourceCluster implements SourceCluster {
     requireOpen();
     if (topicClient == null || topicClient.hasFailed()) {
       SourceClient.Factory factory =
-          KafkaSourceClient.createFactory(new ResponseMemory(MAX_RESPONSE_BYTES));
+          KafkaSourceClient.createFactory(new ResponseMemory(MAX_RESPONSE_BYTES), cipher);
       topicClient =
           new SourceTopicClient(factory.startClient("control", credentials), bootstrapServers);
     }
@@ -237,8 +242,11 @@ public final class AdminSourceCluster implements SourceCluster {
   private synchronized Admin getAdmin() {
     requireOpen();
     if (admin == null) {
+      Map<String, String> config =
+          new HashMap<>(cipher.decryptCredentials(credentials).properties());
+      config.putAll(properties);
       try {
-        admin = BoundedAdminFactory.createAdmin(properties, MAX_RESPONSE_BYTES);
+        admin = BoundedAdminFactory.createAdmin(config, MAX_RESPONSE_BYTES);
       } catch (KafkaException | IllegalArgumentException e) {
         throw LinkException.createRefusal(
             "Cannot connect to the source " + bootstrapServers + ": " + describeCauses(e));

@@ -2,6 +2,7 @@ package io.tidelog.link.control;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.link.LinkCipher;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -10,6 +11,7 @@ import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.LinkCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +41,7 @@ public final class LinkManager {
 
   private final TargetCluster target;
   private final SourceConnections connections;
+  private final LinkCipher cipher;
   private final Executor executor;
   private final Time time;
   private final Map<UUID, LinkWorker> workersByLinkId = new ConcurrentHashMap<>();
@@ -47,7 +50,12 @@ public final class LinkManager {
 
   /** {@code executor} runs any number of blocking tasks at once. */
   public LinkManager(
-      TargetCluster target, SourceConnections connections, Executor executor, Time time) {
+      TargetCluster target,
+      SourceConnections connections,
+      LinkCipher cipher,
+      Executor executor,
+      Time time) {
+    this.cipher = cipher;
     this.target = target;
     this.connections = connections;
     this.executor = executor;
@@ -69,6 +77,13 @@ public final class LinkManager {
     for (Link link : links) {
       // A step that waits for the source must not prolong an abandoned drain.
       startTask(link, "drain", LinkWorker::cancelAbandonedDrain);
+      LinkCredentials stored = LinkEntries.getCredentials(target.getView().entries(), link.name());
+      if (!protectCredentials(stored).equals(stored)) {
+        startTask(
+            link,
+            "encryption",
+            (worker, _) -> worker.tryChangeLink(() -> renewEncryption(link.name())));
+      }
       startTask(link, "synchronization", LinkWorker::runDueSteps);
     }
   }
@@ -126,7 +141,7 @@ public final class LinkManager {
                         request.name(),
                         sourceClusterId,
                         request.options(),
-                        request.credentials()));
+                        protectCredentials(request.credentials())));
                 return createContext(getLink(request.name()));
               });
     } finally {
@@ -149,7 +164,9 @@ public final class LinkManager {
                 () -> {
                   target.submitCommand(
                       new LinkCommand.UpdateLink(
-                          link.linkId(), request.options(), request.credentials()));
+                          link.linkId(),
+                          request.options(),
+                          request.credentials() == null ? null : protectCredentials(credentials)));
                   return createContext(getLink(link.name()));
                 }));
     return report;
@@ -217,6 +234,10 @@ public final class LinkManager {
       report.addAll(getWorker(link.linkId()).copyLastPositions(createContext(link)));
     }
     target.submitCommand(new LinkCommand.DeleteLink(request.linkId()));
+    String aclsKey = LinkEntries.getAclsKey(request.linkId());
+    if (target.getView().entries().containsKey(aclsKey)) {
+      target.submitCommand(new TopicCommand.UpdateEntries(Map.of(), List.of(aclsKey)));
+    }
     long readOnlyCount =
         LinkContext.listTopics(target.getView(), name).stream().filter(Topic::isUnpromoted).count();
     report.addFirst("Deleted link '" + name + "'.");
@@ -244,7 +265,7 @@ public final class LinkManager {
     LinkWorker worker = getWorker(link.linkId());
     return request.force()
         ? worker.promoteByForce(createContext(link), request.topicPattern())
-        : worker.promoteTopics(createContext(link), request.topicPattern());
+        : worker.promoteTopics(() -> createContext(getLink(link.name())), request.topicPattern());
   }
 
   private List<String> rollBack(String linkName) {
@@ -255,6 +276,23 @@ public final class LinkManager {
               .formatted(linkName));
     }
     return PositionRollback.copyPositionsBack(createContext(link));
+  }
+
+  /** Follows {@code finish-upgrade}, and each change of this broker's secrets. */
+  private void renewEncryption(String linkName) {
+    LinkCredentials stored = LinkEntries.getCredentials(target.getView().entries(), linkName);
+    LinkCredentials expected = protectCredentials(stored);
+    if (!expected.equals(stored)) {
+      Link link = getLink(linkName);
+      target.submitCommand(new LinkCommand.UpdateLink(link.linkId(), link.options(), expected));
+    }
+  }
+
+  private LinkCredentials protectCredentials(LinkCredentials credentials) {
+    return ActiveFeatureLevel.getLevel(target.getView().entries())
+            < FeatureLevel.ENCRYPTED_LINK_CREDENTIALS
+        ? credentials
+        : cipher.encryptCredentials(credentials);
   }
 
   private void startTask(Link link, String taskName, BiConsumer<LinkWorker, LinkContext> task) {

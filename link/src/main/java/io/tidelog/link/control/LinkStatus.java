@@ -3,6 +3,7 @@ package io.tidelog.link.control;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.TopicLink;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The progress of a link. The components are the fields of {@code tidelog link status --json}.
@@ -37,6 +38,7 @@ public record LinkStatus(
    *
    * @param error why it has failed, or why a partition does not advance, or empty
    * @param promotionOffsets where the copy of each partition has ended, once it is promoted
+   * @param unknownPartitionCount its part of the link's
    */
   public record TopicStatus(
       String name,
@@ -45,5 +47,34 @@ public record LinkStatus(
       long lagRecords,
       long strandedRecords,
       String error,
-      List<Long> promotionOffsets) {}
+      List<Long> promotionOffsets,
+      int unknownPartitionCount) {
+    /** Returns null instead of a 0 that is not known to be current. */
+    public @Nullable Long findLagRecords() {
+      return selectKnown(
+          lagRecords, state == TopicLink.State.PROMOTED || unknownPartitionCount == 0);
+    }
+
+    /** Returns null instead of a 0 that is not known to be current. */
+    public @Nullable Long findStrandedRecords() {
+      return selectKnown(
+          strandedRecords, state != TopicLink.State.PROMOTED || unknownPartitionCount == 0);
+    }
+  }
+
+  /** Returns null instead of a 0 that is not known to be current. */
+  public @Nullable Long findLagRecords() {
+    return selectKnown(
+        lagRecords, topics.stream().allMatch(topic -> topic.findLagRecords() != null));
+  }
+
+  /** Returns null instead of a 0 that is not known to be current. */
+  public @Nullable Long findStrandedRecords() {
+    return selectKnown(
+        strandedRecords, topics.stream().allMatch(topic -> topic.findStrandedRecords() != null));
+  }
+
+  private static @Nullable Long selectKnown(long count, boolean isCurrent) {
+    return count > 0 || isCurrent ? count : null;
+  }
 }

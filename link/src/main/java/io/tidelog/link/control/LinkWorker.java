@@ -76,6 +76,7 @@ final class LinkWorker {
   // Confined to the caller of runDueSteps.
   private final PeriodicStep sampleStep;
   private final PeriodicStep positionStep;
+  private final PeriodicStep accessStep;
   private final List<PeriodicStep> copySteps;
 
   private volatile @Nullable LinkStatus lastStatus;
@@ -92,12 +93,14 @@ final class LinkWorker {
     nextDrainNs = time.nanoseconds();
     sampleStep = new PeriodicStep(this::measureStatus);
     positionStep = new PeriodicStep(this::copyPositions);
+    accessStep = new PeriodicStep(this::copyAccess);
     copySteps =
         List.of(
             new PeriodicStep(context -> trySynchronizeTopics(context, Scope.LAYOUTS)),
             new PeriodicStep(context -> trySynchronizeTopics(context, Scope.LAYOUTS_AND_CONFIGS)),
             new PeriodicStep(offsets::copyLogStarts),
-            new PeriodicStep(this::copyAccess));
+            accessStep,
+            positionStep);
   }
 
   @Nullable LinkStatus getLastStatus() {
@@ -108,23 +111,19 @@ final class LinkWorker {
    * Resumes the writes that a promotion by an earlier manager, or a failed one, has left paused.
    */
   void cancelAbandonedDrain(LinkContext context) {
-    if (topicLock.tryLock()) {
-      try {
-        context.listTopics().stream()
-            .map(LinkContext::getTopicLink)
-            .filter(link -> link.state() == TopicLink.State.DRAINING)
-            .mapToLong(TopicLink::stateVersion)
-            .max()
-            .ifPresent(
-                version ->
-                    context
-                        .target()
-                        .submitCommand(
-                            new LinkCommand.CancelDrain(context.link().linkId(), version)));
-      } finally {
-        topicLock.unlock();
-      }
-    }
+    tryChangeLink(
+        () ->
+            context.listTopics().stream()
+                .map(LinkContext::getTopicLink)
+                .filter(link -> link.state() == TopicLink.State.DRAINING)
+                .mapToLong(TopicLink::stateVersion)
+                .max()
+                .ifPresent(
+                    version ->
+                        context
+                            .target()
+                            .submitCommand(
+                                new LinkCommand.CancelDrain(context.link().linkId(), version))));
   }
 
   void runDueSteps(LinkContext context) {
@@ -134,14 +133,16 @@ final class LinkWorker {
     }
     sampleStep.runIfDue(context);
     LinkStatus status = lastStatus;
-    if (status == null
-        || !status.sourceError().isEmpty()
-        || context.link().phase() == Link.Phase.PAUSED) {
+    if (status == null || !status.sourceError().isEmpty()) {
       return;
     }
     List<PeriodicStep> steps =
-        new ArrayList<>(context.link().phase() == Link.Phase.RUNNING ? copySteps : List.of());
-    steps.add(positionStep);
+        switch (context.link().phase()) {
+          case RUNNING -> copySteps;
+          // Consumers still read, so a revocation must arrive.
+          case PAUSED -> List.of(accessStep);
+          case PROMOTED, FAILED_OVER -> List.of(positionStep);
+        };
     String error = "";
     for (PeriodicStep step : steps) {
       try {
@@ -202,46 +203,66 @@ final class LinkWorker {
     return measureStatus(context);
   }
 
-  List<String> promoteTopics(LinkContext context, @Nullable String pattern) {
+  /** {@code getContext} returns the link as it is at each call. */
+  List<String> promoteTopics(Supplier<LinkContext> getContext, @Nullable String pattern) {
+    List<String> report;
+    LinkContext context;
+    topicLock.lock();
+    try {
+      // The lock's previous holder may have promoted the topics.
+      context = getContext.get();
+      if (context.link().isPromoted()) {
+        return List.of("Link '%s' is already promoted.".formatted(context.link().name()));
+      }
+      report = new ArrayList<>(attemptPromotion(context, pattern));
+    } finally {
+      topicLock.unlock();
+    }
+    LOG.info("Link {}: {}", context.link().name(), report.getFirst());
+    listNotCopied().forEach(problem -> report.add("Not copied: " + problem));
+    return report;
+  }
+
+  private List<String> attemptPromotion(LinkContext context, @Nullable String pattern) {
     Link link = context.link();
     if (link.phase() == Link.Phase.PAUSED) {
       throw LinkException.createRefusal(
           "Link '%s' is paused. Resume it, or promote the copy as it is with --force."
               .formatted(link.name()));
     }
-    if (link.phase() != Link.Phase.RUNNING) {
-      return List.of("Link '%s' is already promoted.".formatted(link.name()));
-    }
+
     try {
       context.verifySource(SOURCE_CHECK_TIMEOUT);
     } catch (LinkException e) {
       throw LinkException.createRefusal(e.getMessage() + " If it is lost, promote with --force.");
     }
+    time.sleep(Math.max(0, TimeUnit.NANOSECONDS.toMillis(nextDrainNs - time.nanoseconds())));
+    topics.synchronizeTopics(context, Scope.LAYOUTS_AND_CONFIGS);
     copyAccess(context);
     copyPositions(context);
-    List<String> report;
-    topicLock.lock();
-    try {
-      time.sleep(Math.max(0, TimeUnit.NANOSECONDS.toMillis(nextDrainNs - time.nanoseconds())));
-      topics.synchronizeTopics(context, Scope.LAYOUTS_AND_CONFIGS);
-      requireLinkedTopics(pattern);
-      var promoter = new Promoter(context.target(), link.name(), pattern);
-      if (promoter.getTopics().isEmpty() && pattern != null) {
-        return List.of("These topics are already promoted.");
-      }
-      promoter.observeSource(context);
-      try {
-        report = new ArrayList<>(promoter.drainAndPromote(context));
-      } catch (LinkException e) {
-        nextDrainNs = time.nanoseconds() + (e.isRetriable() ? DRAIN_BACKOFF.toNanos() : 0);
-        throw e;
-      }
-    } finally {
-      topicLock.unlock();
+    requireLinkedTopics(context, pattern);
+    var promoter = new Promoter(context.target(), link.name(), pattern);
+    if (promoter.getTopics().isEmpty() && pattern != null) {
+      return List.of("These topics are already promoted.");
     }
-    LOG.info("Link {}: {}", link.name(), report.getFirst());
-    listNotCopied().forEach(problem -> report.add("Not copied: " + problem));
-    return report;
+    Promoter.Observation observation = promoter.observeSource(context);
+    try {
+      return promoter.drainAndPromote(context, observation);
+    } catch (LinkException e) {
+      nextDrainNs = time.nanoseconds() + (e.isRetriable() ? DRAIN_BACKOFF.toNanos() : 0);
+      throw e;
+    }
+  }
+
+  /** Runs {@code changeLink} unless an operator's request is changing the link. */
+  void tryChangeLink(Runnable changeLink) {
+    if (topicLock.tryLock()) {
+      try {
+        changeLink.run();
+      } finally {
+        topicLock.unlock();
+      }
+    }
   }
 
   /** Needs no lock: the controller refuses the drained promotion of a topic that this one takes. */
@@ -269,13 +290,18 @@ final class LinkWorker {
     return status.alerts();
   }
 
-  private void requireLinkedTopics(@Nullable String pattern) {
+  private void requireLinkedTopics(LinkContext context, @Nullable String pattern) {
     Predicate<String> isSelected = pattern == null ? _ -> true : LinkNames.compilePattern(pattern);
     topics
         .getUnlinkedTopics()
         .forEach(
             (name, problem) -> {
-              if (isSelected.test(name)) {
+              Topic topic = context.target().getView().topicsByName().get(name);
+              // A promoted topic has the only copy of its later records, so it must not be deleted.
+              if (isSelected.test(name)
+                  && (topic == null
+                      || !topic.isLinkedBy(context.link().name())
+                      || topic.isUnpromoted())) {
                 throw LinkException.createRefusal(
                     "Topic %s is not copied. %s Correct that, delete the topic here, or leave it out with --topics."
                         .formatted(name, problem));
@@ -305,7 +331,8 @@ final class LinkWorker {
     }
   }
 
-  private void copyAccess(LinkContext context) {
+  /** An earlier reading of the source must not replace a later one. */
+  private synchronized void copyAccess(LinkContext context) {
     accessProblems = AccessSynchronizer.synchronizeAccess(context);
   }
 
@@ -347,8 +374,9 @@ final class LinkWorker {
             link.options().topicPattern(),
             link.options().maxBytesPerSecond(),
             sample.topics().stream().mapToLong(TopicStatus::lagRecords).sum(),
-            sample.unknownPartitionCount(),
-            sample.topics().stream().mapToLong(TopicStatus::strandedRecords).sum(),
+            sample.topics().stream().mapToInt(TopicStatus::unknownPartitionCount).sum(),
+            sample.topics().stream().mapToLong(TopicStatus::strandedRecords).sum()
+                + sample.unlinkedCounts().values().stream().mapToLong(Long::longValue).sum(),
             sample.sourceError(),
             groupCount,
             listAlerts(link, sample),
@@ -369,14 +397,22 @@ final class LinkWorker {
       if (!error.isEmpty()) {
         alerts.add(error);
       }
+      if (!sample.unansweredPartitions().isEmpty()) {
+        alerts.add(
+            "The source's current leader has not reported the end of %s."
+                .formatted(Phrases.abbreviateList(sample.unansweredPartitions())));
+      }
     }
     sample.topics().stream()
         .filter(topic -> topic.state() == TopicLink.State.FAILED)
         .forEach(topic -> alerts.add("Topic " + topic.name() + " has failed: " + topic.error()));
     List<String> grown =
-        sample.topics().stream()
-            .filter(topic -> topic.strandedRecords() > 0)
-            .map(TopicStatus::name)
+        Stream.concat(
+                sample.topics().stream()
+                    .filter(topic -> topic.strandedRecords() > 0)
+                    .map(TopicStatus::name),
+                sample.unlinkedCounts().keySet().stream())
+            .distinct()
             .toList();
     // A forced promotion has reported what a lost source had. It matters again once that returns.
     if (!grown.isEmpty()

@@ -3,13 +3,16 @@ package io.tidelog.link.control;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.control.LinkStatus.TopicStatus;
 import io.tidelog.link.control.SourceCluster.OffsetKind;
+import io.tidelog.link.control.SourceCluster.TopicLayout;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,19 +20,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Compares the partitions' offsets in both clusters, and copies the log start offsets. It keeps the
  * last known offsets for the time in which a cluster does not answer. Thread-safe.
  */
 final class OffsetMonitor {
-  /** {@code sourceError} is empty if the source has answered. */
-  record Sample(List<TopicStatus> topics, int unknownPartitionCount, String sourceError) {}
+  /**
+   * The offsets at one time.
+   *
+   * @param unansweredPartitions exist on the source, whose current leaders have not reported an end
+   * @param unlinkedCounts by name: the offsets of the source's topics from after a promotion
+   * @param sourceError empty if the source has answered
+   */
+  record Sample(
+      List<TopicStatus> topics,
+      Set<TopicPartition> unansweredPartitions,
+      Map<String, Long> unlinkedCounts,
+      String sourceError) {}
+
+  private record Reading(
+      Map<String, TopicLayout> layouts,
+      Set<Long> answeredIds,
+      Set<TopicPartition> unansweredPartitions) {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_OFFSETS_PER_COMMAND = 10_000;
@@ -39,6 +58,9 @@ final class OffsetMonitor {
   private final Map<Long, Long> sourceEnds = new ConcurrentHashMap<>();
   private final Map<Long, Long> localEnds = new ConcurrentHashMap<>();
 
+  /** By topic number. A promoted topic does not follow them. */
+  private final Map<Integer, Integer> sourcePartitionCounts = new ConcurrentHashMap<>();
+
   /** Returns the highest end that the source has reported to this broker or to an owner, or -1. */
   long getSourceEnd(long partitionId) {
     return sourceEnds.getOrDefault(partitionId, -1L);
@@ -47,64 +69,101 @@ final class OffsetMonitor {
   /** Reads the source first, so that a lag of 0 covers every write from before the call. */
   Sample measureOffsets(LinkContext context) {
     List<Topic> topics = context.listTopics();
-    Map<Long, Long> currentEnds = Map.of();
+    Reading ends = new Reading(Map.of(), Set.of(), Set.of());
+    Map<String, Long> unlinkedCounts = Map.of();
     String sourceError = "";
     try {
       context.verifySource(TIMEOUT);
-      currentEnds = readSourceOffsets(context, topics, OffsetKind.HIGH_WATERMARK, sourceEnds);
+      ends = readSourceOffsets(context, topics, OffsetKind.HIGH_WATERMARK, sourceEnds);
+      unlinkedCounts = countUnlinkedOffsets(context, ends.layouts());
     } catch (LinkException e) {
       sourceError = e.getMessage();
     }
     Map<Long, PartitionProgress> progress = readProgress(context, topics);
-    Set<Long> partitionIds = LinkContext.listPartitions(topics).keySet();
+    Set<Integer> topicNumbers = topics.stream().map(Topic::topicNumber).collect(Collectors.toSet());
+    sourcePartitionCounts.keySet().retainAll(topicNumbers);
     Stream.of(sourceStarts, sourceEnds, localEnds)
-        .forEach(offsets -> offsets.keySet().retainAll(partitionIds));
-    Set<Long> unknownIds = new HashSet<>(LinkContext.listPartitions(selectCopied(topics)).keySet());
-    unknownIds.removeAll(
-        currentEnds.keySet().stream().filter(progress::containsKey).collect(Collectors.toSet()));
-    for (Topic topic : topics) {
-      TopicLink.Promotion promotion = LinkContext.getTopicLink(topic).promotion();
-      for (int index = 0; promotion != null && index < promotion.endOffsets().size(); index++) {
-        long partitionId = PartitionIds.of(topic.topicNumber(), index);
-        if (!currentEnds.containsKey(partitionId)) {
-          unknownIds.add(partitionId);
-        }
-      }
-    }
+        .forEach(
+            offsets ->
+                offsets
+                    .keySet()
+                    .removeIf(id -> !topicNumbers.contains(PartitionIds.getTopicNumber(id))));
+    Set<Long> answeredIds = ends.answeredIds();
     return new Sample(
         topics.stream()
             .sorted(Comparator.comparing(Topic::name))
-            .map(topic -> describeTopic(topic, progress))
+            .map(topic -> describeTopic(topic, answeredIds, progress))
             .toList(),
-        unknownIds.size(),
+        ends.unansweredPartitions(),
+        unlinkedCounts,
         sourceError);
   }
 
   /** Deletes what the source has deleted or the link has skipped, up to the copy's end. */
   void copyLogStarts(LinkContext context) {
     List<Topic> topics = selectCopied(context.listTopics());
-    readSourceOffsets(context, topics, OffsetKind.LOG_START, sourceStarts);
-    ClusterView view = context.target().getView();
-    Map<Long, Long> newStarts = new TreeMap<>();
+    var _ = readSourceOffsets(context, topics, OffsetKind.LOG_START, sourceStarts);
+    Map<Long, Long> starts = new HashMap<>();
     for (Topic topic : topics) {
       for (int index = 0; index < topic.partitionCount(); index++) {
         long partitionId = PartitionIds.of(topic.topicNumber(), index);
-        long startOffset =
-            Math.min(getCopyStart(topic, index), localEnds.getOrDefault(partitionId, 0L));
-        Partition partition = view.findPartition(partitionId);
-        if (partition != null && startOffset > partition.logStartOffset()) {
-          newStarts.put(partitionId, startOffset);
-        }
+        starts.put(
+            partitionId,
+            Math.min(getCopyStart(topic, index), localEnds.getOrDefault(partitionId, 0L)));
       }
     }
-    newStarts.entrySet().stream()
-        .gather(Gatherers.windowFixed(MAX_OFFSETS_PER_COMMAND))
-        .map(
-            entries ->
-                entries.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
-        .forEach(
-            offsets ->
-                context.target().submitCommand(new TopicCommand.AdvanceLogStartOffsets(offsets)));
+    submitLogStarts(context.target(), starts);
+  }
+
+  /** No offset may exceed its partition's confirmed end. */
+  static void submitLogStarts(TargetCluster target, Map<Long, Long> startsById) {
+    ClusterView view = target.getView();
+    new TreeMap<>(startsById)
+        .entrySet().stream()
+            .filter(
+                start -> {
+                  Partition partition = view.findPartition(start.getKey());
+                  return partition != null && start.getValue() > partition.logStartOffset();
+                })
+            .gather(Gatherers.windowFixed(MAX_OFFSETS_PER_COMMAND))
+            .map(
+                entries ->
+                    entries.stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+            .forEach(
+                offsets -> target.submitCommand(new TopicCommand.AdvanceLogStartOffsets(offsets)));
+  }
+
+  /** The link will never copy a topic that is newer than its own or its namesake's promotion. */
+  private static Map<String, Long> countUnlinkedOffsets(
+      LinkContext context, Map<String, TopicLayout> layouts) {
+    Link link = context.link();
+    Predicate<String> pattern = LinkNames.compilePattern(link.options().topicPattern());
+    Map<String, Topic> topicsByName = context.target().getView().topicsByName();
+    List<TopicPartition> partitions = new ArrayList<>();
+    layouts.forEach(
+        (name, layout) -> {
+          Topic topic = topicsByName.get(name);
+          boolean isUnlinked =
+              (topic != null && topic.isLinkedBy(link.name()))
+                  ? !topic.isUnpromoted() && !topic.topicId().equals(layout.topicId())
+                  : link.isPromoted()
+                      && pattern.test(name)
+                      && !link.promotedTopicIds().contains(layout.topicId());
+          for (int index = 0; isUnlinked && index < layout.partitionCount(); index++) {
+            partitions.add(new TopicPartition(name, index));
+          }
+        });
+    Map<String, Long> counts = new TreeMap<>();
+    if (!partitions.isEmpty()) {
+      context
+          .source()
+          .listOffsets(partitions, OffsetKind.HIGH_WATERMARK, TIMEOUT)
+          .values()
+          .forEach((partition, end) -> counts.merge(partition.topic(), end.offset(), Long::sum));
+    }
+    counts.values().removeIf(count -> count == 0);
+    return counts;
   }
 
   private Map<Long, PartitionProgress> readProgress(LinkContext context, List<Topic> topics) {
@@ -123,40 +182,40 @@ final class OffsetMonitor {
   }
 
   /**
-   * Returns the offsets by partition id, and adds them to {@code knownOffsets}. Offsets are
-   * requested by topic name, so the topic's id is checked before and afterwards.
+   * Adds the offsets to {@code knownOffsets}. They are requested by topic name, so the topic's id
+   * is checked before and afterwards.
    */
-  private static Map<Long, Long> readSourceOffsets(
+  private Reading readSourceOffsets(
       LinkContext context, List<Topic> topics, OffsetKind kind, Map<Long, Long> knownOffsets) {
-    List<Topic> existing = selectExisting(context, topics);
+    List<Topic> existing = selectExisting(context.source().listTopics(TIMEOUT), topics);
+    existing.forEach(
+        topic -> sourcePartitionCounts.put(topic.topicNumber(), topic.partitionCount()));
     var results =
         context.source().listOffsets(LinkContext.listPartitions(existing).values(), kind, TIMEOUT);
-    Map<Long, Long> offsets = new HashMap<>();
-    LinkContext.listPartitions(selectExisting(context, existing))
+    Map<String, TopicLayout> layouts = context.source().listTopics(TIMEOUT);
+    Set<Long> answeredIds = new HashSet<>();
+    LinkContext.listPartitions(selectExisting(layouts, existing))
         .forEach(
             (partitionId, partition) -> {
               SourceCluster.EpochOffset result = results.values().get(partition);
               if (result != null) {
-                offsets.put(partitionId, result.offset());
+                answeredIds.add(partitionId);
                 knownOffsets.merge(partitionId, result.offset(), Math::max);
               }
             });
-    return offsets;
+    return new Reading(layouts, answeredIds, results.failures().keySet());
   }
 
-  /** Omits the partitions that were added here after a promotion. */
-  private static List<Topic> selectExisting(LinkContext context, List<Topic> topics) {
-    Map<String, UUID> sourceIds = context.source().listTopicIds(TIMEOUT);
-    return topics.stream()
-        .filter(topic -> topic.topicId().equals(sourceIds.get(topic.name())))
-        .map(
-            topic -> {
-              TopicLink.Promotion promotion = LinkContext.getTopicLink(topic).promotion();
-              return promotion == null
-                  ? topic
-                  : topic.withPartitionCount(promotion.endOffsets().size());
-            })
-        .toList();
+  /** Returns the topics that the source has, with its partition counts. */
+  private static List<Topic> selectExisting(Map<String, TopicLayout> layouts, List<Topic> topics) {
+    List<Topic> existing = new ArrayList<>();
+    for (Topic topic : topics) {
+      TopicLayout layout = layouts.get(topic.name());
+      if (layout != null && layout.topicId().equals(topic.topicId())) {
+        existing.add(topic.withPartitionCount(layout.partitionCount()));
+      }
+    }
+    return existing;
   }
 
   private static List<Topic> selectCopied(List<Topic> topics) {
@@ -169,12 +228,18 @@ final class OffsetMonitor {
         sourceStarts.getOrDefault(PartitionIds.of(topic.topicNumber(), partitionIndex), 0L));
   }
 
-  private TopicStatus describeTopic(Topic topic, Map<Long, PartitionProgress> progress) {
+  private TopicStatus describeTopic(
+      Topic topic, Set<Long> answeredIds, Map<Long, PartitionProgress> progress) {
     TopicLink link = LinkContext.getTopicLink(topic);
     TopicLink.Promotion promotion = link.promotion();
     long missingCount = 0;
+    int unknownCount = 0;
     String error = link.failure();
-    for (int index = 0; index < topic.partitionCount(); index++) {
+    int sourceCount =
+        Math.max(
+            promotion == null ? topic.partitionCount() : promotion.endOffsets().size(),
+            sourcePartitionCounts.getOrDefault(topic.topicNumber(), 0));
+    for (int index = 0; index < sourceCount; index++) {
       long partitionId = PartitionIds.of(topic.topicNumber(), index);
       long copiedEnd =
           promotion != null
@@ -185,6 +250,9 @@ final class OffsetMonitor {
       missingCount +=
           Math.max(0, getSourceEnd(partitionId) - copiedEnd - Math.max(0, skippedCount - 1));
       PartitionProgress partition = progress.get(partitionId);
+      if (!answeredIds.contains(partitionId) || (promotion == null && partition == null)) {
+        unknownCount++;
+      }
       if (error.isEmpty() && partition != null && !partition.error().isEmpty()) {
         error = "Partition " + index + ": " + partition.error();
       }
@@ -196,6 +264,7 @@ final class OffsetMonitor {
         promotion == null ? missingCount : 0,
         promotion == null ? 0 : missingCount,
         error,
-        promotion == null ? List.of() : promotion.endOffsets());
+        promotion == null ? List.of() : promotion.endOffsets(),
+        unknownCount);
   }
 }

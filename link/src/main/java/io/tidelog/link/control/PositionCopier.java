@@ -14,9 +14,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +49,24 @@ public final class PositionCopier {
 
   private static final Duration CONSUMER_TIMEOUT = Duration.ofSeconds(2);
 
-  /** While the source does not answer, one request in this time waits for it. */
+  /** While the source does not answer, one listing of a group in this time waits for it. */
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(10);
 
   /** An interval in which every call of the source has failed. */
-  private record Outage(long startNs, long lastFailureNs) {}
+  private record Outage(long startNs, long lastFailureNs) {
+    static Outage extendOutage(@Nullable Outage previous, long nowNs) {
+      return new Outage(
+          previous != null && previous.isRecent(nowNs) ? previous.startNs : nowNs, nowNs);
+    }
+
+    static boolean isLong(@Nullable Outage outage) {
+      return outage != null && outage.lastFailureNs - outage.startNs >= MAX_REFUSAL_TIME.toNanos();
+    }
+
+    boolean isRecent(long nowNs) {
+      return nowNs - lastFailureNs < MAX_REFUSAL_TIME.toNanos();
+    }
+  }
 
   private final String linkName;
   private final SourceCluster source;
@@ -59,7 +77,12 @@ public final class PositionCopier {
   @GuardedBy("this")
   private final Set<String> busyGroupIds = new HashSet<>();
 
+  /** A group's coordinator may fail while the source's other brokers answer. */
+  private final Map<String, Outage> outagesByGroupId = new ConcurrentHashMap<>();
+
+  /** Of the whole source. */
   private volatile @Nullable Outage outage;
+
   private volatile boolean sourceVerified;
 
   public PositionCopier(
@@ -94,53 +117,80 @@ public final class PositionCopier {
 
   /** Copies a group before all its positions are listed, unless the source does not answer. */
   public void refreshGroup(String groupId) {
-    if (!hasFailedRecently()) {
+    if (!hasFailedRecently(outage) && !hasFailedRecently(outagesByGroupId.get(groupId))) {
       var _ = copyGroups(List.of(groupId), /* replacesOwnPositions= */ false, CONSUMER_TIMEOUT);
     }
   }
 
   /**
    * Copies the positions at which a consumer is about to start, which it may have committed on the
-   * source a moment ago. Throws a retriable {@link LinkException} while they are unknown. A source
-   * that has not answered for {@link #MAX_REFUSAL_TIME} counts as lost, and the last copy applies.
+   * source a moment ago. Throws a retriable {@link LinkException} while they are unknown. The last
+   * copy applies once the source, or the group's coordinator there, has failed for {@link
+   * #MAX_REFUSAL_TIME}.
    */
   public void refreshPositions(String groupId, Collection<TopicPartition> partitions) {
-    boolean isPromoted =
-        partitions.stream()
-            .map(this::findTopic)
-            .noneMatch(topic -> topic != null && topic.isUnpromoted());
-    if ((isPromoted || isSourceLost()) && hasFailedRecently()) {
-      return;
-    }
     lockGroups(List.of(groupId));
     try {
       Map<TopicPartition, Optional<Position>> positions;
+      Set<String> currentNames;
       try {
-        verifySource(CONSUMER_TIMEOUT);
-        positions = source.readPositions(groupId, partitions, CONSUMER_TIMEOUT);
-        outage = null;
+        positions = readPositions(groupId, partitions);
+        currentNames = selectCurrentTopics(partitions.stream(), CONSUMER_TIMEOUT);
+        outagesByGroupId.remove(groupId);
       } catch (LinkException e) {
-        // A refusal means that the link may not read this group.
-        if (!e.isRetriable()) {
+        recordFailures(List.of(groupId));
+        if (Outage.isLong(outage) || Outage.isLong(outagesByGroupId.get(groupId))) {
           return;
         }
-        recordFailure();
-        if (isPromoted || isSourceLost()) {
-          return;
-        }
-        throw e;
+        throw LinkException.createRetriable(e.getMessage());
       }
       Map<TopicPartition, Position> present = new HashMap<>();
       positions.forEach(
           (partition, position) -> position.ifPresent(value -> present.put(partition, value)));
-      storePositions(groupId, present, /* replacesOwnPositions= */ false);
-      if (!isPromoted && !positions.keySet().containsAll(partitions)) {
+      storePositions(groupId, present, currentNames, /* replacesOwnPositions= */ false);
+      // The source also omits the partitions of a topic that it hides from the link.
+      if (partitions.stream()
+          .anyMatch(
+              partition ->
+                  currentNames.contains(partition.topic()) && !positions.containsKey(partition))) {
         throw LinkException.createRetriable(
             "A transaction on the source has offsets of group " + groupId);
       }
     } finally {
       unlockGroups(List.of(groupId));
     }
+  }
+
+  /** A group that the link may not read has no positions. */
+  private Map<TopicPartition, Optional<Position>> readPositions(
+      String groupId, Collection<TopicPartition> partitions) {
+    verifySource(CONSUMER_TIMEOUT);
+    try {
+      return source.readPositions(groupId, partitions, CONSUMER_TIMEOUT);
+    } catch (LinkException e) {
+      if (e.isRetriable()) {
+        throw e;
+      }
+      // This throws if the source refuses the link's credentials, and not only this group.
+      sourceVerified = false;
+      verifySource(CONSUMER_TIMEOUT);
+      return partitions.stream()
+          .collect(Collectors.toMap(partition -> partition, _ -> Optional.empty()));
+    }
+  }
+
+  /**
+   * Returns the names whose topic on the source is the linked one. Positions are requested by name,
+   * so this follows each reading.
+   */
+  private Set<String> selectCurrentTopics(Stream<TopicPartition> partitions, Duration timeout) {
+    Map<String, UUID> linkedIds = new HashMap<>();
+    partitions
+        .map(this::findTopic)
+        .filter(Objects::nonNull)
+        .forEach(topic -> linkedIds.put(topic.name(), topic.topicId()));
+    linkedIds.entrySet().retainAll(source.findTopicIds(linkedIds.keySet(), timeout).entrySet());
+    return linkedIds.keySet();
   }
 
   private Map<String, String> copyGroups(
@@ -150,19 +200,25 @@ public final class PositionCopier {
     try {
       verifySource(timeout);
       var results = source.readAllPositions(groupIds, timeout);
+      Set<String> currentNames =
+          selectCurrentTopics(
+              results.values().values().stream().flatMap(positions -> positions.keySet().stream()),
+              timeout);
       results.failures().forEach((groupId, failure) -> problems.put(groupId, failure.getMessage()));
-      if (!results.values().isEmpty()) {
-        outage = null;
-      } else if (results.failures().values().stream().anyMatch(LinkException::isRetriable)) {
-        recordFailure();
-      }
+      results.values().keySet().forEach(outagesByGroupId::remove);
+      recordFailures(
+          results.failures().entrySet().stream()
+              .filter(failure -> failure.getValue().isRetriable())
+              .map(Map.Entry::getKey)
+              .toList());
+
       results
           .values()
           .forEach(
               (groupId, positions) -> {
                 try {
                   List<TopicPartition> overtaken =
-                      storePositions(groupId, positions, replacesOwnPositions);
+                      storePositions(groupId, positions, currentNames, replacesOwnPositions);
                   if (!overtaken.isEmpty()) {
                     problems.put(
                         groupId,
@@ -176,7 +232,7 @@ public final class PositionCopier {
                 }
               });
     } catch (LinkException e) {
-      recordFailure();
+      recordFailures(groupIds);
       groupIds.forEach(groupId -> problems.put(groupId, e.getMessage()));
     } finally {
       unlockGroups(groupIds);
@@ -187,12 +243,15 @@ public final class PositionCopier {
   /** Before a promotion, a position may exceed the copy's end: its consumer waits for the copy. */
   @CanIgnoreReturnValue
   private List<TopicPartition> storePositions(
-      String groupId, Map<TopicPartition, Position> positions, boolean replacesOwnPositions) {
+      String groupId,
+      Map<TopicPartition, Position> positions,
+      Set<String> currentNames,
+      boolean replacesOwnPositions) {
     Map<TopicPartition, Position> linked = new HashMap<>();
     positions.forEach(
         (partition, position) -> {
           Topic topic = findTopic(partition);
-          if (topic != null) {
+          if (topic != null && currentNames.contains(topic.name())) {
             TopicLink.Promotion promotion = LinkContext.getTopicLink(topic).promotion();
             if (promotion == null) {
               linked.put(partition, position);
@@ -245,34 +304,34 @@ public final class PositionCopier {
    * Checks once, and again after each failure, that the address has not passed to another cluster.
    */
   private void verifySource(Duration timeout) {
-    if (!sourceVerified) {
+    if (sourceVerified) {
+      return;
+    }
+    try {
       Link link = LinkEntries.findLink(getView.get().entries(), linkName);
       if (link == null || !source.readClusterId(timeout).equals(link.sourceClusterId())) {
         throw LinkException.createRefusal("The link's address belongs to another cluster.");
       }
-      sourceVerified = true;
+    } catch (LinkException e) {
+      outage = Outage.extendOutage(outage, time.nanoseconds());
+      throw e;
+    }
+    outage = null;
+    sourceVerified = true;
+  }
+
+  private void recordFailures(Collection<String> groupIds) {
+    long nowNs = time.nanoseconds();
+    outagesByGroupId.values().removeIf(previous -> !previous.isRecent(nowNs));
+    for (String groupId : groupIds) {
+      outagesByGroupId.compute(groupId, (_, previous) -> Outage.extendOutage(previous, nowNs));
+      sourceVerified = false;
     }
   }
 
-  private void recordFailure() {
-    long nowNs = time.nanoseconds();
-    Outage previous = outage;
-    boolean continues =
-        previous != null && nowNs - previous.lastFailureNs() < MAX_REFUSAL_TIME.toNanos();
-    outage = new Outage(previous != null && continues ? previous.startNs() : nowNs, nowNs);
-    sourceVerified = false;
-  }
-
-  private boolean hasFailedRecently() {
-    Outage current = outage;
+  private boolean hasFailedRecently(@Nullable Outage current) {
     return current != null
         && time.nanoseconds() - current.lastFailureNs() < PROBE_INTERVAL.toNanos();
-  }
-
-  private boolean isSourceLost() {
-    Outage current = outage;
-    return current != null
-        && current.lastFailureNs() - current.startNs() >= MAX_REFUSAL_TIME.toNanos();
   }
 
   private synchronized void lockGroups(Collection<String> groupIds) {

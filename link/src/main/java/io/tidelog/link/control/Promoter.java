@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.link.PartitionProgress;
+import io.tidelog.link.PartitionProgress.Evidence;
+import io.tidelog.link.control.SourceCluster.EpochOffset;
 import io.tidelog.link.control.SourceCluster.OffsetKind;
 import io.tidelog.link.control.SourceCluster.TopicLayout;
 import io.tidelog.metadata.model.Topic;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>It begins a drain, and waits until no owner has a relayed write in flight. The source then
  *       has every write that this cluster has acknowledged.
  *   <li>It reads the source's ends twice. They must be equal, and equal to the confirmed ends here.
+ *       Each owner must have verified its copy against the leader that has reported the end, and
+ *       must have relayed every offset since step 1.
+ *   <li>It deletes the records below the source's log starts.
  *   <li>It submits the promotion, which succeeds only if the drain has not been interrupted.
  * </ol>
  *
@@ -54,6 +59,9 @@ final class Promoter {
 
   /** A relayed write is in the source's ends at most this long after its response. */
   private static final long RELAY_MARGIN_MS = 1000;
+
+  /** The source's ends at the start of an attempt. */
+  record Observation(Map<Long, Long> ends, long startNs) {}
 
   private final TargetCluster target;
   private final String linkName;
@@ -95,7 +103,7 @@ final class Promoter {
   }
 
   /** Returns the lines of the report. */
-  List<String> drainAndPromote(LinkContext context) {
+  List<String> drainAndPromote(LinkContext context, Observation observation) {
     long startNs = context.time().nanoseconds();
     long drainVersion =
         target
@@ -104,7 +112,8 @@ final class Promoter {
                     context.link().linkId(), topics.stream().map(Topic::topicId).toList()))
             .version();
     try {
-      Map<Long, Long> ends = awaitDrain(context, drainVersion, startNs + MAX_DRAIN_TIME.toNanos());
+      Map<Long, Long> ends =
+          awaitDrain(context, observation, drainVersion, startNs + MAX_DRAIN_TIME.toNanos());
       submitPromotion(drainVersion, ends, Map.of());
     } catch (LinkException e) {
       // Has no effect if the promotion was committed after all.
@@ -158,8 +167,11 @@ final class Promoter {
                 Phrases.formatCount(partitions.size(), "partition"),
                 SKIPPED_OFFSET_COUNT));
     report.add(
-        "Offsets that the source has reported and that are not copied: %d. Whatever it has taken since its last answer is lost too."
-            .formatted(missingCount));
+        "Offsets that the source has reported and that are not copied: %s. Whatever it has taken since its last answer is lost too."
+            .formatted(
+                unknown.isEmpty()
+                    ? missingCount
+                    : missingCount == 0 ? "unknown" : "at least " + missingCount));
     if (!unknown.isEmpty()) {
       report.add("The source's end is unknown for " + Phrases.abbreviateList(unknown) + ".");
     }
@@ -168,7 +180,7 @@ final class Promoter {
   }
 
   /** Finds what would fail a drain, without a pause of the writes. */
-  void observeSource(LinkContext context) {
+  Observation observeSource(LinkContext context) {
     requireCopiedStates();
     long startNs = context.time().nanoseconds();
     Map<Long, Long> firstEnds = readSourceEnds(context, SourceCluster.DEFAULT_TIMEOUT);
@@ -185,10 +197,12 @@ final class Promoter {
                         > elapsedMs + RELAY_MARGIN_MS));
     requireCopied(progress, firstEnds);
     refuseOpenTransactions(progress, lastEnds);
+    return new Observation(firstEnds, startNs);
   }
 
   /** Returns the ends that both clusters have. */
-  private Map<Long, Long> awaitDrain(LinkContext context, long drainVersion, long deadlineNs) {
+  private Map<Long, Long> awaitDrain(
+      LinkContext context, Observation observation, long drainVersion, long deadlineNs) {
     Supplier<Duration> remaining =
         () -> Duration.ofNanos(deadlineNs - context.time().nanoseconds());
     awaitProgress(
@@ -207,20 +221,85 @@ final class Promoter {
         });
     long quietEndNs = context.time().nanoseconds() + QUIET_TIME.toNanos();
     Map<Long, Long> firstEnds = readSourceEnds(context, remaining.get());
+    Map<Long, Long> starts =
+        selectOffsets(readSourceOffsets(context, OffsetKind.LOG_START, remaining.get()));
     requireSameLayouts(context, remaining.get());
     context
         .time()
         .sleep(
             Math.max(0, TimeUnit.NANOSECONDS.toMillis(quietEndNs - context.time().nanoseconds())));
-    Map<Long, Long> ends = readSourceEnds(context, remaining.get());
+    Map<Long, EpochOffset> answers =
+        readSourceOffsets(context, OffsetKind.HIGH_WATERMARK, remaining.get());
+    Map<Long, Long> ends = selectOffsets(answers);
     refuseDirectWrites(selectPartitions(id -> !Objects.equals(firstEnds.get(id), ends.get(id))));
     Map<Long, PartitionProgress> progress =
-        awaitProgress(context, drainVersion, remaining, current -> requireCopied(current, ends));
+        awaitProgress(
+            context,
+            drainVersion,
+            remaining,
+            current -> {
+              requireCopied(current, ends);
+              requireVerified(current, answers);
+            });
     refuseDirectWrites(
         selectPartitions(
             id -> requireNonNull(progress.get(id)).endOffset() > requireNonNull(ends.get(id))));
+    requireRelayed(context, observation, progress, ends);
     refuseOpenTransactions(progress, ends);
+    starts.replaceAll((id, start) -> Math.min(start, requireNonNull(ends.get(id))));
+    OffsetMonitor.submitLogStarts(target, starts);
     return ends;
+  }
+
+  /** Equal ends prove nothing while a new leader may have other records at the same offsets. */
+  private void requireVerified(Map<Long, PartitionProgress> progress, Map<Long, EpochOffset> ends) {
+    List<TopicPartition> unverified =
+        selectPartitions(
+            id ->
+                getEvidence(progress, id).verifiedEpoch()
+                    != requireNonNull(ends.get(id)).leaderEpoch());
+    if (!unverified.isEmpty()) {
+      throw LinkException.createRetriable(
+          "The copy of %s is not verified against the source's current leader."
+              .formatted(Phrases.abbreviateList(unverified)));
+    }
+  }
+
+  private void requireRelayed(
+      LinkContext context,
+      Observation observation,
+      Map<Long, PartitionProgress> progress,
+      Map<Long, Long> ends) {
+    Predicate<Long> hasOtherWrites =
+        id -> {
+          long firstEnd = requireNonNull(observation.ends().get(id));
+          long end = requireNonNull(ends.get(id));
+          Evidence evidence = getEvidence(progress, id);
+          return firstEnd != end
+              && (evidence.relayedStartOffset() > firstEnd || evidence.relayedEndOffset() < end);
+        };
+    long elapsedMs =
+        TimeUnit.NANOSECONDS.toMillis(context.time().nanoseconds() - observation.startNs());
+    refuseDirectWrites(
+        selectPartitions(
+            hasOtherWrites.and(
+                id -> getEvidence(progress, id).relaysKnownMs() > elapsedMs + RELAY_MARGIN_MS)));
+    List<TopicPartition> unknown = selectPartitions(hasOtherWrites);
+    if (!unknown.isEmpty()) {
+      throw LinkException.createRetriable(
+          "After a move or a timeout, it is unknown whether this cluster has relayed all writes to %s."
+              .formatted(Phrases.abbreviateList(unknown)));
+    }
+  }
+
+  private Evidence getEvidence(Map<Long, PartitionProgress> progress, long partitionId) {
+    Evidence evidence = requireNonNull(progress.get(partitionId)).evidence();
+    if (evidence == null) {
+      throw LinkException.createRetriable(
+          "The owner of %s runs an earlier release, which cannot verify its copy. Upgrade it."
+              .formatted(partitions.get(partitionId)));
+    }
+    return evidence;
   }
 
   /** Polls until every owner answers and {@code check} throws nothing, or the time is over. */
@@ -247,19 +326,29 @@ final class Promoter {
   }
 
   private Map<Long, Long> readSourceEnds(LinkContext context, Duration timeout) {
-    var results =
-        context.source().listOffsets(partitions.values(), OffsetKind.HIGH_WATERMARK, timeout);
+    return selectOffsets(readSourceOffsets(context, OffsetKind.HIGH_WATERMARK, timeout));
+  }
+
+  private Map<Long, EpochOffset> readSourceOffsets(
+      LinkContext context, OffsetKind kind, Duration timeout) {
+    var results = context.source().listOffsets(partitions.values(), kind, timeout);
     if (!results.failures().isEmpty()) {
       throw LinkException.createRetriable(
-          "The ends of %s are unknown. %s"
+          "The offsets of %s are unknown. %s"
               .formatted(
                   Phrases.abbreviateList(results.failures().keySet()),
                   results.failures().values().iterator().next().getMessage()));
     }
-    Map<Long, Long> ends = new HashMap<>();
+    Map<Long, EpochOffset> offsets = new HashMap<>();
     partitions.forEach(
-        (id, partition) -> ends.put(id, requireNonNull(results.values().get(partition)).offset()));
-    return ends;
+        (id, partition) -> offsets.put(id, requireNonNull(results.values().get(partition))));
+    return offsets;
+  }
+
+  private static Map<Long, Long> selectOffsets(Map<Long, EpochOffset> answers) {
+    Map<Long, Long> offsets = new HashMap<>();
+    answers.forEach((id, answer) -> offsets.put(id, answer.offset()));
+    return offsets;
   }
 
   private void requireSameLayouts(LinkContext context, Duration timeout) {

@@ -10,7 +10,6 @@ import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The administrative API of a link's source. Thread-safe. Every call blocks, and throws {@link
@@ -43,8 +42,8 @@ public interface SourceCluster extends AutoCloseable {
   /** Returns the topics by name, without the internal ones. */
   Map<String, TopicLayout> listTopics(Duration timeout);
 
-  /** Returns null unless the source describes the topic to the link. */
-  @Nullable UUID findTopicId(String name, Duration timeout);
+  /** Omits the topics that the source lacks, or does not describe to the link. */
+  Map<String, UUID> findTopicIds(Collection<String> names, Duration timeout);
 
   default Map<String, UUID> listTopicIds(Duration timeout) {
     return selectIds(listTopics(timeout));

@@ -25,7 +25,8 @@ public final class SourceConnections implements AutoCloseable {
      */
     public boolean mayCopyTopic(Link link, String topicName) {
       try {
-        UUID topicId = source.findTopicId(topicName, Duration.ofSeconds(2));
+        UUID topicId =
+            source.findTopicIds(List.of(topicName), Duration.ofSeconds(2)).get(topicName);
         return topicId != null && !link.promotedTopicIds().contains(topicId);
       } catch (LinkException _) {
         return true;

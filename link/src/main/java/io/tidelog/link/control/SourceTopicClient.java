@@ -11,7 +11,6 @@ import io.tidelog.link.control.SourceCluster.TopicLayout;
 import io.tidelog.link.source.SourceClient;
 import io.tidelog.link.source.SourceMetadata;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -32,6 +30,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
@@ -55,6 +54,8 @@ final class SourceTopicClient implements AutoCloseable {
   private final SourceClient client;
   private final List<Address> bootstrapAddresses;
   private final AtomicInteger addressIndex = new AtomicInteger();
+
+  /** The advertised brokers, and then the other bootstrap addresses. */
   private volatile List<Address> addresses;
 
   /** Completes once the broker's connection is free. Confined to the client's scheduler. */
@@ -123,85 +124,84 @@ final class SourceTopicClient implements AutoCloseable {
     client.close();
   }
 
-  /** Moves each of {@code partitions} to one of the maps of {@code results}. */
+  /**
+   * Moves each of {@code partitions} to one of the maps of {@code results}. A leader that has lost
+   * its controller keeps answering, so an end counts only if no other replica knows a later epoch.
+   */
   private void requestOffsets(
       MetadataResponseData metadata,
       Collection<TopicPartition> partitions,
       OffsetKind kind,
       long deadlineNs,
       Results<TopicPartition, EpochOffset> results) {
-    Map<String, Map<Integer, MetadataResponsePartition>> leaders = new HashMap<>();
-    Map<Address, List<TopicPartition>> partitionsByLeader = new HashMap<>();
+    Map<String, Map<Integer, MetadataResponsePartition>> statesByTopic = new HashMap<>();
+    Map<Integer, Map<TopicPartition, MetadataResponsePartition>> statesByBrokerId = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      MetadataResponsePartition leader =
-          leaders
+      MetadataResponsePartition state =
+          statesByTopic
               .computeIfAbsent(
                   partition.topic(), name -> indexPartitions(metadata.topics().find(name)))
               .get(partition.partition());
-      var broker = leader == null ? null : metadata.brokers().find(leader.leaderId());
-      if (broker == null) {
+      if (state == null || metadata.brokers().find(state.leaderId()) == null) {
         results
             .failures()
             .put(
                 partition,
                 describeError(
-                    leader == null
+                    state == null
                         ? Errors.UNKNOWN_TOPIC_OR_PARTITION
                         : Errors.LEADER_NOT_AVAILABLE));
-      } else {
-        partitionsByLeader
-            .computeIfAbsent(new Address(broker.host(), broker.port()), _ -> new ArrayList<>())
-            .add(partition);
+        continue;
+      }
+      results.failures().remove(partition);
+      statesByBrokerId
+          .computeIfAbsent(state.leaderId(), _ -> new HashMap<>())
+          .put(partition, state);
+      for (int brokerId :
+          kind == OffsetKind.HIGH_WATERMARK ? state.replicaNodes() : List.<Integer>of()) {
+        if (metadata.brokers().find(brokerId) != null) {
+          statesByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>()).put(partition, state);
+        }
       }
     }
-    Map<Address, CompletableFuture<AbstractResponse>> calls = new HashMap<>();
-    partitionsByLeader.forEach(
-        (address, led) ->
-            calls.put(
-                address,
-                sendRequest(
-                    address,
-                    buildRequest(
-                        led,
-                        kind,
-                        partition ->
-                            requireNonNull(
-                                    requireNonNull(leaders.get(partition.topic()))
-                                        .get(partition.partition()))
-                                .leaderEpoch()),
-                    deadlineNs)));
-    partitionsByLeader.forEach(
-        (address, led) -> {
-          LinkException failure = describeError(Errors.NOT_LEADER_OR_FOLLOWER);
+    Map<Integer, CompletableFuture<AbstractResponse>> calls = new HashMap<>();
+    statesByBrokerId.forEach(
+        (brokerId, states) -> {
+          var broker = metadata.brokers().find(brokerId);
+          calls.put(
+              brokerId,
+              sendRequest(
+                  new Address(broker.host(), broker.port()),
+                  buildRequest(states, kind),
+                  deadlineNs));
+        });
+    statesByBrokerId.forEach(
+        (brokerId, states) -> {
           try {
-            led.forEach(results.failures()::remove);
             addOffsets(
-                (ListOffsetsResponse) awaitResponse(requireNonNull(calls.get(address))), results);
+                (ListOffsetsResponse) awaitResponse(requireNonNull(calls.get(brokerId))),
+                brokerId,
+                states,
+                results);
           } catch (LinkException e) {
-            failure = e;
-          }
-          for (TopicPartition partition : led) {
-            if (!results.values().containsKey(partition)) {
-              results.failures().putIfAbsent(partition, failure);
-            }
+            states.keySet().forEach(partition -> results.failures().putIfAbsent(partition, e));
           }
         });
+    results.failures().keySet().forEach(results.values()::remove);
   }
 
   /** With the leader epoch, a broker that knows of a later one refuses to answer. */
   private static ListOffsetsRequest.Builder buildRequest(
-      List<TopicPartition> partitions,
-      OffsetKind kind,
-      ToIntFunction<TopicPartition> getLeaderEpoch) {
+      Map<TopicPartition, MetadataResponsePartition> states, OffsetKind kind) {
     Map<String, ListOffsetsTopic> topics = new HashMap<>();
-    for (TopicPartition partition : partitions) {
+    for (TopicPartition partition : states.keySet()) {
       topics
           .computeIfAbsent(partition.topic(), name -> new ListOffsetsTopic().setName(name))
           .partitions()
           .add(
               new ListOffsetsPartition()
                   .setPartitionIndex(partition.partition())
-                  .setCurrentLeaderEpoch(getLeaderEpoch.applyAsInt(partition))
+                  .setCurrentLeaderEpoch(requireNonNull(states.get(partition)).leaderEpoch())
                   .setTimestamp(
                       kind == OffsetKind.LOG_START
                           ? ListOffsetsRequest.EARLIEST_TIMESTAMP
@@ -216,17 +216,33 @@ final class SourceTopicClient implements AutoCloseable {
   }
 
   private static void addOffsets(
-      ListOffsetsResponse response, Results<TopicPartition, EpochOffset> results) {
+      ListOffsetsResponse response,
+      int brokerId,
+      Map<TopicPartition, MetadataResponsePartition> states,
+      Results<TopicPartition, EpochOffset> results) {
+    Map<TopicPartition, ListOffsetsPartitionResponse> answers = new HashMap<>();
     for (var topic : response.topics()) {
       for (var answer : topic.partitions()) {
-        var partition = new TopicPartition(topic.name(), answer.partitionIndex());
-        if (answer.errorCode() == Errors.NONE.code()) {
-          results.values().put(partition, new EpochOffset(answer.offset(), answer.leaderEpoch()));
-        } else {
-          results.failures().put(partition, describeError(Errors.forCode(answer.errorCode())));
-        }
+        answers.put(new TopicPartition(topic.name(), answer.partitionIndex()), answer);
       }
     }
+    states.forEach(
+        (partition, state) -> {
+          ListOffsetsPartitionResponse answer = answers.get(partition);
+          Errors error =
+              answer == null ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.forCode(answer.errorCode());
+          boolean isLeader = brokerId == state.leaderId();
+          if (isLeader && answer != null && error == Errors.NONE) {
+            results
+                .values()
+                .put(
+                    partition,
+                    new EpochOffset(
+                        answer.offset(), Math.max(answer.leaderEpoch(), state.leaderEpoch())));
+          } else if (isLeader || error == Errors.FENCED_LEADER_EPOCH) {
+            results.failures().put(partition, describeError(error));
+          }
+        });
   }
 
   private static Map<Integer, MetadataResponsePartition> indexPartitions(
@@ -246,7 +262,9 @@ final class SourceTopicClient implements AutoCloseable {
         : LinkException.createRefusal(message);
   }
 
-  /** Asks the next broker after each failure, until the deadline. */
+  /**
+   * Asks the brokers in turn, since any of them may be stale. Repeats a failure until the deadline.
+   */
   private MetadataResponseData readMetadata(@Nullable List<String> names, long deadlineNs) {
     var request =
         names == null
@@ -261,14 +279,15 @@ final class SourceTopicClient implements AutoCloseable {
           throw LinkException.createRetriable(
               SourceMetadata.describeError("Metadata", response.topLevelError()) + ".");
         }
-        addresses =
-            Stream.concat(
-                    bootstrapAddresses.stream(),
-                    response.data().brokers().stream()
-                        .sorted(Comparator.comparingInt(broker -> broker.nodeId()))
-                        .map(broker -> new Address(broker.host(), broker.port())))
-                .distinct()
+        List<Address> advertised =
+            response.data().brokers().stream()
+                .sorted(Comparator.comparingInt(broker -> broker.nodeId()))
+                .map(broker -> new Address(broker.host(), broker.port()))
                 .toList();
+        addresses =
+            Stream.concat(advertised.stream(), bootstrapAddresses.stream()).distinct().toList();
+        addressIndex.set((advertised.indexOf(address) + 1) % Math.max(1, advertised.size()));
+
         return response.data();
       } catch (LinkException e) {
         addressIndex.incrementAndGet();

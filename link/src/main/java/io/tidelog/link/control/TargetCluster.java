@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,11 @@ public interface TargetCluster {
   /** Returns why a topic cannot have these overrides, or null. */
   @Nullable String findConfigError(Map<String, String> overrides);
 
-  /** Adds the ACLs that this cluster lacks. Returns the problems. */
-  List<String> addAcls(Collection<AclBinding> acls);
+  /**
+   * Adds {@code acls}, and removes those of the link's previous call that it lacks, except the ones
+   * of promoted topics. Returns the problems.
+   */
+  List<String> replaceAcls(UUID linkId, Collection<AclBinding> acls);
 
   /** Sets the quotas whose values differ. Returns the problems. */
   List<String> setQuotas(Map<ClientQuotaEntity, Map<String, Double>> quotas);

@@ -20,6 +20,8 @@ final class TopicConfigTranslator {
   private static final Pattern STORAGE_KEY =
       Pattern.compile(".*\\.throttled\\.replicas|remote\\..*|local\\.retention\\..*");
 
+  private static final String NO_LIMIT = Long.toString(Long.MAX_VALUE);
+
   private final TargetCluster target;
   private final Map<String, String> defaults;
 
@@ -38,22 +40,36 @@ final class TopicConfigTranslator {
   private Translation computeTranslation(Map<String, ConfigValue> sourceConfigs) {
     Map<String, String> overrides = new TreeMap<>();
     List<String> omissions = new ArrayList<>();
-    new TreeMap<>(sourceConfigs)
-        .forEach(
-            (key, config) -> {
-              if (STORAGE_KEY.matcher(key).matches() || !defaults.containsKey(key)) {
-                if (config.isOverride()) {
-                  omissions.add("The setting " + key + " has no meaning here");
-                }
-              } else if (config.isOverride() || !config.value().equals(defaults.get(key))) {
-                String error = target.findConfigError(Map.of(key, config.value()));
-                if (error == null) {
-                  overrides.put(key, config.value());
-                } else {
-                  omissions.add("The setting " + key + " is invalid here (" + error + ")");
-                }
-              }
-            });
+    Map<String, ConfigValue> configs = new TreeMap<>(sourceConfigs);
+    // Kafka before 3.6 has one limit for both directions. Up to 3.9, it replaces an unset one.
+    ConfigValue difference = configs.remove("message.timestamp.difference.max.ms");
+    if (difference != null) {
+      for (String key :
+          List.of("message.timestamp.before.max.ms", "message.timestamp.after.max.ms")) {
+        configs.merge(
+            key,
+            difference,
+            (own, _) ->
+                own.value().equals(NO_LIMIT) && !difference.value().equals(NO_LIMIT)
+                    ? difference
+                    : own);
+      }
+    }
+    configs.forEach(
+        (key, config) -> {
+          if (STORAGE_KEY.matcher(key).matches() || !defaults.containsKey(key)) {
+            if (config.isOverride()) {
+              omissions.add("The setting " + key + " has no meaning here");
+            }
+          } else if (config.isOverride() || !config.value().equals(defaults.get(key))) {
+            String error = target.findConfigError(Map.of(key, config.value()));
+            if (error == null) {
+              overrides.put(key, config.value());
+            } else {
+              omissions.add("The setting " + key + " is invalid here (" + error + ")");
+            }
+          }
+        });
     return new Translation(overrides, omissions);
   }
 }

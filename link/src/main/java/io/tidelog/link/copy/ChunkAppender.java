@@ -5,18 +5,24 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.link.BatchHasher;
 import io.tidelog.log.api.AppendResult.Status;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.MirroredPartition;
 import io.tidelog.metadata.history.RetentionPolicy;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends the chunks of all links in the order of their arrival, in steps that delay no producer
  * for long. Confined to the log's thread.
  */
 final class ChunkAppender {
+  private static final Logger LOG = LoggerFactory.getLogger(ChunkAppender.class);
   private static final int MAX_STEP_BYTES = 512 << 10;
 
   /** The log's cost of one batch, in copied bytes. */
@@ -33,6 +39,8 @@ final class ChunkAppender {
 
   private final Log log;
   private final Scheduler scheduler;
+  private final BatchHasher hasher;
+  private final Consumer<LinkedPartition> onDeletedOffsets;
   private final int producerExpirationMs;
   private final ArrayDeque<QueuedChunk> queue = new ArrayDeque<>();
   private final ArrayDeque<Commit> unconfirmedCommits = new ArrayDeque<>();
@@ -46,8 +54,14 @@ final class ChunkAppender {
   private boolean pollScheduled;
   private volatile boolean hasBackfillCapacity = true;
 
-  ChunkAppender(Log log, int producerExpirationMs) {
+  ChunkAppender(
+      Log log,
+      BatchHasher hasher,
+      Consumer<LinkedPartition> onDeletedOffsets,
+      int producerExpirationMs) {
     this.log = log;
+    this.hasher = hasher;
+    this.onDeletedOffsets = onDeletedOffsets;
     this.producerExpirationMs = producerExpirationMs;
     scheduler = log.getScheduler();
   }
@@ -201,9 +215,25 @@ final class ChunkAppender {
     }
     long timestamp = RecordBatches.getMaxTimestamp(batches, index);
     status =
-        target.mirror.appendCopy(batches, index, timestamp >= 0 && timestamp < minActiveTimestamp);
+        target.mirror.appendCopy(
+            batches,
+            index,
+            timestamp >= 0 && timestamp < minActiveTimestamp,
+            computeDigest(target, batches, index));
     stepBytes += status == Status.APPENDED ? sizeBytes + BATCH_OVERHEAD_BYTES : 0;
     return status;
+  }
+
+  /** Hashes only the relayed batches of the clients that may reuse a sequence. */
+  private long computeDigest(LinkedPartition target, ByteBuf batches, int index) {
+    long relayedDigest = target.relayed.findDigest(batches, index);
+    long producerId = RecordBatches.getProducerId(batches, index);
+    boolean retained =
+        BatchDigests.isRetained(relayedDigest)
+            || (producerId >= 0 && target.mirror.hasRetainedDigest(producerId));
+    return retained || relayedDigest != BatchDigests.NONE
+        ? hasher.computeDigest(batches, index, retained)
+        : BatchDigests.NONE;
   }
 
   private Status fillGap(LinkedPartition target, Chunk chunk, long endOffset, int sourceEpoch)
@@ -220,7 +250,17 @@ final class ChunkAppender {
             "The source has deleted the offsets from %d to %d before their copy, with the markers of up to %d transactions"
                 .formatted(mirror.getEndOffset(), endOffset, openCount));
       }
-      Status status = mirror.abortOpenTransactions();
+      long startOffset = Math.min(endOffset, chunk.sourceStartOffset());
+      if (mirror.getEndOffset() > 0) {
+        LOG.warn(
+            "The source has deleted the offsets from {} to {} of {}-{} before their copy",
+            mirror.getEndOffset(),
+            startOffset - 1,
+            chunk.task().topic.name(),
+            chunk.task().partitionIndex);
+      }
+      onDeletedOffsets.accept(target);
+      Status status = mirror.skipDeletedOffsets(startOffset, sourceEpoch);
       if (status != Status.APPENDED) {
         return status;
       }

@@ -1,5 +1,6 @@
 package io.tidelog.link.copy;
 
+import io.tidelog.link.PartitionProgress;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class CopyTask {
 
   volatile boolean cancelled;
   volatile long sourceEndOffset = -1;
+
+  /** See {@link PartitionProgress.Evidence#verifiedEpoch}. */
+  volatile int verifiedEpoch = PartitionProgress.Evidence.UNVERIFIED;
 
   /** The latest one up to which the batches have been read, if not yet appended. */
   volatile @Nullable Checkpoint checkpoint;

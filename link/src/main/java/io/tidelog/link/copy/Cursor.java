@@ -61,6 +61,7 @@ final class Cursor {
   void recordSuccess(long requestTimeNs) {
     failureCount = 0;
     task.error = "";
+    task.verifiedEpoch = requireNonNull(leader).epoch();
     if (task.sourceEndOffset < 0) {
       return;
     }

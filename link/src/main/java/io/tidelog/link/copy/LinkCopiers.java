@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.link.BatchHasher;
+import io.tidelog.link.OwnerClient;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.ProgressReader;
 import io.tidelog.link.relay.RelayRequest;
@@ -40,9 +42,15 @@ import org.jspecify.annotations.Nullable;
 public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRelay {
   private static final long TICK_MS = 1000;
 
+  private static final RelayResult BACKLOG_REFUSAL =
+      RelayResult.ofError(
+          Errors.NOT_ENOUGH_REPLICAS,
+          "The partition takes no writes until its link has copied the source's records");
+
   private final Log log;
   private final Scheduler scheduler;
   private final ControllerClient controller;
+  private final LogStartAdvancer logStarts;
   private final ChunkAppender appender;
   private final LinkSessions sessions;
   private final RelayTracker relays;
@@ -66,12 +74,20 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
       Log log,
       ControllerClient controller,
       SourceClient.Factory clients,
+      OwnerClient owners,
+      BatchHasher hasher,
       long memoryBytes) {
     this.log = log;
     this.controller = controller;
     scheduler = log.getScheduler();
-    appender = new ChunkAppender(log, settings.getValue(LogSettings.PRODUCER_EXPIRATION_MS));
-    relays = new RelayTracker(log, controller, memoryBytes / 2);
+    logStarts = new LogStartAdvancer(controller, scheduler);
+    appender =
+        new ChunkAppender(
+            log,
+            hasher,
+            logStarts::addPartition,
+            settings.getValue(LogSettings.PRODUCER_EXPIRATION_MS));
+    relays = new RelayTracker(log, owners, memoryBytes / 2);
     sessions =
         new LinkSessions(
             log,
@@ -106,6 +122,7 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
   public void onCommitsResolved() {
     if (tickScheduled) {
       appender.onCommitsResolved();
+      logStarts.submitStarts();
       relays.confirmCopiedBatches();
     }
   }
@@ -141,10 +158,19 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
         link.state() == TopicLink.State.MIRRORING && !closed
             ? sessions.findOrOpenSession(link.linkName())
             : null;
-    return session != null
-        && linked != null
-        && linked.partition.equals(partition)
-        && relays.tryStartBatch(linked, topic, session, request, onResult);
+    if (session == null || linked == null || !linked.partition.equals(partition)) {
+      return false;
+    }
+    linked.followSession(session, topic);
+    // A batch that is stored in the source and then times out would be repeated by its client.
+    return switch (linked.assessBacklog()) {
+      case NONE -> relays.tryStartBatch(linked, topic, session, request, onResult);
+      case UNKNOWN -> false;
+      case PRESENT -> {
+        onResult.accept(BACKLOG_REFUSAL);
+        yield true;
+      }
+    };
   }
 
   public void close() {
@@ -222,11 +248,17 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
       scheduleTick();
     }
     TopicLink link = requireNonNull(topic.link());
-    linked.followSession(
-        status == LeaderPartition.Status.ACTIVE && link.isCopied()
-            ? sessions.findOrOpenSession(link.linkName())
-            : null,
-        topic);
+    boolean copies = status == LeaderPartition.Status.ACTIVE && link.isCopied();
+    LinkSession session = copies ? sessions.findOrOpenSession(link.linkName()) : null;
+    if (session != null || !copies || linked.awaitingCount == 0) {
+      linked.followSession(session, topic);
+    }
+    if (link.isCopied()) {
+      linked.submitFailure();
+    }
+    if (mirror.getDeletedEndOffset() > partition.getLogStartOffset()) {
+      logStarts.addPartition(linked);
+    }
   }
 
   private void scheduleTick() {
@@ -240,6 +272,7 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
   private void runTick() {
     reconcileAll();
     partitionsByKey.values().forEach(LinkedPartition::storeCheckpoint);
+    logStarts.submitStarts();
     unfinishedPartitions.removeIf(
         partition ->
             partition.getStatus() != LeaderPartition.Status.ACTIVE || partition.finishPromotion());

@@ -20,7 +20,7 @@ final class LinkSession {
 
   final Source source;
 
-  /** The relayed batches that await the source's response, which a replaced session still gets. */
+  /** The relayed batches that await their response or copy, which a replaced session still gets. */
   int relayCount;
 
   private final SourceClient client;

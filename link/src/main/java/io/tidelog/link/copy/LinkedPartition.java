@@ -6,10 +6,12 @@ import io.tidelog.common.Scheduler;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.MirroredPartition;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.LinkCommand;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,8 +21,28 @@ import org.slf4j.LoggerFactory;
 final class LinkedPartition {
   private static final Logger LOG = LoggerFactory.getLogger(LinkedPartition.class);
 
+  /** A relayed batch would wait for its copy at most about this long, unless the source fails. */
+  private static final long MAX_COPY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Covers a new task's first response. */
+  private static final long MAX_START_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How far the copy is behind the source. */
+  enum Backlog {
+    /** A record that the source stores now will be copied soon. */
+    NONE,
+    /** It will be known within a second or two. */
+    UNKNOWN,
+    PRESENT
+  }
+
   final LeaderPartition partition;
   final MirroredPartition mirror;
+
+  final RelayedWrites relayed;
+
+  /** The relayed batches that await their response or copy, which continues for them in a pause. */
+  int awaitingCount;
 
   /** The relayed batches that await the source's response. */
   int relayCount;
@@ -37,9 +59,21 @@ final class LinkedPartition {
 
   private @Nullable CopyTask task;
   private @Nullable LinkSession session;
-  private long sourceEndOffset = -1;
+  private long sourceEndOffset;
   private String error = "";
-  private boolean failed;
+  private long taskStartNs;
+
+  // An end of the source that the copy had not reached at that time.
+  private long awaitedOffset;
+  private long awaitedTimeNs;
+
+  /** Whether the copy reached the previous {@link #awaitedOffset} in time. */
+  private boolean keepsUp;
+
+  /** Null unless the copy has failed. */
+  private LinkCommand.@Nullable FailTopic failure;
+
+  private CompletableFuture<?> failureSubmission = CompletableFuture.completedFuture(null);
 
   LinkedPartition(
       LeaderPartition partition,
@@ -53,6 +87,10 @@ final class LinkedPartition {
     this.controller = controller;
     this.scheduler = scheduler;
     relayEndTimeNs = scheduler.getTimeNs();
+    relayed = new RelayedWrites(scheduler.getTimeNs());
+    // A stored end may be old, so it proves a lag, but not its absence.
+    sourceEndOffset =
+        mirror.getSourceEndOffset() > mirror.getEndOffset() ? mirror.getSourceEndOffset() : -1;
     // Only the wall clock counts the time without an owner. If it is behind, the owners' time still
     // counts, and if it is ahead, a topic can only fail too early. Release 0.4.0 stored no wall
     // time.
@@ -67,12 +105,20 @@ final class LinkedPartition {
 
   /** Copies through {@code newSession}, or stops if it is null. */
   void followSession(@Nullable LinkSession newSession, Topic currentTopic) {
+    if (failure == null && currentTopic.isCopied() && !partition.getLostRanges().isEmpty()) {
+      LostRange range = partition.getLostRanges().getFirst();
+      failCopy(
+          "This cluster has lost its copy of the offsets from %d to %d, which the source may still have"
+              .formatted(range.startOffset(), range.endOffset() - 1));
+    }
     if (newSession == session) {
       return;
     }
     stopTask("");
-    if (newSession != null && !failed) {
+    if (newSession != null && failure == null) {
       session = newSession;
+      taskStartNs = scheduler.getTimeNs();
+      awaitedOffset = 0;
       task =
           new CopyTask(
               currentTopic,
@@ -104,19 +150,49 @@ final class LinkedPartition {
             .formatted(PartitionIds.getPartitionIndex(partition.getPartitionId()), reason);
     LOG.error("The link stops copying topic '{}'. {}", topic.name(), message);
     stopTask(reason);
-    failed = true;
-    var _ = controller.submitCommand(new LinkCommand.FailTopic(topic.topicId(), message));
+    failure = new LinkCommand.FailTopic(topic.topicId(), message);
+    submitFailure();
   }
 
-  /** Returns whether a record that the source stores now will be copied at once, if it can be. */
-  boolean isCurrent() {
-    return task != null && !task.lagging;
+  /** Repeats the command until the view has its effect. */
+  void submitFailure() {
+    if (failure != null && failureSubmission.isDone()) {
+      failureSubmission = controller.submitCommand(failure);
+    }
+  }
+
+  /** Also samples the copy's progress, so an UNKNOWN result changes only in later calls. */
+  Backlog assessBacklog() {
+    long nowNs = scheduler.getTimeNs();
+    if (task == null) {
+      return Backlog.PRESENT;
+    }
+    if (task.sourceEndOffset < 0) {
+      return nowNs - taskStartNs < MAX_START_DELAY_NS ? Backlog.UNKNOWN : Backlog.PRESENT;
+    }
+    long copiedEndOffset = partition.getHighWatermark();
+    long knownEndOffset = Math.max(task.sourceEndOffset, relayed.getEndOffset());
+    if (copiedEndOffset >= awaitedOffset) {
+      keepsUp = awaitedOffset > 0 && nowNs - awaitedTimeNs < MAX_COPY_DELAY_NS;
+      awaitedOffset = knownEndOffset > copiedEndOffset ? knownEndOffset : 0;
+      awaitedTimeNs = nowNs;
+    }
+    if (nowNs - awaitedTimeNs >= MAX_COPY_DELAY_NS || (task.lagging && !task.error.isEmpty())) {
+      return Backlog.PRESENT;
+    }
+    return task.lagging && !keepsUp && awaitedOffset > 0 ? Backlog.UNKNOWN : Backlog.NONE;
   }
 
   void storeCheckpoint() {
-    CopyTask.Checkpoint checkpoint = task == null ? null : task.checkpoint;
+    if (task == null) {
+      return;
+    }
+    CopyTask.Checkpoint checkpoint = task.checkpoint;
     if (checkpoint != null && checkpoint.offset() <= partition.getHighWatermark()) {
       markAsComplete(checkpoint.timeNs());
+    }
+    if (task.sourceEndOffset > mirror.getSourceEndOffset()) {
+      mirror.setSourceEndOffset(task.sourceEndOffset);
     }
   }
 
@@ -140,6 +216,8 @@ final class LinkedPartition {
         Math.max(sourceEndOffset, task == null ? -1 : task.sourceEndOffset),
         partition.getLastStableOffset() < partition.getHighWatermark(),
         relayCount > 0 ? 0 : Math.max(1, TimeUnit.NANOSECONDS.toMillis(nowNs - relayEndTimeNs)),
-        reason.isEmpty() ? sessionError : reason);
+        reason.isEmpty() ? sessionError : reason,
+        relayed.createEvidence(
+            task == null ? PartitionProgress.Evidence.UNVERIFIED : task.verifiedEpoch, nowNs));
   }
 }

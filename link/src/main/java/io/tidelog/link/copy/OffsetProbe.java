@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -41,13 +41,14 @@ final class OffsetProbe {
 
   private static final int TIMEOUT_MS = 10_000;
 
-  private record Query(Cursor cursor, int attemptNumber, LongConsumer onOffset) {
+  private record Query(Cursor cursor, int attemptNumber, Consumer<Answer> onOffset) {
     boolean isCurrent() {
       return cursor.attemptNumber == attemptNumber && !cursor.task.cancelled;
     }
   }
 
-  private record Answer(Errors error, long offset) {}
+  /** {@code epoch} is the one that ends at {@code offset}: the requested one, or an earlier one. */
+  record Answer(Errors error, long offset, int epoch) {}
 
   private final SourceReader reader;
   private final SourceClient client;
@@ -64,7 +65,7 @@ final class OffsetProbe {
   }
 
   /** Runs {@code onOffset}, or else has the cursor retried, unless its attempt number changes. */
-  void requestOffset(Cursor cursor, LongConsumer onOffset) {
+  void requestOffset(Cursor cursor, Consumer<Answer> onOffset) {
     queries.add(new Query(cursor, cursor.attemptNumber, onOffset));
     if (!running) {
       running = true;
@@ -112,7 +113,7 @@ final class OffsetProbe {
 
   private void answerQuery(Query query, @Nullable Answer answer) {
     if (answer != null && answer.error() == Errors.NONE) {
-      query.onOffset().accept(answer.offset());
+      query.onOffset().accept(answer);
     } else {
       reader.handleError(
           query.cursor(),
@@ -168,7 +169,7 @@ final class OffsetProbe {
         for (var partition : topic.partitions()) {
           answers.put(
               new TopicPartition(topic.name(), partition.partitionIndex()),
-              new Answer(Errors.forCode(partition.errorCode()), partition.offset()));
+              new Answer(Errors.forCode(partition.errorCode()), partition.offset(), -1));
         }
       }
     } else {
@@ -176,7 +177,10 @@ final class OffsetProbe {
         for (var partition : topic.partitions()) {
           answers.put(
               new TopicPartition(topic.topic(), partition.partition()),
-              new Answer(Errors.forCode(partition.errorCode()), partition.endOffset()));
+              new Answer(
+                  Errors.forCode(partition.errorCode()),
+                  partition.endOffset(),
+                  partition.leaderEpoch()));
         }
       }
     }

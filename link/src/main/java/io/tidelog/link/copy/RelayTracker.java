@@ -1,49 +1,62 @@
 package io.tidelog.link.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.link.OwnerClient;
+import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.relay.RelayRequest;
 import io.tidelog.link.relay.RelayResult;
 import io.tidelog.link.relay.RelayedBatch;
+import io.tidelog.log.api.AppendResult;
+import io.tidelog.log.api.AppendResult.Status;
+import io.tidelog.log.api.BatchDigests;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.ReadablePartition;
-import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink;
-import io.tidelog.metadata.protocol.ClusterQuery;
-import io.tidelog.metadata.protocol.ControllerClient;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /// Decides when a relayed batch is acknowledged. Confined to the log's thread.
 ///
-/// The source's acknowledgement is not enough, because a promotion may already have read the
-/// source's end. One of these must follow it:
+/// The source's acknowledgement is not enough: this cluster must also be able to serve the batch.
 ///
-/// | Evidence | Used if | Why it suffices |
-/// |---|---|---|
-/// | The batch's copy is confirmed | The copy is current | Both clusters have the batch |
-/// | A later commit is confirmed | The copy lags | This owner reports the end of its relays later |
-/// | The controller has the topic as MIRRORING | The partition has moved | Any drain begins later |
+/// | The partition | Evidence |
+/// |---|---|
+/// | Is still here | Its high watermark |
+/// | Has moved | The high watermark that its next owner reports |
+/// | Is promoted | The promotion's end offset |
+///
+/// The copy therefore has every acknowledged batch, and its producer table decides each sequence
+/// before the relay, as for a local append.
 final class RelayTracker {
+
   private static final long REVIEW_INTERVAL_MS = 100;
+
+  private static final long OWNER_TIMEOUT_MS = 1000;
+  private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
   /** The heap of a batch's objects. */
   private static final int BATCH_OVERHEAD_BYTES = 512;
 
   private static final RelayResult UNKNOWN_OUTCOME =
       RelayResult.ofError(
-          Errors.REQUEST_TIMED_OUT, "The link cannot confirm that its source has stored the batch");
+          Errors.REQUEST_TIMED_OUT, "The link cannot confirm that both clusters have the batch");
 
   private static final RelayResult OLD_DUPLICATE =
       RelayResult.ofError(Errors.DUPLICATE_SEQUENCE_NUMBER, "The copy has the batch");
@@ -59,14 +72,22 @@ final class RelayTracker {
     final int baseSequence;
     final Consumer<RelayResult> onResult;
 
-    /** The source's acknowledgement, once there is one. */
+    /** The source's acknowledgement or the producer table's, once there is one. */
     RelayResult result = UNKNOWN_OUTCOME;
+
+    /** The copy has the batch once it ends here. */
+    long requiredEndOffset = UNKNOWN_OFFSET;
+
+    /** Whether it keeps {@code session} open, and the partition's copy running. */
+    boolean holdsSession = true;
 
     PendingBatch(
         LinkedPartition linked,
         Topic topic,
         LinkSession session,
         RelayRequest request,
+        @Nullable RelayedBatch predecessor,
+        boolean lacksHistory,
         Consumer<RelayResult> onResult) {
       this.linked = linked;
       this.session = session;
@@ -80,27 +101,27 @@ final class RelayTracker {
               topic,
               linked.partition.getPartitionId(),
               request,
-              producerId >= 0 && linked.partition.getProducerEpoch(producerId) >= 0,
-              producerId >= 0 && linked.mirror.hasFirstSequence(producerId),
+              predecessor,
+              lacksHistory,
               response -> scheduler.execute(() -> handleResponse(this, response)));
     }
 
-    /** Kafka recognizes only a producer's last five batches. A move can put more behind a retry. */
-    boolean isOldDuplicate(RelayResult response) {
-      return response.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-          && producerId >= 0
-          && linked.partition.getStatus() == ReadablePartition.Status.ACTIVE
-          && linked.mirror.hasSequences(producerId, producerEpoch, baseSequence, offsetCount);
+    boolean isPartitionActive() {
+      return linked.partition.getStatus() == ReadablePartition.Status.ACTIVE;
     }
 
-    boolean isCopiedBelow(long offset) {
-      return result.baseOffset() >= 0 && result.baseOffset() <= offset - offsetCount;
+    boolean hasCopiedSequences() {
+      return producerId >= 0
+          && isPartitionActive()
+          && linked.mirror.hasSequences(producerId, producerEpoch, baseSequence, offsetCount);
     }
   }
 
+  private record OwnerQuery(int brokerId, String linkName) {}
+
   private final Log log;
   private final Scheduler scheduler;
-  private final ControllerClient controller;
+  private final OwnerClient owners;
   private final long maxBytes;
 
   // A batch is in these three, in this order. The first has all until their results.
@@ -108,16 +129,13 @@ final class RelayTracker {
   private final Set<PendingBatch> unansweredBatches = new LinkedHashSet<>();
   private final Set<PendingBatch> uncopiedBatches = new LinkedHashSet<>();
 
-  /** Those for which the next query asks the controller. */
-  private final List<PendingBatch> movedBatches = new ArrayList<>();
-
+  private final Set<OwnerQuery> runningQueries = new HashSet<>();
   private long usedBytes;
-  private boolean querying;
   private boolean reviewScheduled;
 
-  RelayTracker(Log log, ControllerClient controller, long maxBytes) {
+  RelayTracker(Log log, OwnerClient owners, long maxBytes) {
     this.log = log;
-    this.controller = controller;
+    this.owners = owners;
     this.maxBytes = maxBytes;
     scheduler = log.getScheduler();
   }
@@ -132,23 +150,57 @@ final class RelayTracker {
     if (usedBytes >= maxBytes) {
       return false;
     }
-    var pending = new PendingBatch(linked, topic, session, request, onResult);
+    var verdict = new AppendResult();
+    linked.mirror.checkBatch(
+        request.buffer(), request.batchIndex(), request.oldest(), request.digest(), verdict);
+    Status status = verdict.getStatus();
+    boolean followsGap =
+        status == Status.OUT_OF_ORDER_SEQUENCE || status == Status.UNKNOWN_SEQUENCE;
+    RelayedBatch predecessor =
+        followsGap ? linked.relayed.findPredecessor(request.buffer(), request.batchIndex()) : null;
+    // Only the source knows whether the producer has filled the gap by writing there.
+    boolean relays =
+        status == Status.APPENDED || predecessor != null || (followsGap && request.oldest());
+    RelayResult decided = RelayResult.ofVerdict(verdict, linked.partition.getLogStartOffset());
+    if (!relays && !decided.isStored()) {
+      onResult.accept(decided);
+      return true;
+    }
+    var pending =
+        new PendingBatch(
+            linked,
+            topic,
+            session,
+            request,
+            predecessor,
+            followsGap || verdict.isResumed(),
+            onResult);
     pendingBatches.add(pending);
-    unansweredBatches.add(pending);
     usedBytes += pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
-    linked.relayCount++;
+    linked.awaitingCount++;
     session.relayCount++;
-    session.relayBatch(pending.batch);
+    if (relays) {
+      unansweredBatches.add(pending);
+      linked.relayCount++;
+      linked.relayed.addBatch(pending.producerId, pending.batch);
+      session.relayBatch(pending.batch);
+    } else {
+      awaitCopy(pending, decided);
+    }
     scheduleReview();
     return true;
   }
 
   /** The client of {@code session} has ended. */
   void failBatches(LinkSession session) {
-    unansweredBatches.stream()
-        .filter(pending -> pending.session == session)
-        .toList()
-        .forEach(pending -> finishBatch(pending, UNKNOWN_OUTCOME));
+    for (PendingBatch pending : List.copyOf(pendingBatches)) {
+      if (pending.session == session) {
+        releaseSession(pending);
+        if (unansweredBatches.contains(pending)) {
+          finishBatch(pending, UNKNOWN_OUTCOME);
+        }
+      }
+    }
   }
 
   void confirmCopiedBatches() {
@@ -181,106 +233,121 @@ final class RelayTracker {
           () -> {
             reviewScheduled = false;
             reviewBatches();
+            uncopiedBatches.stream()
+                .filter(pending -> !pending.isPartitionActive())
+                .forEach(this::queryOwner);
             scheduleReview();
           });
     }
   }
 
   private void handleResponse(PendingBatch pending, RelayResult response) {
-    if (!endRelay(pending)) {
+    if (!endRelay(pending, response)) {
       return;
     }
-    if (response.isStored() || pending.isOldDuplicate(response)) {
-      pending.result = response.isStored() ? response : OLD_DUPLICATE;
-      uncopiedBatches.add(pending);
-      confirmBatch(pending);
-    } else if (response.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
-      finishBatch(pending, RelayResult.ofSequenceError(!pending.linked.isCurrent()));
-    } else {
+    if (response.isStored()) {
+      awaitCopy(pending, response);
+    } else if (response.error() != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
       finishBatch(pending, response);
+    } else if (pending.hasCopiedSequences()) {
+      // Kafka recognizes only a producer's last five batches. A move can put more behind a retry.
+      awaitCopy(pending, OLD_DUPLICATE);
+    } else {
+      finishBatch(
+          pending,
+          RelayResult.ofSequenceError(
+              pending.linked.assessBacklog() != LinkedPartition.Backlog.NONE));
     }
+  }
+
+  private void awaitCopy(PendingBatch pending, RelayResult result) {
+    pending.result = result;
+    if (result.baseOffset() >= 0) {
+      pending.requiredEndOffset = result.baseOffset() + pending.offsetCount;
+    }
+    uncopiedBatches.add(pending);
+    confirmBatch(pending);
   }
 
   private void confirmBatch(PendingBatch pending) {
-    LeaderPartition partition = pending.linked.partition;
     if (!uncopiedBatches.contains(pending)) {
       return;
     }
-    if (!isUnpromoted(pending)) {
-      finishBatch(pending, judgeByTopic(pending, findTopic(pending)));
-    } else if (pending.isCopiedBelow(partition.getHighWatermark())) {
-      finishBatch(pending, pending.result);
-    } else if (partition.getStatus() != LeaderPartition.Status.ACTIVE) {
-      uncopiedBatches.remove(pending);
-      askController(pending);
-    } else if (!pending.linked.isCurrent() || pending.result.baseOffset() < 0) {
-      uncopiedBatches.remove(pending);
-      scheduler.onCompletion(
-          log.awaitCommit(log.requestCommit()),
-          confirmed -> {
-            if (confirmed && isUnpromoted(pending)) {
-              finishBatch(pending, pending.result);
-            } else {
-              askController(pending);
-            }
-          },
-          _ -> askController(pending));
+    if (pending.requiredEndOffset == UNKNOWN_OFFSET && pending.hasCopiedSequences()) {
+      pending.requiredEndOffset = pending.linked.mirror.getEndOffset();
+    }
+    Topic topic = findTopic(pending);
+    TopicLink link = topic == null ? null : topic.link();
+    LeaderPartition partition = pending.linked.partition;
+    long copiedEndOffset =
+        link == null
+            ? -1
+            : link.promotion() == null
+                ? partition.getHighWatermark()
+                : link.promotion()
+                    .getEndOffset(PartitionIds.getPartitionIndex(partition.getPartitionId()));
+    if (copiedEndOffset >= pending.requiredEndOffset) {
+      acknowledgeBatch(pending);
+    } else if (link == null || !link.isCopied()) {
+      finishBatch(pending, UNKNOWN_OUTCOME);
+    } else if (!pending.isPartitionActive()) {
+      releaseSession(pending);
+      if (pending.requiredEndOffset == UNKNOWN_OFFSET) {
+        finishBatch(pending, UNKNOWN_OUTCOME);
+      }
     }
   }
 
-  private void askController(PendingBatch pending) {
-    movedBatches.removeIf(moved -> !pendingBatches.contains(moved));
-    movedBatches.add(pending);
-    startQuery();
+  /** The source also acknowledges new records that have the sequences of a stored batch. */
+  private void acknowledgeBatch(PendingBatch pending) {
+    RelayResult result = pending.result;
+    long digest = pending.batch.getDigest();
+    if (digest != BatchDigests.NONE && result.verdict() == null) {
+      if (pending.isPartitionActive()) {
+        var verdict = new AppendResult();
+        pending.linked.mirror.checkBatch(
+            pending.batch.getBatch(), 0, /* oldest= */ false, digest, verdict);
+        if (verdict.getDuplicateEvidence() == AppendResult.DuplicateEvidence.DIFFERENT_RECORDS) {
+          result = RelayResult.ofVerdict(verdict, result.logStartOffset());
+        }
+      } else {
+        // The next owner compares the records of the retry.
+        result = UNKNOWN_OUTCOME;
+      }
+    }
+    finishBatch(pending, result);
   }
 
-  private void startQuery() {
-    if (querying || movedBatches.isEmpty()) {
+  /** Any broker's confirmed end is evidence, also if it is no longer the owner. */
+  private void queryOwner(PendingBatch pending) {
+    ClusterView view = log.getView();
+    Partition partition = view.findPartition(pending.linked.partition.getPartitionId());
+    Broker owner = partition == null ? null : view.brokers().get(view.getLeaderId(partition));
+    Topic topic = findTopic(pending);
+    if (owner == null || topic == null) {
       return;
     }
-    querying = true;
-    List<PendingBatch> batches = List.copyOf(movedBatches);
-    movedBatches.clear();
-    ClusterView known = log.getView();
-    scheduler.onCompletion(
-        controller.runQuery(new ClusterQuery.GetUpdate(known.version(), /* omitsAcls= */ true)),
-        update ->
-            finishQuery(
-                batches, pending -> judgeByTopic(pending, findTopic(pending, known, update))),
-        _ -> finishQuery(batches, _ -> UNKNOWN_OUTCOME));
-  }
-
-  private void finishQuery(List<PendingBatch> batches, Function<PendingBatch, RelayResult> judge) {
-    querying = false;
-    batches.forEach(pending -> finishBatch(pending, judge.apply(pending)));
-    startQuery();
-  }
-
-  /** {@code topic} is promoted, or was read from the controller after the source's response. */
-  private static RelayResult judgeByTopic(PendingBatch pending, @Nullable Topic topic) {
-    TopicLink link = topic == null ? null : topic.link();
-    if (link == null) {
-      return UNKNOWN_OUTCOME;
+    var query = new OwnerQuery(owner.brokerId(), requireNonNull(topic.link()).linkName());
+    if (runningQueries.add(query)) {
+      scheduler.onCompletion(
+          owners.readProgress(owner, query.linkName(), OWNER_TIMEOUT_MS),
+          progress -> {
+            runningQueries.remove(query);
+            Map<Long, Long> endsById =
+                progress.stream()
+                    .collect(
+                        Collectors.toMap(
+                            PartitionProgress::partitionId, PartitionProgress::endOffset));
+            uncopiedBatches.stream()
+                .filter(
+                    moved ->
+                        endsById.getOrDefault(moved.linked.partition.getPartitionId(), -1L)
+                            >= moved.requiredEndOffset)
+                .toList()
+                .forEach(this::acknowledgeBatch);
+          },
+          _ -> runningQueries.remove(query));
     }
-    TopicLink.Promotion promotion = link.promotion();
-    int partitionIndex = PartitionIds.getPartitionIndex(pending.linked.partition.getPartitionId());
-    return link.state() == TopicLink.State.MIRRORING
-            || (promotion != null && pending.isCopiedBelow(promotion.getEndOffset(partitionIndex)))
-        ? pending.result
-        : UNKNOWN_OUTCOME;
-  }
-
-  private static @Nullable Topic findTopic(
-      PendingBatch pending, ClusterView known, ClusterUpdate update) {
-    long partitionId = pending.linked.partition.getPartitionId();
-    int topicNumber = PartitionIds.getTopicNumber(partitionId);
-    return update.topics().stream()
-        .filter(topic -> topic.topicNumber() == topicNumber)
-        .findFirst()
-        .orElse(
-            update.full() || update.deletedTopicNumbers().contains(topicNumber)
-                ? null
-                : known.findTopic(partitionId));
   }
 
   private @Nullable Topic findTopic(PendingBatch pending) {
@@ -294,20 +361,35 @@ final class RelayTracker {
 
   /** Returns whether the batch had been awaiting the source. */
   @CanIgnoreReturnValue
-  private boolean endRelay(PendingBatch pending) {
+  private boolean endRelay(PendingBatch pending, RelayResult response) {
     if (!unansweredBatches.remove(pending)) {
       return false;
     }
     pending.batch.cancel();
     pending.linked.relayCount--;
     pending.linked.relayEndTimeNs = scheduler.getTimeNs();
-    pending.session.relayCount--;
+    if (response.isStored() && response.baseOffset() >= 0) {
+      pending.linked.relayed.recordOffsets(
+          response.baseOffset(), response.baseOffset() + pending.offsetCount);
+    } else if (response.isStored() || response.error() == Errors.REQUEST_TIMED_OUT) {
+      pending.linked.relayed.recordUnknownOffsets(scheduler.getTimeNs());
+    }
     return true;
+  }
+
+  private static void releaseSession(PendingBatch pending) {
+    if (pending.holdsSession) {
+      pending.holdsSession = false;
+      pending.linked.awaitingCount--;
+      pending.session.relayCount--;
+    }
   }
 
   private void finishBatch(PendingBatch pending, RelayResult result) {
     if (pendingBatches.remove(pending)) {
-      endRelay(pending);
+      endRelay(pending, result);
+      releaseSession(pending);
+      pending.linked.relayed.removeBatch(pending.producerId, pending.batch);
       uncopiedBatches.remove(pending);
       usedBytes -= pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
       pending.onResult.accept(result);

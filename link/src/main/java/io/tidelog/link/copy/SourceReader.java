@@ -122,7 +122,9 @@ final class SourceReader {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE) {
       cursor.attemptNumber++;
-      getConnections(cursor).logStarts().requestOffset(cursor, start -> skipTo(cursor, start));
+      getConnections(cursor)
+          .logStarts()
+          .requestOffset(cursor, start -> skipTo(cursor, start.offset()));
       return;
     }
     if (error != Errors.NONE) {
@@ -283,16 +285,38 @@ final class SourceReader {
     }
   }
 
-  private void validateEnd(Cursor cursor, long epochEndOffset) {
-    if (epochEndOffset >= 0 && epochEndOffset < cursor.endOffset) {
+  private void validateEnd(Cursor cursor, OffsetProbe.Answer end) {
+    if (end.offset() >= 0 && end.offset() < cursor.endOffset) {
       handleUncopyable(
           cursor,
           "The source has truncated its log: its leader epoch %d ends at offset %d, and the copy at %d"
-              .formatted(cursor.sourceEpoch, epochEndOffset, cursor.endOffset));
+              .formatted(cursor.sourceEpoch, end.offset(), cursor.endOffset));
+    } else if (end.epoch() >= 0 && end.epoch() < cursor.sourceEpoch) {
+      getConnections(cursor)
+          .logStarts()
+          .requestOffset(cursor, start -> validateMissingEpoch(cursor, start.offset()));
     } else {
-      cursor.validatedEpoch = requireNonNull(cursor.leader).epoch();
-      startFetching(cursor);
+      acceptLeader(cursor);
     }
+  }
+
+  /**
+   * A gap at the end of an empty log has its leader's epoch, which no other replica needs to know.
+   */
+  private void validateMissingEpoch(Cursor cursor, long logStartOffset) {
+    if (logStartOffset >= cursor.endOffset) {
+      acceptLeader(cursor);
+    } else {
+      handleUncopyable(
+          cursor,
+          "The source's log has diverged: its leader lacks leader epoch %d, which the copy has at offset %d"
+              .formatted(cursor.sourceEpoch, cursor.endOffset - 1));
+    }
+  }
+
+  private void acceptLeader(Cursor cursor) {
+    cursor.validatedEpoch = requireNonNull(cursor.leader).epoch();
+    startFetching(cursor);
   }
 
   private void startFetching(Cursor cursor) {

@@ -1,5 +1,6 @@
 package io.tidelog.link.relay;
 
+import io.tidelog.log.api.AppendResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param message for the client, or null
  * @param lacksHistory whether the producer's earlier batches are unknown. A success then implies
  *     nothing about them, and a sequence error may be one of their retries
+ * @param verdict null unless the copy's producer table has decided the batch
  */
 public record RelayResult(
     Errors error,
@@ -17,13 +19,26 @@ public record RelayResult(
     long baseOffset,
     long logAppendTimeMs,
     long logStartOffset,
-    boolean lacksHistory) {
+    boolean lacksHistory,
+    @Nullable AppendResult verdict) {
   public static RelayResult ofError(Errors error, String message) {
-    return new RelayResult(error, message, -1, -1, -1, false);
+    return new RelayResult(error, message, -1, -1, -1, false, null);
   }
 
   public static RelayResult ofSequenceError(boolean lacksHistory) {
-    return new RelayResult(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null, -1, -1, -1, lacksHistory);
+    return new RelayResult(
+        Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null, -1, -1, -1, lacksHistory, null);
+  }
+
+  public static RelayResult ofVerdict(AppendResult verdict, long logStartOffset) {
+    return new RelayResult(
+        verdict.getStatus().getError(),
+        null,
+        verdict.getBaseOffset(),
+        verdict.getAppendTimeMs(),
+        logStartOffset,
+        verdict.isResumed(),
+        verdict);
   }
 
   public boolean isStored() {

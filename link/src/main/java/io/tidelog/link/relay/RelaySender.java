@@ -38,7 +38,6 @@ public final class RelaySender {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int TIMEOUT_MS = 10_000;
   private static final long RETRY_DELAY_MS = 50;
-  private static final int MAX_KNOWN_PRODUCER_COUNT = 1 << 15;
 
   /** Kafka reports these only before an append, unlike NOT_LEADER_OR_FOLLOWER. */
   private static final Set<Errors> ERRORS_BEFORE_APPEND =
@@ -77,12 +76,6 @@ public final class RelaySender {
   private final Map<QueueKey, BatchQueue> queuesByKey = new HashMap<>();
   private final Map<Address, Destination> destinationsByAddress = new HashMap<>();
 
-  /**
-   * The producers of which the source has stored a batch, while the copy may not have it yet. The
-   * value is whether the source has their sequence 0.
-   */
-  private final LinkedHashMap<QueueKey, Boolean> knownProducers = new LinkedHashMap<>();
-
   public RelaySender(SourceClient client, SourceMetadata metadata) {
     this.client = client;
     this.metadata = metadata;
@@ -107,7 +100,7 @@ public final class RelaySender {
         continue;
       }
       // Kafka accepts any sequence of an unknown producer, and would then refuse the earlier ones.
-      if (!batch.cannotOvertake && !knownProducers.containsKey(queue.key)) {
+      if (batch.lacksPredecessor()) {
         batch.onResponse.accept(
             RelayResult.ofError(Errors.UNKNOWN_PRODUCER_ID, "An earlier batch is missing"));
         continue;
@@ -257,8 +250,7 @@ public final class RelaySender {
       return;
     }
     RelayedBatch batch = queue.batches.removeFirst();
-    boolean hasFirstSequence =
-        batch.hasFirstSequence || knownProducers.getOrDefault(queue.key, false);
+
     String detail = answer.errorMessage() == null ? "" : ": " + answer.errorMessage();
     var result =
         new RelayResult(
@@ -267,13 +259,12 @@ public final class RelaySender {
             answer.baseOffset(),
             answer.logAppendTimeMs(),
             answer.logStartOffset(),
-            !hasFirstSequence);
-    if (result.isStored() && batch.producerId >= 0) {
-      knownProducers.putLast(queue.key, hasFirstSequence);
-      if (knownProducers.size() > MAX_KNOWN_PRODUCER_COUNT) {
-        knownProducers.pollFirstEntry();
-      }
+            batch.lacksHistory,
+            /* verdict= */ null);
+    if (result.isStored()) {
+      batch.markAsStored();
     }
+
     batch.onResponse.accept(result);
     routeQueue(queue);
   }

@@ -5,8 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.metadata.model.Topic;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of a client's batch on its way to the source. Thread-safe. */
 public final class RelayedBatch {
@@ -17,30 +19,33 @@ public final class RelayedBatch {
   /** The batches of one partition that have equal keys are sent one at a time, in order. */
   final Object orderKey;
 
-  /** Whether the source either accepts only the producer's next sequence, or this is it. */
-  final boolean cannotOvertake;
+  /** Whether the source may lack an earlier batch of its producer, once it has this one. */
+  final boolean lacksHistory;
 
-  /** Whether the source is known to have its producer's sequence 0, if this is not it. */
-  final boolean hasFirstSequence;
+  /** Whether the source has acknowledged it. */
+  private final AtomicBoolean stored = new AtomicBoolean();
+
+  /** The same of the batch with the preceding sequence, if the copy lacks that one. */
+  private final @Nullable AtomicBoolean predecessorStored;
 
   final Consumer<RelayResult> onResponse;
   private final byte[] bytes;
+  private final long digest;
   private final long deadlineNs;
   private volatile boolean cancelled;
 
   /**
    * Copies the batch.
    *
-   * @param isProducerKnown whether the source has had a batch of the producer on this partition
-   * @param hasFirstSequence whether it has had all of them
+   * @param predecessor must be stored before this batch is sent
    * @param onResponse runs at most once, on the source client's scheduler
    */
   public RelayedBatch(
       Topic topic,
       long partitionId,
       RelayRequest request,
-      boolean isProducerKnown,
-      boolean hasFirstSequence,
+      @Nullable RelayedBatch predecessor,
+      boolean lacksHistory,
       Consumer<RelayResult> onResponse) {
     this.topic = topic;
     this.partitionId = partitionId;
@@ -52,9 +57,26 @@ public final class RelayedBatch {
     RecordBatches.clearLogAppendTime(batch, 0);
     producerId = RecordBatches.getProducerId(batch, 0);
     orderKey = producerId < 0 ? request.connection() : producerId;
-    this.hasFirstSequence =
-        hasFirstSequence || producerId < 0 || RecordBatches.getBaseSequence(batch, 0) == 0;
-    cannotOvertake = this.hasFirstSequence || isProducerKnown || request.oldest();
+    this.lacksHistory = predecessor == null ? lacksHistory : predecessor.lacksHistory;
+    predecessorStored = predecessor == null ? null : predecessor.stored;
+    digest = request.digest();
+  }
+
+  public ByteBuf getBatch() {
+    return Unpooled.wrappedBuffer(bytes);
+  }
+
+  public long getDigest() {
+    return digest;
+  }
+
+  void markAsStored() {
+    stored.set(true);
+  }
+
+  /** Valid once the earlier batches of its queue have ended. */
+  boolean lacksPredecessor() {
+    return predecessorStored != null && !predecessorStored.get();
   }
 
   public int getSizeBytes() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCounted;
 import io.tidelog.common.Scheduler;
+import io.tidelog.link.LinkCipher;
 import io.tidelog.metadata.model.LinkCredentials;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -81,10 +82,13 @@ public final class KafkaSourceClient implements SourceClient {
     pool = memory.new Pool();
   }
 
-  public static SourceClient.Factory createFactory(ResponseMemory memory) {
+  public static SourceClient.Factory createFactory(ResponseMemory memory, LinkCipher cipher) {
     return (linkName, credentials) -> {
       var client = new KafkaSourceClient("tidelog-link-" + linkName, memory);
-      Thread.ofPlatform().name("link-client").daemon().start(() -> client.runLoop(credentials));
+      Thread.ofPlatform()
+          .name("link-client")
+          .daemon()
+          .start(() -> client.runLoop(credentials, cipher));
       return client;
     };
   }
@@ -130,10 +134,11 @@ public final class KafkaSourceClient implements SourceClient {
     }
   }
 
-  private void runLoop(LinkCredentials credentials) {
+  private void runLoop(LinkCredentials credentials, LinkCipher cipher) {
     var logContext = new LogContext("[" + clientId + "] ");
     try (var metrics = new Metrics();
-        NetworkClient network = openNetwork(credentials, metrics, logContext)) {
+        NetworkClient network =
+            openNetwork(cipher.decryptCredentials(credentials), metrics, logContext)) {
       while (!closed) {
         long delayMs = Math.min(MAX_POLL_MS, scheduler.runDueTasks());
         sendCalls(network);

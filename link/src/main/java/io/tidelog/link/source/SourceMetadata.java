@@ -55,6 +55,9 @@ public final class SourceMetadata {
     String error = "";
     Map<Integer, Leader> leaders = Map.of();
 
+    /** The highest of each partition. A broker that has lost its controller reports old ones. */
+    final Map<Integer, Integer> epochsByIndex = new HashMap<>();
+
     /** Whether there has been a lookup since the last full refresh. */
     boolean used;
   }
@@ -68,6 +71,10 @@ public final class SourceMetadata {
   private final List<Consumer<Set<String>>> listeners = new ArrayList<>();
   private List<Address> addresses;
   private int addressIndex;
+
+  /** How many of the first addresses the source has advertised. */
+  private int brokerCount = 1;
+
   private boolean refreshing;
   private String connectionError = "";
 
@@ -125,6 +132,10 @@ public final class SourceMetadata {
   }
 
   private void refreshUsedTopics() {
+    // A broker that has lost its controller keeps answering, and names itself as the leader.
+    if (connectionError.isEmpty()) {
+      addressIndex = (addressIndex + 1) % brokerCount;
+    }
     topicsByName.values().removeIf(state -> !state.used);
     topicsByName.keySet().forEach(this::requestRefresh);
     scheduler.scheduleMs(FULL_REFRESH_INTERVAL_MS, this::refreshUsedTopics);
@@ -177,6 +188,7 @@ public final class SourceMetadata {
             .distinct()
             .toList();
     addressIndex = Math.max(0, addresses.indexOf(current));
+    brokerCount = Math.max(1, addressesById.size());
     for (var topic : response.data().topics()) {
       TopicState state = topicsByName.get(topic.name());
       if (state != null) {
@@ -191,14 +203,22 @@ public final class SourceMetadata {
       MetadataResponseData.MetadataResponseTopic topic,
       Map<Integer, Address> addressesById) {
     state.responseCount = topic.topicId().equals(state.topicId) ? state.responseCount + 1 : 1;
+    if (!topic.topicId().equals(state.topicId)) {
+      state.epochsByIndex.clear();
+    }
     state.topicId = topic.topicId();
     Errors error = Errors.forCode(topic.errorCode());
     state.error = error == Errors.NONE ? "" : describeError("Metadata", error);
+    Map<Integer, Leader> previousLeaders = state.leaders;
     state.leaders = new HashMap<>();
     for (var partition : topic.partitions()) {
+      int index = partition.partitionIndex();
       Address address = addressesById.get(partition.leaderId());
-      if (address != null) {
-        state.leaders.put(partition.partitionIndex(), new Leader(address, partition.leaderEpoch()));
+      if (state.epochsByIndex.merge(index, partition.leaderEpoch(), Math::max)
+          > partition.leaderEpoch()) {
+        state.leaders.compute(index, (_, _) -> previousLeaders.get(index));
+      } else if (address != null) {
+        state.leaders.put(index, new Leader(address, partition.leaderEpoch()));
       }
     }
   }

@@ -29,6 +29,7 @@ final class FakeSource implements SourceCluster {
   final Map<TopicPartition, Long> ends = new HashMap<>();
   final Map<String, Map<TopicPartition, Position>> positions = new TreeMap<>();
   final Set<TopicPartition> unstablePartitions = new HashSet<>();
+  final Set<String> unavailableGroupIds = new HashSet<>();
   final Set<String> activeGroupIds = new HashSet<>();
   final List<AclBinding> acls = new ArrayList<>();
   final List<String> scramUsers = new ArrayList<>();
@@ -76,8 +77,10 @@ final class FakeSource implements SourceCluster {
   }
 
   @Override
-  public UUID findTopicId(String name, Duration timeout) {
-    return listTopicIds(timeout).get(name);
+  public Map<String, UUID> findTopicIds(Collection<String> names, Duration timeout) {
+    Map<String, UUID> ids = listTopicIds(timeout);
+    ids.keySet().retainAll(names);
+    return ids;
   }
 
   @Override
@@ -96,6 +99,9 @@ final class FakeSource implements SourceCluster {
   public Map<TopicPartition, Optional<Position>> readPositions(
       String groupId, Collection<TopicPartition> partitions, Duration timeout) {
     requireReachable();
+    if (unavailableGroupIds.contains(groupId)) {
+      throw LinkException.createRetriable("The coordinator does not answer.");
+    }
     return partitions.stream()
         .filter(partition -> !unstablePartitions.contains(partition))
         .collect(

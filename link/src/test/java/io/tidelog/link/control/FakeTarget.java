@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -29,6 +30,7 @@ final class FakeTarget implements TargetCluster {
   final List<Command> commands = new ArrayList<>();
   final Map<TopicPartition, Long> ends = new HashMap<>();
   final Map<TopicPartition, Long> relayIdleMs = new HashMap<>();
+  final Map<TopicPartition, PartitionProgress.Evidence> evidence = new HashMap<>();
   final Set<TopicPartition> openTransactions = new HashSet<>();
   final Set<TopicPartition> unownedPartitions = new HashSet<>();
   final List<GroupPositions> ownPositions = new ArrayList<>();
@@ -86,7 +88,9 @@ final class FakeTarget implements TargetCluster {
                         -1,
                         openTransactions.contains(partition),
                         relayIdleMs.getOrDefault(partition, 60_000L),
-                        ""));
+                        "",
+                        evidence.getOrDefault(
+                            partition, new PartitionProgress.Evidence(7, -1, -1, 60_000))));
               }
             });
     return progress;
@@ -108,7 +112,17 @@ final class FakeTarget implements TargetCluster {
 
   @Override
   public Map<String, String> getDefaultConfigs() {
-    return Map.of("retention.ms", "1000", "cleanup.policy", "delete", "segment.bytes", "100");
+    return Map.of(
+        "retention.ms",
+        "1000",
+        "cleanup.policy",
+        "delete",
+        "segment.bytes",
+        "100",
+        "message.timestamp.before.max.ms",
+        "1",
+        "message.timestamp.after.max.ms",
+        "1");
   }
 
   @Override
@@ -117,7 +131,8 @@ final class FakeTarget implements TargetCluster {
   }
 
   @Override
-  public List<String> addAcls(Collection<AclBinding> added) {
+  public List<String> replaceAcls(UUID linkId, Collection<AclBinding> added) {
+    acls.clear();
     acls.addAll(added);
     return List.of();
   }

@@ -3,6 +3,7 @@ package io.tidelog.link.control;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.link.LinkCipher;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
@@ -34,6 +35,7 @@ abstract class LinkFixture {
             return List.of();
           },
           time);
+  LinkCipher cipher = new LinkCipher("secret", "");
   LinkManager manager = createManager();
 
   LinkFixture() {
@@ -51,7 +53,7 @@ abstract class LinkFixture {
 
   /** Has none of an earlier manager's memory. */
   final LinkManager createManager() {
-    return new LinkManager(target, connections, Runnable::run, time);
+    return new LinkManager(target, connections, cipher, Runnable::run, time);
   }
 
   void createLink() {

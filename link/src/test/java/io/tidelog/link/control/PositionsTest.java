@@ -48,11 +48,7 @@ class PositionsTest extends LinkFixture {
   @Test
   void aStartingConsumerWaitsForTheSourceUntilItCountsAsLost() {
     source.reachable = false;
-    while (time.milliseconds() < PositionCopier.MAX_REFUSAL_TIME.toMillis()) {
-      assertTrue(assertThrows(LinkException.class, this::startConsumer).isRetriable());
-      time.sleep(1000);
-    }
-    startConsumer();
+    assertStartsAfterRefusals();
 
     // A later outage starts anew.
     time.sleep(60_000);
@@ -67,6 +63,46 @@ class PositionsTest extends LinkFixture {
     assertEquals(Map.of(ORDERS, 100L), storedOffsets);
 
     source.reachable = false;
+    assertStartsAfterRefusals();
+    // The source can answer again.
+    source.reachable = true;
+    source.commitOffset("group", ORDERS, 70);
+    startConsumer();
+    assertEquals(Map.of(ORDERS, 70L), storedOffsets);
+  }
+
+  @Test
+  void aPositionInARecreatedTopicIsNotCopied() {
+    assertOutcome(DONE, "Promoted", new LinkRequest.Promote(NAME, null, false));
+    source.createTopic("orders", 2);
+    source.commitOffset("group", ORDERS, 70);
+    startConsumer();
+    assertEquals(Map.of(), copier.copyGroups(List.of("group"), false));
+    assertEquals(Map.of(), storedOffsets);
+  }
+
+  @Test
+  void aTopicThatTheSourceHidesDelaysNoConsumer() {
+    source.layouts.remove("payments");
+    source.unstablePartitions.add(PAYMENTS);
+    source.commitOffset("group", ORDERS, 70);
+    copier.refreshPositions("group", List.of(ORDERS, PAYMENTS));
+    assertEquals(Map.of(ORDERS, 70L), storedOffsets);
+  }
+
+  @Test
+  void eachGroupWaitsForItsOwnCoordinator() {
+    source.unavailableGroupIds.addAll(List.of("group", "later"));
+    time.onSleep = () -> assertEquals(Map.of(), copier.copyGroups(List.of("available"), false));
+    assertStartsAfterRefusals();
+    assertThrows(LinkException.class, () -> copier.refreshPositions("later", List.of(ORDERS)));
+  }
+
+  private void assertStartsAfterRefusals() {
+    for (long second = 0; second < PositionCopier.MAX_REFUSAL_TIME.toSeconds(); second++) {
+      assertTrue(assertThrows(LinkException.class, this::startConsumer).isRetriable());
+      time.sleep(1000);
+    }
     startConsumer();
   }
 

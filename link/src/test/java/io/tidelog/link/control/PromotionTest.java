@@ -8,14 +8,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
+import io.tidelog.link.PartitionProgress.Evidence;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.metadata.model.TopicLink.State;
 import io.tidelog.metadata.protocol.LinkCommand;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PromotionTest extends LinkFixture {
   private static final LinkRequest PROMOTE = new LinkRequest.Promote(NAME, null, false);
@@ -72,6 +78,84 @@ class PromotionTest extends LinkFixture {
     assertEquals(State.MIRRORING, getState(ORDERS));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100, 60000, DONE, Promoted",
+    "101, 60000, REFUSED, still takes writes to orders-1",
+    "101, 2000, RETRY, After a move"
+  })
+  void everyOffsetSinceTheStartOfTheAttemptMustBeRelayed(
+      long relayedStart, long knownMs, LinkResponse.Outcome expected, String expectedText) {
+    target.relayIdleMs.put(ORDERS, 1L);
+    time.onSleep = () -> setEnds(ORDERS, 110, 110);
+    target.evidence.put(ORDERS, new Evidence(7, relayedStart, 110, knownMs));
+    assertOutcome(expected, expectedText, PROMOTE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unlisted-2")
+  void aProducerThatIsSilentDuringTheAttemptStrandsNothing() {
+    boolean promoted = manager.handleRequest(PROMOTE).outcome() == DONE;
+    source.ends.put(ORDERS, 101L);
+    assertFalse(promoted && getStatus().strandedRecords() > 0);
+  }
+
+  @Test
+  void equalEndsWaitUntilTheOwnerHasVerifiedTheCurrentLeader() {
+    source.leaderEpoch = 8;
+    assertOutcome(RETRY, "not verified against the source's current leader", PROMOTE);
+  }
+
+  @Test
+  void recordsThatTheSourceDeletesDuringTheAttemptAreDeleted() {
+    time.onSleep = () -> source.starts.put(ORDERS, 40L);
+    assertOutcome(DONE, "Promoted", PROMOTE);
+    assertEquals(
+        40, target.getView().findPartition(target.getPartitionId(ORDERS)).logStartOffset());
+  }
+
+  @Test
+  void aPromotionThatWaitsForAnotherOneSucceeds() throws Exception {
+    var second = new FutureTask<>(() -> manager.handleRequest(PROMOTE));
+    var thread = new Thread(second);
+    time.onSleep =
+        () -> {
+          time.onSleep = () -> {};
+          thread.start();
+          while (thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+        };
+    assertOutcome(DONE, "Promoted 2 topics", PROMOTE);
+    assertEquals(List.of("Link 'kafka' is already promoted."), second.get().lines());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"orders, 2, false", "orders, 0, true", "refunds, 0, true"})
+  void recordsInALaterPartitionOrTopicRaiseTheAlert(String name, int index, boolean isNewTopic) {
+    assertOutcome(DONE, "Promoted", PROMOTE);
+    if (isNewTopic) {
+      source.createTopic(name, 1);
+    } else {
+      source.layouts.compute(
+          name, (_, layout) -> new SourceCluster.TopicLayout(layout.topicId(), 3, 3));
+    }
+    assertEquals(List.of(), getStatus().alerts());
+    source.ends.put(new TopicPartition(name, index), 50L);
+    assertEquals(50, getStatus().strandedRecords());
+    assertTrue(getStatus().alerts().getFirst().contains("grown beyond the promotion in " + name));
+  }
+
+  @Test
+  void aNewManagerReportsAnUnknownLagAsUnknown() {
+    source.reachable = false;
+    manager = createManager();
+    assertNull(getStatus().findLagRecords());
+    assertOutcome(DONE, "not copied: unknown.", FORCE);
+    assertEquals(0, getStatus().findLagRecords());
+    assertNull(getStatus().findStrandedRecords());
+  }
+
   @Test
   void thePromotionIncludesARelayedWriteThatWasInFlight() {
     target.relayIdleMs.put(ORDERS, 0L);
@@ -82,6 +166,7 @@ class PromotionTest extends LinkFixture {
             case 30 -> {
               source.ends.put(ORDERS, 101L);
               target.relayIdleMs.put(ORDERS, 1L);
+              target.evidence.put(ORDERS, new Evidence(7, 100, 101, 60_000));
             }
             case 35 -> target.ends.put(ORDERS, 101L);
             default -> {}

@@ -5,9 +5,14 @@ import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.link.LinkCipher;
 import io.tidelog.link.control.SourceCluster.ConfigValue;
+import io.tidelog.metadata.history.DefaultCandidates;
+import io.tidelog.metadata.history.RetentionPolicy;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.Topic;
@@ -287,17 +292,92 @@ class SynchronizationTest extends LinkFixture {
   }
 
   @Test
-  void aclsOfOtherTopicsAreNotCopiedAndNoneIsRemoved() {
-    List<AclBinding> expected = List.of(createAcl("orders"), createAcl("*"));
-    source.acls.addAll(expected);
-    source.acls.add(createAcl("payments"));
+  void aclsOpenOnlyLinkedTopicsAndEndWithTheSourcesEvenInAPause() {
+    var administration =
+        new AclBinding(
+            new ResourcePattern(ResourceType.CLUSTER, "kafka-cluster", PatternType.LITERAL),
+            new AccessControlEntry("User:bob", "*", AclOperation.ALTER, AclPermissionType.ALLOW));
+    source.acls.addAll(List.of(createAcl("*"), createAcl("payments"), administration));
     source.scramUsers.addAll(List.of("existing", "alice"));
     assertOutcome(
         DONE, "Create these users here: alice\n", createRequest(createOptions("orders", false)));
+    assertEquals(Set.of(createAcl("orders")), target.acls);
+
+    assertOutcome(DONE, "paused", new LinkRequest.SetPaused(NAME, true));
     source.acls.clear();
     runPeriodicSteps();
+    assertEquals(Set.of(), target.acls);
+  }
 
-    assertEquals(Set.copyOf(expected), target.acls);
+  @Test
+  void credentialsAreEncryptedFromLevel3AndFollowTheSecret() {
+    var credentials =
+        new LinkCredentials(Map.of("security.protocol", "SSL", "ssl.key.password", "hidden"));
+    assertOutcome(
+        DONE,
+        "",
+        new LinkRequest.Create(NAME, UUID.randomUUID(), createOptions(".*", false), credentials));
+    assertEquals(credentials, getCredentials());
+    target.fixture.state.assignFeatureLevel(FeatureLevel.ENCRYPTED_LINK_CREDENTIALS);
+    source.reachable = false;
+    for (List<String> secrets :
+        List.of(List.of("old", ""), List.of("new", "old"), List.of("new", ""))) {
+      cipher = new LinkCipher(secrets.getFirst(), secrets.getLast());
+      manager = createManager();
+      runPeriodicSteps();
+      int commandCount = target.commands.size();
+      runPeriodicSteps();
+      assertEquals(commandCount, target.commands.size());
+      assertEquals(Map.of(), getCredentials().properties());
+      secrets.stream()
+          .filter(secret -> !secret.isEmpty())
+          .forEach(
+              secret ->
+                  assertEquals(
+                      credentials,
+                      new LinkCipher(secret, "").decryptCredentials(getCredentials())));
+    }
+    assertThrows(
+        LinkException.class, () -> new LinkCipher("old", "").decryptCredentials(getCredentials()));
+  }
+
+  @Test
+  void theSingleTimestampLimitOfAnOldSourceAppliesInBothDirections() {
+    source.configs.put(
+        "orders", Map.of("message.timestamp.difference.max.ms", new ConfigValue("9", false)));
+    createLink();
+    assertEquals(
+        Map.of("message.timestamp.before.max.ms", "9", "message.timestamp.after.max.ms", "9"),
+        target.getTopic("orders").configs());
+  }
+
+  @Test
+  void aCopyHasNoRetentionOfItsOwnAndIsNotCompactedInAPause() {
+    source.configs.put(
+        "orders",
+        Map.of(
+            "cleanup.policy",
+            new ConfigValue("compact,delete", true),
+            "retention.ms",
+            new ConfigValue("5000", true)));
+    createLink();
+    assertEquals(List.of(true, Long.MAX_VALUE), describePolicy());
+    assertOutcome(DONE, "paused", new LinkRequest.SetPaused(NAME, true));
+    assertEquals(List.of(false, Long.MAX_VALUE), describePolicy());
+    assertOutcome(DONE, "by force", new LinkRequest.Promote(NAME, null, true));
+    assertEquals(List.of(true, 5000L), describePolicy());
+  }
+
+  /** Returns whether maintenance compacts the topic, and its retention. */
+  private List<Object> describePolicy() {
+    RetentionPolicy policy =
+        DefaultCandidates.resolveCandidates(target.getView().entries(), List.of(Map.of()))
+            .resolvePolicy(target.getTopic("orders"));
+    return List.of(policy.compacted(), policy.retentionMs());
+  }
+
+  private LinkCredentials getCredentials() {
+    return LinkEntries.getCredentials(target.getView().entries(), NAME);
   }
 
   private long getLogStart(TopicPartition partition) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.Address;
+import io.tidelog.link.LinkCipher;
 import io.tidelog.metadata.model.LinkCredentials;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -84,7 +85,7 @@ class KafkaSourceClientTest {
   private void startClient(Map<String, String> properties) throws IOException {
     server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
     client =
-        KafkaSourceClient.createFactory(memory)
+        KafkaSourceClient.createFactory(memory, new LinkCipher("", ""))
             .startClient("test", new LinkCredentials(properties));
   }
 

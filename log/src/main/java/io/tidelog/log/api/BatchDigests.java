@@ -9,12 +9,15 @@ package io.tidelog.log.api;
 ///
 /// Without bit 32, the hash only becomes part of the checksum of the batch at sequence 0.
 ///
-/// A *mirror digest* instead marks a batch that a link has appended, and has no hash:
+/// A *mirror digest* instead marks a batch that a link has appended:
 ///
 ///     bits  field
 ///       63  always set
+///    36-62  the [#shortenHash short hash] of a relayed batch that had a digest, or 0
+///       35  set if the batch replaces offsets that the source has deleted
 ///       34  set if the partition keeps no entry of the batch's producer
 ///       33  always set
+///       32  as above
 ///     0-31  the batch's leader epoch in the source, or -1
 public final class BatchDigests {
   /** The batch has no digest, because its client never reuses that sequence. */
@@ -23,6 +26,10 @@ public final class BatchDigests {
   private static final long RETAINED_FLAG = 1L << Integer.SIZE;
   private static final long MIRROR_FLAG = RETAINED_FLAG << 1;
   private static final long UNTRACKED_FLAG = RETAINED_FLAG << 2;
+
+  private static final long DELETED_FLAG = RETAINED_FLAG << 3;
+  private static final int SHORT_HASH_SHIFT = 36;
+  private static final int SHORT_HASH_BIT_COUNT = 26;
 
   private BatchDigests() {}
 
@@ -37,6 +44,34 @@ public final class BatchDigests {
         | MIRROR_FLAG
         | (untracked ? UNTRACKED_FLAG : 0)
         | Integer.toUnsignedLong(sourceLeaderEpoch);
+  }
+
+  /** Adds the short form of {@code digest}, which may be {@link #NONE}, to a mirror digest. */
+  public static long addProducerDigest(long mirrorDigest, long digest) {
+    return digest == NONE
+        ? mirrorDigest
+        : mirrorDigest
+            | (digest & RETAINED_FLAG)
+            | ((long) shortenHash(getHash(digest)) << SHORT_HASH_SHIFT);
+  }
+
+  /** Returns what {@link #addProducerDigest} has added, or {@link #NONE}. */
+  public static long getProducerDigest(long mirrorDigest) {
+    int shortHash = (int) ((mirrorDigest & Long.MAX_VALUE) >>> SHORT_HASH_SHIFT);
+    return shortHash == 0 ? NONE : createDigest(shortHash, isRetained(mirrorDigest));
+  }
+
+  /** Keeps the bits that the checksum of sequence 0 uses. The result is never 0. */
+  public static int shortenHash(int hash) {
+    return (hash & ((1 << SHORT_HASH_BIT_COUNT) - 1)) | (1 << SHORT_HASH_BIT_COUNT);
+  }
+
+  public static long markAsDeleted(long mirrorDigest) {
+    return mirrorDigest | DELETED_FLAG;
+  }
+
+  public static boolean isDeleted(long mirrorDigest) {
+    return (mirrorDigest & DELETED_FLAG) != 0;
   }
 
   public static boolean isMirrorDigest(long digest) {

@@ -35,8 +35,22 @@ public interface MirroredPartition {
    */
   void markAsComplete(long ageMs, long wallTimeMs);
 
-  /** Returns whether the copy has the producer's latest epoch from sequence 0 on. */
-  boolean hasFirstSequence(long producerId);
+  /** Returns the last stored {@link #setSourceEndOffset}, or 0. */
+  long getSourceEndOffset();
+
+  void setSourceEndOffset(long offset);
+
+  /**
+   * Returns the end of the last range that the source had deleted before its copy, or 0 while it is
+   * unconfirmed. The high watermark stays before that range until the log's start has passed it.
+   */
+  long getDeletedEndOffset();
+
+  /** Decides a client's batch as {@link LeaderPartition#appendBatch} would, and stores nothing. */
+  void checkBatch(ByteBuf source, int batchIndex, boolean oldest, long digest, AppendResult result);
+
+  /** Returns whether the producer's last batch has a retained {@link BatchDigests digest}. */
+  boolean hasRetainedDigest(long producerId);
 
   /** Returns whether the copy has a batch with these sequences, confirmed or not. */
   boolean hasSequences(long producerId, short epoch, int baseSequence, int offsetCount);
@@ -51,8 +65,10 @@ public interface MirroredPartition {
    *
    * @param producerExpired whether Kafka would have forgotten a producer whose last batch this is.
    *     If half of the producers' memory is used, it gets no entry unless it is transactional
+   * @param digest see {@link BatchDigests}
    */
-  AppendResult.Status appendCopy(ByteBuf source, int batchIndex, boolean producerExpired);
+  AppendResult.Status appendCopy(
+      ByteBuf source, int batchIndex, boolean producerExpired, long digest);
 
   /**
    * Appends batches without records up to {@code endOffset}, in place of those that the source has
@@ -63,8 +79,8 @@ public interface MirroredPartition {
   AppendResult.Status fillGap(long endOffset, int sourceLeaderEpoch);
 
   /**
-   * Appends an abort marker for each open transaction, at one offset each. It precedes a gap that
-   * may have had their markers, and whose end becomes the log's start.
+   * As {@link #fillGap}, for offsets below the source's log start. They may have had the markers of
+   * the open transactions, so it first aborts those, at one offset each.
    */
-  AppendResult.Status abortOpenTransactions();
+  AppendResult.Status skipDeletedOffsets(long endOffset, int sourceLeaderEpoch);
 }

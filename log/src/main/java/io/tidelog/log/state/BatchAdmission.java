@@ -160,7 +160,7 @@ final class BatchAdmission {
         producerId,
         producers.findEntry(producerId),
         inTransaction || (!control && RecordBatches.isTransactional(buffer, index)),
-        BatchTimestamps.hasLogAppendTime(buffer, index),
+        BatchDigests.isRetained(digest) || BatchTimestamps.hasLogAppendTime(buffer, index),
         budget);
   }
 }

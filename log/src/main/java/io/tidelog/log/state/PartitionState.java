@@ -240,11 +240,14 @@ public final class PartitionState {
     if (BatchDigests.isMirrorDigest(digest)) {
       sourcePosition =
           getSourcePosition().withBatch(BatchDigests.getSourceLeaderEpoch(digest), getEndOffset());
+      if (BatchDigests.isDeleted(digest)) {
+        sourcePosition = sourcePosition.withDeletedOffsets(baseOffset);
+      }
       if (BatchDigests.isUntracked(digest)) {
         producers.markAsExpired(producerId);
         return;
       }
-      digest = BatchDigests.NONE;
+      digest = BatchDigests.getProducerDigest(digest);
     }
     if (producerId < 0) {
       return;
@@ -384,8 +387,13 @@ public final class PartitionState {
     return result.getStatus() == Status.DUPLICATE || result.getStatus() == Status.OLD_DUPLICATE;
   }
 
-  public boolean hasFirstSequence(long producerId) {
-    return producers.hasFirstSequence(producers.findEntry(producerId));
+  public void setSourceEndOffset(long offset) {
+    sourcePosition = getSourcePosition().withSourceEndOffset(offset);
+  }
+
+  /** Returns whether the producer's newest batch has a retained digest. */
+  public boolean hasRetainedDigest(long producerId) {
+    return producers.hasNewestHash(producerId);
   }
 
   /** Returns whether the producer has an entry, or is evicted. */

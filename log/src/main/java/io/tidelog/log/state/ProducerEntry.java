@@ -4,6 +4,7 @@ import static io.tidelog.log.state.ProducerEntries.ENTRY_SIZE_BYTES;
 import static io.tidelog.log.state.ProducerEntries.NO_ENTRY;
 
 import io.tidelog.log.api.AppendResult.DuplicateEvidence;
+import io.tidelog.log.api.BatchDigests;
 import java.nio.ByteBuffer;
 
 /// The operations on one producer's epoch and last five batches. Each takes the buffer of {@link
@@ -57,11 +58,6 @@ final class ProducerEntry {
 
   static short getEpoch(ByteBuffer buffer, int entry) {
     return entry == NO_ENTRY ? -1 : buffer.getShort(entry + EPOCH);
-  }
-
-  /** Returns whether the partition has seen the entry's epoch from sequence 0. */
-  static boolean hasFirstSequence(ByteBuffer buffer, int entry) {
-    return entry != NO_ENTRY && buffer.getInt(entry + NEXT_SEQUENCE) >= 0;
   }
 
   static int getCoordinatorEpoch(ByteBuffer buffer, int entry) {
@@ -147,7 +143,7 @@ final class ProducerEntry {
     if (storedHash == 0 || hash == 0) {
       return unknown;
     }
-    return storedHash == hash
+    return storedHash == hash || storedHash == BatchDigests.shortenHash(hash)
         ? DuplicateEvidence.SAME_RECORDS
         : DuplicateEvidence.DIFFERENT_RECORDS;
   }

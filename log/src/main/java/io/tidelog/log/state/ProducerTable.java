@@ -146,8 +146,9 @@ final class ProducerTable {
     return ProducerEntry.getEpoch(entries.getBuffer(), entry);
   }
 
-  boolean hasFirstSequence(int entry) {
-    return ProducerEntry.hasFirstSequence(entries.getBuffer(), entry);
+  boolean hasNewestHash(long producerId) {
+    recordDeferredBatches();
+    return details != null && details.getHash(producerId, 0) != 0;
   }
 
   int getCoordinatorEpoch(int entry) {

@@ -12,11 +12,20 @@ import io.tidelog.common.codec.Since;
  * @param completeTimeSeconds the {@link PartitionState#getTimeSeconds} at which the copy was last
  *     complete. Only snapshots store it, so a recovered value may be older
  * @param completeWallTimeMs the same instant on its owner's wall clock, or 0
+ * @param deletedStartOffset the start of the last range that the source had deleted before its copy
+ * @param deletedEndOffset that range's end, or 0
+ * @param sourceEndOffset the highest end that the source has reported, as of the last snapshot
  */
 @Since(FeatureLevel.LINKS)
 public record SourcePosition(
-    int leaderEpoch, long endOffset, int completeTimeSeconds, long completeWallTimeMs) {
-  public static final SourcePosition NONE = new SourcePosition(-1, 0, 0, 0);
+    int leaderEpoch,
+    long endOffset,
+    int completeTimeSeconds,
+    long completeWallTimeMs,
+    long deletedStartOffset,
+    long deletedEndOffset,
+    long sourceEndOffset) {
+  public static final SourcePosition NONE = new SourcePosition(-1, 0, 0, 0, 0, 0, 0);
 
   /** A negative {@code batchEpoch} keeps the epoch. */
   SourcePosition withBatch(int batchEpoch, long batchEndOffset) {
@@ -24,10 +33,43 @@ public record SourcePosition(
         batchEpoch < 0 ? leaderEpoch : batchEpoch,
         batchEndOffset,
         completeTimeSeconds,
-        completeWallTimeMs);
+        completeWallTimeMs,
+        Math.min(deletedStartOffset, batchEndOffset),
+        Math.min(deletedEndOffset, batchEndOffset),
+        sourceEndOffset);
+  }
+
+  /** Marks the offsets from {@code startOffset} to {@link #endOffset} as deleted. */
+  SourcePosition withDeletedOffsets(long startOffset) {
+    return new SourcePosition(
+        leaderEpoch,
+        endOffset,
+        completeTimeSeconds,
+        completeWallTimeMs,
+        startOffset == deletedEndOffset ? deletedStartOffset : startOffset,
+        endOffset,
+        sourceEndOffset);
   }
 
   SourcePosition withCompleteTime(int timeSeconds, long wallTimeMs) {
-    return new SourcePosition(leaderEpoch, endOffset, timeSeconds, wallTimeMs);
+    return new SourcePosition(
+        leaderEpoch,
+        endOffset,
+        timeSeconds,
+        wallTimeMs,
+        deletedStartOffset,
+        deletedEndOffset,
+        sourceEndOffset);
+  }
+
+  SourcePosition withSourceEndOffset(long offset) {
+    return new SourcePosition(
+        leaderEpoch,
+        endOffset,
+        completeTimeSeconds,
+        completeWallTimeMs,
+        deletedStartOffset,
+        deletedEndOffset,
+        offset);
   }
 }

@@ -1,10 +1,15 @@
 package io.tidelog.metadata.history;
 
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicDefaultEntries;
+import io.tidelog.metadata.model.TopicLink;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param candidates not empty; each includes the dynamic defaults
  */
-public record DefaultCandidates(List<Map<String, String>> candidates) {
+public record DefaultCandidates(List<Map<String, String>> candidates, Set<String> pausedLinkNames) {
   /** Applies the dynamic defaults of {@code entries} to each of {@code staticDefaults}. */
   public static DefaultCandidates resolveCandidates(
       Map<String, byte[]> entries, List<Map<String, String>> staticDefaults) {
@@ -23,13 +28,31 @@ public record DefaultCandidates(List<Map<String, String>> candidates) {
         staticDefaults.stream()
             .map(defaults -> applyOverrides(defaults, dynamicDefaults))
             .distinct()
-            .toList());
+            .toList(),
+        LinkEntries.listLinks(entries).stream()
+            .filter(link -> link.phase() == Link.Phase.PAUSED)
+            .map(Link::name)
+            .collect(Collectors.toSet()));
   }
 
+  /**
+   * Until a linked topic's promotion, only its source's log start deletes records. It is compacted
+   * only while a link follows the source's settings.
+   */
   public RetentionPolicy resolvePolicy(@Nullable Topic topic) {
-    return topic == null
-        ? RetentionPolicy.UNLIMITED
-        : resolvePolicy(topic.configs(), topic.isInternal());
+    if (topic == null || isSuspended(topic)) {
+      return RetentionPolicy.UNLIMITED;
+    }
+    RetentionPolicy policy = resolvePolicy(topic.configs(), topic.isInternal());
+    return topic.isUnpromoted() ? policy.withoutRetentionLimits() : policy;
+  }
+
+  /** Returns whether the topic is unpromoted, and its link has stopped copying it. */
+  public boolean isSuspended(Topic topic) {
+    TopicLink link = topic.link();
+    return link != null
+        && topic.isUnpromoted()
+        && (!link.isCopied() || pausedLinkNames.contains(link.linkName()));
   }
 
   private RetentionPolicy resolvePolicy(Map<String, String> overrides, boolean internal) {
@@ -52,7 +75,8 @@ public record DefaultCandidates(List<Map<String, String>> candidates) {
   /** Returns whether the candidates differ in the records that they remove. */
   public boolean hasConflict() {
     return candidates.stream()
-        .anyMatch(defaults -> keepsMoreThan(new DefaultCandidates(List.of(defaults))));
+        .anyMatch(
+            defaults -> keepsMoreThan(new DefaultCandidates(List.of(defaults), pausedLinkNames)));
   }
 
   private static Map<String, String> applyOverrides(

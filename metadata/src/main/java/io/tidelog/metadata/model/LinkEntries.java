@@ -3,6 +3,7 @@ package io.tidelog.metadata.model;
 import io.tidelog.common.codec.RecordCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkEntries {
   public static final String CREDENTIALS_KEY_PREFIX = "link-credentials.v1/";
+  public static final String ACLS_KEY_PREFIX = "link-acls.v1/";
   private static final String LINK_KEY_PREFIX = "link.v1/";
 
   private static final RecordCodec<Link> LINK_CODEC = RecordCodec.of(Link.class);
@@ -18,6 +20,11 @@ public final class LinkEntries {
       RecordCodec.of(LinkCredentials.class);
 
   private LinkEntries() {}
+
+  /** Returns the key of the hashes of the ACLs that a link has copied, as 8 bytes each. */
+  public static String getAclsKey(UUID linkId) {
+    return ACLS_KEY_PREFIX + linkId;
+  }
 
   public static List<Link> listLinks(Map<String, byte[]> entries) {
     return entries.entrySet().stream()

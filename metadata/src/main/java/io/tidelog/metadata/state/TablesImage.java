@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of what the history's queries read from the {@link Tables}. */
 final class TablesImage implements HistoryHost {
-  private record PolicyKey(Map<String, String> configs, boolean internal) {}
+  private record PolicyKey(Map<String, String> configs, boolean internal, boolean unpromoted) {}
 
   /** Most topics have equal configs, which a scan then parses once. */
   private final Map<PolicyKey, RetentionPolicy> policies = new ConcurrentHashMap<>();
@@ -55,10 +55,11 @@ final class TablesImage implements HistoryHost {
   @Override
   public RetentionPolicy getRetentionPolicy(int topicNumber) {
     Topic topic = findTopic(topicNumber);
-    return topic == null
-        ? defaults.resolvePolicy(null)
+    return topic == null || defaults.isSuspended(topic)
+        ? defaults.resolvePolicy(topic)
         : policies.computeIfAbsent(
-            new PolicyKey(topic.configs(), topic.isInternal()), _ -> defaults.resolvePolicy(topic));
+            new PolicyKey(topic.configs(), topic.isInternal(), topic.isUnpromoted()),
+            _ -> defaults.resolvePolicy(topic));
   }
 
   @Override

@@ -108,7 +108,7 @@ class ConsolePageTest {
   void showsALinksLag() {
     server.fleet.additionalMetrics = "tidelog_link_lag_records{link=\"kafka\"} 1234\n";
     browser.openPage(server.getUrl());
-    browser.waitForTexts("#links td", List.of("kafka", "1,234", "0", "0")::equals);
+    browser.waitForTexts("#links td", List.of("kafka", "1,234", "unknown", "0")::equals);
   }
 
   @Test

@@ -16,15 +16,22 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Assumptions;
 
-/** One Apache Kafka process on loopback, from the jars that {@code .ci/install-kafka} installs. */
+/**
+ * One or two Apache Kafka processes on loopback, from the jars that {@code .ci/install-kafka}
+ * installs.
+ */
 public final class ReferenceKafka implements AutoCloseable {
   private static final Path LIBRARY_DIRECTORY =
       Path.of("..", ".tools", "kafka", "lib").toAbsolutePath();
 
   private final PortRange ports = PortRange.acquireRange();
+  private final Path directory;
+  private final String clusterId = Uuid.randomUuid().toString();
   private final Process process;
+  private Process secondBroker;
 
   public ReferenceKafka(Path directory) throws IOException {
+    this.directory = directory;
     String configFile =
         Files.writeString(
                 directory.resolve("server.properties"),
@@ -51,21 +58,9 @@ public final class ReferenceKafka implements AutoCloseable {
                     .formatted(
                         directory.resolve("data"), ports.getBasePort(), ports.getBasePort() + 1))
             .toString();
-    CommandRun.startCommand(
-            createCommand(
-                "kafka.tools.StorageTool",
-                "format",
-                "-t",
-                Uuid.randomUuid().toString(),
-                "-c",
-                configFile))
-        .assertExitCode(0);
-    process =
-        createCommand("kafka.Kafka", configFile)
-            .redirectErrorStream(true)
-            .redirectOutput(new File("target/reference-kafka.log"))
-            .start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+    formatStorage(configFile);
+    process = startProcess(configFile, "reference-kafka.log");
+
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", getBootstrap()))) {
       waitUntil(
           "Kafka lists its broker", () -> getResult(admin.describeCluster().nodes()).size() == 1);
@@ -83,8 +78,48 @@ public final class ReferenceKafka implements AutoCloseable {
     return "127.0.0.1:" + ports.getBasePort();
   }
 
+  /** Starts broker 2 without waiting for it, and returns its data directory. */
+  public Path startSecondBroker() throws IOException {
+    Path dataDirectory = directory.resolve("data-2");
+    Path configFile = directory.resolve("server-2.properties");
+    if (secondBroker == null) {
+      // The last value of a key applies.
+      Files.writeString(
+          configFile,
+          Files.readString(directory.resolve("server.properties"))
+              + "process.roles=broker\nnode.id=2\nlog.dirs=%s\nlisteners=PLAINTEXT://127.0.0.1:%d\n"
+                  .formatted(dataDirectory, ports.getBasePort() + 2));
+      formatStorage(configFile.toString());
+    }
+    secondBroker = startProcess(configFile.toString(), "reference-kafka-2.log");
+    return dataDirectory;
+  }
+
+  public Process getSecondBroker() {
+    return secondBroker;
+  }
+
+  private void formatStorage(String configFile) {
+    CommandRun.startCommand(
+            createCommand("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", configFile))
+        .assertExitCode(0);
+  }
+
+  private static Process startProcess(String configFile, String logName) throws IOException {
+    Process started =
+        createCommand("kafka.Kafka", configFile)
+            .redirectErrorStream(true)
+            .redirectOutput(new File("target", logName))
+            .start();
+    Runtime.getRuntime().addShutdownHook(new Thread(started::destroyForcibly));
+    return started;
+  }
+
   @Override
   public void close() {
+    if (secondBroker != null) {
+      secondBroker.destroyForcibly().onExit().join();
+    }
     process.destroyForcibly().onExit().join();
     ports.close();
   }

@@ -1,4 +1,4 @@
-package io.tidelog.controller.backup;
+package io.tidelog.common;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,8 +15,8 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
 
 /**
- * Encrypts the credentials in a backup with AES-256-GCM, under a key that HKDF-SHA256 derives from
- * {@code cluster.secret}. Thread-safe.
+ * Encrypts a backup's or a link's credentials with AES-256-GCM, under a key that HKDF-SHA256
+ * derives from {@code cluster.secret}. Thread-safe.
  */
 public final class CredentialCipher {
   /** {@code content} ends with the authentication tag. */

@@ -1,0 +1,108 @@
+package io.tidelog.broker.security;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.metadata.model.Acl;
+import io.tidelog.metadata.model.AclSet;
+import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink;
+import io.tidelog.metadata.protocol.Command;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+class CopiedAccessRulesTest {
+  private final Map<String, byte[]> entries = new HashMap<>();
+  private final Map<String, Topic> topicsByName = new HashMap<>();
+  private AclSet acls = AclSet.EMPTY;
+
+  @Test
+  void aRevocationRemovesOnlyTheCopiedAclsOfUnpromotedTopics() {
+    acls = acls.applyChanges(List.of(createAcl("local", AclPermissionType.ALLOW)), List.of());
+    var _ =
+        replaceAcls(
+            createAcl("orders", AclPermissionType.ALLOW),
+            createAcl("promoted", AclPermissionType.ALLOW));
+    topicsByName.put(
+        "promoted",
+        new Topic(1, new UUID(1, 1), "promoted", 1, Map.of())
+            .withLink(
+                new TopicLink(
+                    "kafka",
+                    TopicLink.State.PROMOTED,
+                    1,
+                    "",
+                    0,
+                    List.of(),
+                    new TopicLink.Promotion(List.of(0L), List.of()),
+                    0)));
+
+    assertEquals(List.of("-orders"), replaceAcls());
+    assertEquals(
+        List.of("local", "promoted"), acls.listAll().stream().map(Acl::resourceName).toList());
+    assertEquals(List.of(), replaceAcls());
+  }
+
+  @Test
+  void noStateBetweenTwoCommandsAllowsMore() {
+    var _ =
+        replaceAcls(
+            createAcl("oldAllow", AclPermissionType.ALLOW),
+            createAcl("oldDeny", AclPermissionType.DENY));
+    assertEquals(
+        List.of("-oldAllow", "+newDeny", "+newAllow", "-oldDeny"),
+        replaceAcls(
+            createAcl("newAllow", AclPermissionType.ALLOW),
+            createAcl("newDeny", AclPermissionType.DENY)));
+  }
+
+  /** Applies the commands, and returns their changes in order. */
+  private List<String> replaceAcls(Acl... sourceAcls) {
+    var view =
+        new ClusterView(
+            1,
+            "",
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            topicsByName,
+            Map.of(),
+            entries,
+            ClusterView.EMPTY.homes(),
+            acls);
+    List<String> changes = new ArrayList<>();
+    for (Command command :
+        CopiedAccessRules.planAcls(
+                view, new UUID(2, 2), Stream.of(sourceAcls).map(AclFinder::toBinding).toList())
+            .commands()) {
+      if (command instanceof TopicCommand.UpdateAcls update) {
+        acls = acls.applyChanges(update.added(), update.removed());
+        update.added().forEach(acl -> changes.add("+" + acl.resourceName()));
+        update.removed().forEach(acl -> changes.add("-" + acl.resourceName()));
+      } else {
+        entries.putAll(((TopicCommand.UpdateEntries) command).updates());
+      }
+    }
+    return changes;
+  }
+
+  private static Acl createAcl(String topicName, AclPermissionType permission) {
+    return AclFinder.fromBinding(
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, topicName, PatternType.LITERAL),
+            new AccessControlEntry("User:alice", "*", AclOperation.READ, permission)));
+  }
+}
