@@ -1,7 +1,5 @@
 package io.tidelog.cli.link;
 
-import java.nio.charset.Charset;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,6 +11,7 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.metadata.model.LinkCredentials;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
