@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,11 +141,51 @@ final class ClockAgreement implements AutoCloseable {
     }
     long newTimeMs = Math.min(wallTimeMs, confirmedTimeMs);
     long stepMs = newTimeMs - expiryClock.getTimeMs();
+    CommandResult refusal = stepMs > 0 ? findStepRefusal(current.clocks(), newTimeMs) : null;
+    if (refusal != null) {
+      return CompletableFuture.completedFuture(refusal);
+    }
     LOG.info("An operator confirmed the expiry time {}: stepMs={}", formatTime(newTimeMs), stepMs);
     expiryClock.confirmTime(newTimeMs);
     agreement = null;
     return storeTime(expiryClock)
         .thenApply(result -> createResult(result.status(), result.message(), stepMs));
+  }
+
+  /** A forward step deletes data, and any one node may have the only right clock. */
+  private @Nullable CommandResult findStepRefusal(ClockReadings clocks, long newTimeMs) {
+    List<String> hostIds = clocks.listHostIdsBefore(newTimeMs - MAX_UNCONFIRMED_STEP_MS);
+    if (!hostIds.isEmpty()) {
+      return createResult(
+          Status.INVALID,
+          "The clocks disagree: those of hosts %s are over an hour behind the confirmed time %s, and the earliest reads %s. Correct the wrong clocks first"
+              .formatted(
+                  hostIds, formatTime(newTimeMs), formatTime(clocks.getWallTimesMs().getFirst())),
+          0);
+    }
+    List<String> silentNodes = listSilentNodes();
+    return silentNodes.isEmpty()
+        ? null
+        : createResult(
+            Status.UNAVAILABLE,
+            "The clocks of %s are unknown, and may be the only right ones. Start these nodes first"
+                .formatted(String.join(", ", silentNodes)),
+            0);
+  }
+
+  private List<String> listSilentNodes() {
+    return Stream.concat(
+            followerIds.stream()
+                .filter(
+                    id ->
+                        !reports.hasReport(
+                            ClockQuery.getControllerReporterId(id), REPORT_TIMEOUT_MS))
+                .map(id -> "controller " + id),
+            state.getFleet().getBrokers().stream()
+                .filter(broker -> broker.phase() != Broker.Phase.DRAINED)
+                .filter(broker -> !reports.hasReport(broker.brokerId(), REPORT_TIMEOUT_MS))
+                .map(broker -> "broker " + broker.brokerId()))
+        .toList();
   }
 
   @Override
@@ -250,7 +291,7 @@ final class ClockAgreement implements AutoCloseable {
     long jobTimeMs = state.getLatestJobTimeMs();
     if (clocks.getSteadyTimeMs() > 0) {
       timeMs = Math.min(timeMs, clocks.getSteadyTimeMs());
-    } else if (timeMs - jobTimeMs > MAX_JOB_AGE_MS) {
+    } else if (jobTimeMs > 0 && timeMs - jobTimeMs > MAX_JOB_AGE_MS) {
       timeMs = jobTimeMs;
     }
     timeMs = Math.max(timeMs, jobTimeMs);

@@ -79,6 +79,14 @@ final class ClockReadings {
         .toList();
   }
 
+  List<String> listHostIdsBefore(long timeMs) {
+    return wallTimesMsByHostId.entrySet().stream()
+        .filter(host -> host.getValue() < timeMs)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   List<String> describeSkewedClocks(long clusterTimeMs) {
     return wallTimesMsByHostId.entrySet().stream()
         .filter(host -> Math.abs(host.getValue() - clusterTimeMs) > MAX_SKEW_MS)

@@ -27,6 +27,7 @@ public final class VolumeServiceNode {
   private final ConnectionLoops loops = new ConnectionLoops(lock);
   private final FileVolumeStorage storage;
   private final List<VolumeState> existingVolumes;
+  private final String diskId;
   private final VolumeServiceMetrics metrics;
   private final RpcServer server;
 
@@ -46,6 +47,7 @@ public final class VolumeServiceNode {
     }
     storage.verifyFileSystem();
     existingVolumes = storage.loadVolumes();
+    diskId = DiskIdentity.loadDiskId(directory);
     metrics = new VolumeServiceMetrics(registry, storage);
     server = new RpcServer(loops.getGroup(), settings);
   }
@@ -92,9 +94,18 @@ public final class VolumeServiceNode {
           method,
           request -> {
             metrics.countRequest(request);
-            return handler.apply(request);
+            CompletableFuture<VolumeResponse> response = handler.apply(request);
+            return request instanceof VolumeRequest.ListVolumes
+                ? response.thenApply(this::addDiskId)
+                : response;
           });
     }
+  }
+
+  private VolumeResponse addDiskId(VolumeResponse response) {
+    return response instanceof VolumeResponse.Listed listed
+        ? new VolumeResponse.Listed(listed.volumes(), listed.disk(), diskId)
+        : response;
   }
 
   /** {@code handler} runs under the scheduler's lock. */

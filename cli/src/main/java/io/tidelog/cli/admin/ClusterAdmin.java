@@ -16,6 +16,7 @@ import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -25,6 +26,7 @@ import io.tidelog.metadata.protocol.ControllerClient;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.Precondition;
 import io.tidelog.metadata.protocol.Query;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
@@ -243,6 +245,15 @@ public final class ClusterAdmin implements AutoCloseable {
         .map(BrokerStatus::broker)
         .filter(broker -> !BrokerExits.hasExited(broker))
         .toList();
+  }
+
+  /** Returns no readers if the query fails, as it does at a leader of release 0.3.0. */
+  public List<Reader> listReaders() {
+    try {
+      return runQuery(new ReaderQuery.ListReaders()).readers();
+    } catch (OperationException e) {
+      return List.of();
+    }
   }
 
   /** Drains a broker, and returns once a new process has registered and accepts partitions. */

@@ -2,6 +2,7 @@ package io.tidelog.cli.command;
 
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import picocli.CommandLine.Option;
     description = "Confirms that the nodes' clocks are right, after a long stop or a clock step.",
     footer = "%nRecords and offsets whose retention has ended by that time are then deleted.")
 public final class ConfirmTimeCommand implements Runnable {
+  /** How long to wait until a new controller leader has the clocks of all nodes. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin private TargetOptions target = new TargetOptions();
 
   @Option(
@@ -28,7 +32,14 @@ public final class ConfirmTimeCommand implements Runnable {
   public void run() {
     try (var admin = new ClusterAdmin(target.loadRunningClusterSettings())) {
       long timeMs = (time == null ? Instant.now() : time).toEpochMilli();
-      long stepMs = admin.submitCommand(new OperatorCommand.ConfirmTime(timeMs)).value();
+      long stepMs =
+          admin
+              .submitCommand(
+                  new OperatorCommand.ConfirmTime(timeMs),
+                  REPORT_TIMEOUT,
+                  () -> {},
+                  System.err::println)
+              .value();
       System.out.printf(
           "The expiry time moved %s by %d s.%n",
           stepMs < 0 ? "back" : "forward", TimeUnit.MILLISECONDS.toSeconds(Math.abs(stepMs)));

@@ -1,16 +1,11 @@
 package io.tidelog.cli.command;
 
 import io.tidelog.cli.admin.ClusterAdmin;
-import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.config.OptionChecks;
-import io.tidelog.cli.health.HealthSampler;
 import io.tidelog.cloud.service.RemoteVolumeManager;
-import io.tidelog.cloud.volume.VolumeSettings;
-import io.tidelog.common.Address;
-import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.ConfigurationException;
-import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.VolumeServicesStatus;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import java.time.Duration;
@@ -34,7 +29,8 @@ import picocli.CommandLine.Parameters;
     },
     footer = "%nStarting the service with an empty disk has the same effect.")
 public final class DeclareLostCommand implements Runnable {
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+  /** Exceeds the time in which the leader gives up on a service that hangs. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(30);
 
   @Parameters(
       paramLabel = "SERVICE_INDEX",
@@ -45,23 +41,27 @@ public final class DeclareLostCommand implements Runnable {
   @Option(names = "--confirm", description = "Declares the loss. This cannot be undone.")
   private boolean confirmed;
 
+  @Option(
+      names = "--force",
+      description = "Declares it although a WAL then has too few replicas for its recovery.")
+  private boolean forced;
+
   @Mixin private TargetOptions target = new TargetOptions();
 
   @Override
   public void run() {
-    Settings settings = target.loadRunningClusterSettings();
-    try (var admin = new ClusterAdmin(settings)) {
-      List<VolumeServiceList.Member> members =
-          VolumeServiceList.readEntry(admin.fetchView().entries())
-              .applySettings(VolumeSettings.listServices(settings))
-              .members();
-      if (members.isEmpty()) {
-        throw new ConfigurationException(
-            "declare-lost needs volume.backend=service and volume.service.addresses.");
-      }
-      OptionChecks.checkRange("SERVICE_INDEX", serviceIndex, 0, members.size() - 1);
-      requireUnavailable(settings, members.get(serviceIndex).address());
+    try (var admin = new ClusterAdmin(target.loadRunningClusterSettings())) {
       ClusterStatus cluster = admin.describeCluster();
+      VolumeServicesStatus services = cluster.volumeServices();
+      if (services == null) {
+        throw new ConfigurationException("declare-lost needs volume.backend=service.");
+      }
+      OptionChecks.checkRange("SERVICE_INDEX", serviceIndex, 0, services.services().size() - 1);
+      System.out.printf(
+          "Volume service %d at %s %s the controller leader.%n",
+          serviceIndex,
+          services.list().members().get(serviceIndex).address(),
+          services.services().get(serviceIndex).available() ? "answers" : "does not answer");
       Set<String> volumeIds =
           cluster.volumes().stream()
               .flatMap(volume -> Stream.ofNullable(volume.volumeId()))
@@ -72,7 +72,11 @@ public final class DeclareLostCommand implements Runnable {
           .filter(wal -> !Collections.disjoint(wal.getVolumeIds(), volumeIds))
           .forEach(wal -> printConsequence(wal, volumeIds));
       if (confirmed) {
-        admin.submitCommand(new OperatorCommand.DeclareVolumesLost(volumeIds));
+        admin.submitCommand(
+            new OperatorCommand.DeclareVolumesLost(volumeIds, forced),
+            CHECK_TIMEOUT,
+            () -> {},
+            System.err::println);
         System.out.printf(
             "Declared %d volumes of volume service %d lost. Start it again only with an empty disk.%n",
             volumeIds.size(), serviceIndex);
@@ -83,27 +87,14 @@ public final class DeclareLostCommand implements Runnable {
     }
   }
 
-  private void requireUnavailable(Settings settings, Address address) {
-    try (var sampler = new HealthSampler(settings, LEADER_TIMEOUT)) {
-      if (sampler.takeSample().services().stream()
-          .anyMatch(
-              service ->
-                  service.address().equals(address.toString()) && service.problem() == null)) {
-        throw new OperationException(
-            "Volume service %d at %s answers. Stop it first, if its disk has failed."
-                .formatted(serviceIndex, address));
-      }
-    }
-  }
-
   private static void printConsequence(Wal wal, Set<String> lostIds) {
     List<String> remainingIds =
         wal.getVolumeIds().stream()
             .filter(id -> !lostIds.contains(id) && !wal.getLostVolumeIds().contains(id))
             .toList();
     System.out.println(
-        remainingIds.isEmpty()
-            ? "WAL %d has no other replica. Unless its broker uploads it, it needs `tidelog abandon-wal %1$d`."
+        remainingIds.size() < wal.getReadQuorum()
+            ? "WAL %d keeps too few replicas for a recovery. Unless its broker uploads it, it needs `tidelog abandon-wal %1$d`."
                 .formatted(wal.walEpoch())
             : "WAL %d keeps %s.".formatted(wal.walEpoch(), String.join(" and ", remainingIds)));
   }

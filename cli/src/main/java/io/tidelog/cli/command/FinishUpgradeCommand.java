@@ -5,8 +5,8 @@ import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.TextFormats;
-import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ControllerClientSettings;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -46,12 +47,13 @@ public final class FinishUpgradeCommand implements Runnable {
     try (var admin = new ClusterAdmin(settings);
         var quorum = new QuorumClient(settings)) {
       QuorumClient.requireAllMembers(quorum.describeMembers());
-      if (ActiveFeatureLevel.getLevel(admin.fetchView().entries()) < level) {
-        if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)
-            && settings.getValue(VolumeSettings.SERVICE_ADDRESSES).size() >= 3) {
+      int activeLevel = ActiveFeatureLevel.getLevel(admin.fetchView().entries());
+      if (activeLevel < level) {
+        List<Address> serviceAddresses = listVolumeServices(admin);
+        if (activeLevel < FeatureLevel.REPLICATED_WAL && serviceAddresses.size() >= 3) {
           System.out.println(REPLICATION_NOTICE);
         }
-        requireSupport(settings, listNodes(settings, admin), level);
+        requireSupport(settings, listNodes(settings, admin, serviceAddresses), level);
         admin.submitCommand(
             new TopicCommand.UpdateEntries(ActiveFeatureLevel.createEntry(level), List.of()));
       }
@@ -59,16 +61,25 @@ public final class FinishUpgradeCommand implements Runnable {
     System.out.println("Feature level " + level + " is active.");
   }
 
-  private static Map<Address, String> listNodes(Settings settings, ClusterAdmin admin) {
+  /** This machine's settings may omit services, or name removed ones. */
+  private static List<Address> listVolumeServices(ClusterAdmin admin) {
+    return Stream.ofNullable(admin.describeCluster().volumeServices())
+        .flatMap(status -> status.list().members().stream())
+        .filter(member -> member.phase() != VolumeServiceList.Phase.REMOVED)
+        .map(VolumeServiceList.Member::address)
+        .toList();
+  }
+
+  private static Map<Address, String> listNodes(
+      Settings settings, ClusterAdmin admin, List<Address> serviceAddresses) {
     Map<Address, String> namesByAddress = new LinkedHashMap<>();
     settings
         .getValue(ControllerClientSettings.CONTROLLER_ADDRESSES)
         .forEach(address -> namesByAddress.put(address, "The controller"));
-    if (settings.hasValue(VolumeSettings.SERVICE_ADDRESSES)) {
-      settings
-          .getValue(VolumeSettings.SERVICE_ADDRESSES)
-          .forEach(address -> namesByAddress.put(address, "The volume service"));
-    }
+    serviceAddresses.forEach(address -> namesByAddress.put(address, "The volume service"));
+    admin
+        .listReaders()
+        .forEach(reader -> namesByAddress.put(reader.rpcAddress(), "Reader " + reader.readerId()));
     admin
         .listPossiblyRunningBrokers()
         .forEach(broker -> namesByAddress.put(broker.rpcAddress(), "Broker " + broker.brokerId()));

@@ -16,11 +16,9 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
-import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.HistoryQuery;
-import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.Transport;
@@ -133,7 +131,7 @@ public final class HealthSampler implements AutoCloseable {
                 .filter(Broker::isRunning)
                 .filter(isAsked)
                 .toList());
-    listReaders().forEach(reader -> nodes.add(reader.toBroker()));
+    admin.listReaders().forEach(reader -> nodes.add(reader.toBroker()));
     Map<Integer, Diagnostics> answers = new TreeMap<>();
     callBrokers(nodes, DiagnosticsService.GET_DIAGNOSTICS)
         .forEach((nodeId, response) -> answers.put(nodeId, response.body()));
@@ -150,15 +148,6 @@ public final class HealthSampler implements AutoCloseable {
         .addFindings(
             Finding.describeRetentionChanges(
                 listChanges("set retention", 3), System.currentTimeMillis()));
-  }
-
-  private List<Reader> listReaders() {
-    try {
-      return admin.runQuery(new ReaderQuery.ListReaders()).readers();
-    } catch (OperationException e) {
-      // A leader of release 0.3.0 has no readers.
-      return List.of();
-    }
   }
 
   /** Returns the responses of the running {@code brokers} that answer in time, by broker id. */

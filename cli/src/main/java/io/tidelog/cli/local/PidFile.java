@@ -11,7 +11,8 @@ import java.util.Optional;
 
 /**
  * Records a process, and finds it again from any other process. The boot id and the start time in
- * the file keep a reused pid from being mistaken for it.
+ * the file keep a reused pid from being mistaken for it, and the directory's inode keeps a copy of
+ * the directory from claiming it.
  */
 record PidFile(Path path) {
   // Indexes of the fields of /proc/PID/stat that follow the command name; see proc_pid_stat(5).
@@ -20,7 +21,8 @@ record PidFile(Path path) {
   private static final int START_TIME_INDEX = 19;
 
   void recordProcess(long pid) throws IOException {
-    ClusterDirectory.writePrivateFile(path, pid + "\n" + readIdentity(pid).orElse("exited") + "\n");
+    ClusterDirectory.writePrivateFile(
+        path, pid + "\n" + readIdentity(pid).orElse("exited") + "\n" + readDirectoryKey() + "\n");
   }
 
   /** Returns the recorded process while it can still hold ports and files. */
@@ -31,6 +33,10 @@ record PidFile(Path path) {
       if (lines.size() < 2) {
         return Optional.empty();
       }
+      // Releases before 0.5.0 wrote no key.
+      if (lines.size() > 2 && !lines.get(2).equals(readDirectoryKey())) {
+        return Optional.empty();
+      }
       long pid = Long.parseLong(lines.getFirst());
       return readIdentity(pid).filter(lines.get(1)::equals).flatMap(_ -> ProcessHandle.of(pid));
     } catch (NoSuchFileException e) {
@@ -38,6 +44,13 @@ record PidFile(Path path) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private String readDirectoryKey() throws IOException {
+    Path directory = path.resolveSibling(".");
+    return Files.getAttribute(directory, "unix:dev")
+        + " "
+        + Files.getAttribute(directory, "unix:ino");
   }
 
   private static Optional<String> readIdentity(long pid) throws IOException {

@@ -24,8 +24,10 @@ import io.tidelog.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -79,7 +81,7 @@ final class VolumeServiceAdmin implements AutoCloseable {
     if (!members.contains(member)) {
       if (members.stream()
           .noneMatch(other -> other.phase() != Phase.REMOVED && other.address().equals(address))) {
-        requireEmptyService(address);
+        requireNewService(address, members);
       }
       members.add(member);
     }
@@ -144,11 +146,12 @@ final class VolumeServiceAdmin implements AutoCloseable {
   }
 
   private void submitMembers(VolumeServiceList current, List<Member> members) {
-    if (members.equals(current.members())) {
+    Map<String, byte[]> entries = admin.fetchView().entries();
+    // The leader's list includes its own settings, which the other nodes may lack.
+    if (members.equals(VolumeServiceList.readEntry(entries).members())) {
       return;
     }
-    if (ActiveFeatureLevel.getLevel(admin.fetchView().entries())
-        < FeatureLevel.VOLUME_SERVICE_LIST) {
+    if (ActiveFeatureLevel.getLevel(entries) < FeatureLevel.VOLUME_SERVICE_LIST) {
       throw new OperationException("Run `tidelog finish-upgrade` first.");
     }
     admin.submitCommand(
@@ -192,15 +195,14 @@ final class VolumeServiceAdmin implements AutoCloseable {
   }
 
   /** A service with volumes belongs to another cluster, or to this one under another address. */
-  private void requireEmptyService(Address address) {
+  private void requireNewService(Address address, List<Member> members) {
     EventLoopGroup group = Transport.createGroup("volumes", 1);
     VolumeResponse response;
     try (var client = new RpcClient(group.next(), settings)) {
-      response =
-          client
-              .callMethod(
-                  address, VolumeRequest.METHOD, new VolumeRequest.ListVolumes(), PROBE_TIMEOUT_MS)
-              .join();
+      response = requestListing(client, address).join();
+      if (response instanceof VolumeResponse.Listed listed && !listed.diskId().isEmpty()) {
+        requireOtherDisk(client, address, listed.diskId(), members);
+      }
     } catch (CompletionException e) {
       throw new OperationException(
           "No volume service answers at %s: %s.".formatted(address, TextFormats.formatCause(e)));
@@ -219,5 +221,34 @@ final class VolumeServiceAdmin implements AutoCloseable {
           "The volume service at %s has volumes, so it is or was in use. A new one needs an empty data.directory."
               .formatted(address));
     }
+  }
+
+  /** The leader counts a duplicate as one failure domain even if it does not answer here. */
+  private static void requireOtherDisk(
+      RpcClient client, Address address, String diskId, List<Member> members) {
+    List<CompletableFuture<Boolean>> matches =
+        members.stream()
+            .map(
+                member ->
+                    member.phase() == Phase.REMOVED
+                        ? CompletableFuture.completedFuture(false)
+                        : requestListing(client, member.address())
+                            .handle(
+                                (response, _) ->
+                                    response instanceof VolumeResponse.Listed listed
+                                        && listed.diskId().equals(diskId)))
+            .toList();
+    int index = matches.stream().map(CompletableFuture::join).toList().indexOf(true);
+    if (index >= 0) {
+      throw new OperationException(
+          "The volume service at %s has the disk of volume service %d at %s."
+              .formatted(address, index, members.get(index).address()));
+    }
+  }
+
+  private static CompletableFuture<VolumeResponse> requestListing(
+      RpcClient client, Address address) {
+    return client.callMethod(
+        address, VolumeRequest.METHOD, new VolumeRequest.ListVolumes(), PROBE_TIMEOUT_MS);
   }
 }

@@ -1,8 +1,11 @@
 package io.tidelog.cloud.volume;
 
+import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,18 +13,53 @@ import java.util.Set;
 /**
  * Groups the volume services into the units that may fail together. Each zone is one domain if
  * there are at least three zones. Otherwise each service is one, since no majority of replicas
- * survives the loss of either zone.
+ * survives the loss of either zone. Services with the same address or disk count as one.
  */
 public final class FailureDomains {
   private static final int MIN_ZONE_COUNT = 3;
 
   private final Map<String, String> zoneByServiceId;
+  private final Map<String, String> originalIdByDuplicateId = new HashMap<>();
   private final boolean zonal;
 
-  /** Takes the result of {@link VolumeManager#getZoneByServiceId}. */
-  public FailureDomains(Map<String, String> zoneByServiceId) {
-    this.zoneByServiceId = zoneByServiceId;
-    zonal = Set.copyOf(zoneByServiceId.values()).size() >= MIN_ZONE_COUNT;
+  /** {@code diskIdByServiceId} omits an unknown id, or has an empty string for it. */
+  public FailureDomains(VolumeServiceList services, Map<String, String> diskIdByServiceId) {
+    zoneByServiceId = services.getZoneByServiceId();
+    Map<Address, String> originalIdByAddress = new HashMap<>();
+    Map<String, String> originalIdByDiskId = new HashMap<>();
+    for (String serviceId : zoneByServiceId.keySet()) {
+      Address address = services.members().get(Integer.parseInt(serviceId)).address();
+      String diskId = diskIdByServiceId.getOrDefault(serviceId, "");
+      String originalId =
+          originalIdByAddress.getOrDefault(
+              address, originalIdByDiskId.getOrDefault(diskId, serviceId));
+      originalIdByAddress.put(address, originalId);
+      if (!diskId.isEmpty()) {
+        originalIdByDiskId.putIfAbsent(diskId, originalId);
+      }
+      if (!originalId.equals(serviceId)) {
+        originalIdByDuplicateId.put(serviceId, originalId);
+      }
+    }
+    // A draining service gets no replica, so its zone cannot be the third.
+    zonal = countZones(services.listServiceIds(VolumeServiceList.Phase.ACTIVE)) >= MIN_ZONE_COUNT;
+  }
+
+  /** Returns whether the domains are zones. */
+  public boolean isZonal() {
+    return zonal;
+  }
+
+  /** Returns the first service that has the same address or disk, which may be this one. */
+  public String getOriginalId(String serviceId) {
+    return originalIdByDuplicateId.getOrDefault(serviceId, serviceId);
+  }
+
+  /** Returns whether two different ids of {@code serviceIds} name the same disk. */
+  public boolean hasSharedDisk(Collection<String> serviceIds) {
+    return !originalIdByDuplicateId.isEmpty()
+        && serviceIds.stream().map(this::getOriginalId).distinct().count()
+            < serviceIds.stream().distinct().count();
   }
 
   public Set<String> getServiceIds() {
@@ -44,24 +82,22 @@ public final class FailureDomains {
    * @param candidateIds the most preferred first
    */
   public List<String> selectServiceIds(List<String> candidateIds, int replicaCount) {
-    Set<String> selectedIds = new LinkedHashSet<>();
+    Map<String, String> selectedIdByDomain = new LinkedHashMap<>();
     Set<String> usedZones = new HashSet<>();
     for (String serviceId : candidateIds) {
       if (usedZones.add(getZone(serviceId))) {
-        selectedIds.add(serviceId);
+        selectedIdByDomain.put(getDomain(serviceId), serviceId);
       }
     }
-    if (!zonal) {
-      selectedIds.addAll(candidateIds);
-    }
-    return selectedIds.stream().limit(replicaCount).toList();
+    candidateIds.forEach(id -> selectedIdByDomain.putIfAbsent(getDomain(id), id));
+    return selectedIdByDomain.values().stream().limit(replicaCount).toList();
   }
 
   private String getDomain(String serviceId) {
-    return zonal ? getZone(serviceId) : serviceId;
+    return zonal ? getZone(serviceId) : getOriginalId(serviceId);
   }
 
   private String getZone(String serviceId) {
-    return zoneByServiceId.getOrDefault(serviceId, "");
+    return zoneByServiceId.getOrDefault(getOriginalId(serviceId), "");
   }
 }

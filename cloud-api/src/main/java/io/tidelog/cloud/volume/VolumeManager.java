@@ -114,6 +114,16 @@ public interface VolumeManager extends AutoCloseable {
     return Map.of();
   }
 
+  /** Returns, without I/O, the id in each service's last listing, which may be an empty string. */
+  default Map<String, String> getDiskIdByServiceId() {
+    return Map.of();
+  }
+
+  /** Returns, without I/O, the domains of {@link #getServices}, as the last listings show them. */
+  default FailureDomains getFailureDomains() {
+    return new FailureDomains(getServices(), getDiskIdByServiceId());
+  }
+
   /** Returns whether a volume attaches only to the hosts of one zone. */
   default boolean isZonal() {
     return false;

@@ -28,6 +28,7 @@ public class RemoteVolumeManager implements VolumeManager {
   private final VolumeRouter router;
   private final NodeSelector selector;
   private final Map<String, ServiceDisk> diskByServiceId = new ConcurrentHashMap<>();
+  private final Map<String, String> diskIdByServiceId = new ConcurrentHashMap<>();
 
   public RemoteVolumeManager(Settings settings, RpcClient client) {
     this(
@@ -122,6 +123,11 @@ public class RemoteVolumeManager implements VolumeManager {
   }
 
   @Override
+  public Map<String, String> getDiskIdByServiceId() {
+    return Map.copyOf(diskIdByServiceId);
+  }
+
+  @Override
   public void updateServices(VolumeServiceList stored) {
     router.updateServices(stored);
   }
@@ -162,6 +168,7 @@ public class RemoteVolumeManager implements VolumeManager {
             VolumeResponse.Listed.class,
             listed -> {
               diskByServiceId.compute(String.valueOf(nodeIndex), (_, _) -> listed.disk());
+              diskIdByServiceId.put(String.valueOf(nodeIndex), listed.diskId());
               return listed.volumes();
             })
         .whenComplete(

@@ -20,10 +20,20 @@ public sealed interface VolumeResponse {
   @Tag(3)
   record Created(String volumeId) implements VolumeResponse {}
 
-  /** {@code disk} is null for a service of 0.3.0. */
+  /**
+   * The volumes of a service.
+   *
+   * @param disk null for a service of 0.3.0
+   * @param diskId identifies its data directory; empty for a service before 0.5.0
+   */
   @Tag(4)
-  record Listed(List<VolumeManager.VolumeDescription> volumes, @Nullable ServiceDisk disk)
-      implements VolumeResponse {}
+  record Listed(
+      List<VolumeManager.VolumeDescription> volumes, @Nullable ServiceDisk disk, String diskId)
+      implements VolumeResponse {
+    public Listed(List<VolumeManager.VolumeDescription> volumes, @Nullable ServiceDisk disk) {
+      this(volumes, disk, "");
+    }
+  }
 
   @Tag(5)
   record Opened(long handleId) implements VolumeResponse {}

@@ -71,6 +71,12 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount, boolean stores
     return getDomains().countDomains(volumeIds.stream().map(manager::getServiceId).toList());
   }
 
+  /** Returns whether two of the volumes are on one disk, and a new set could avoid that. */
+  boolean canLeaveSharedDisk(List<String> volumeIds) {
+    return getDomains().hasSharedDisk(volumeIds.stream().map(manager::getServiceId).toList())
+        && selectServiceIds(0, Set.of()).size() >= VolumeSet.READ_QUORUM;
+  }
+
   /** Returns the services that share a domain with any of {@code volumeIds}. */
   Set<String> listServicesInDomainsOf(Collection<String> volumeIds) {
     FailureDomains domains = getDomains();
@@ -84,6 +90,6 @@ record MirrorPlacement(VolumeManager manager, int maxVolumeCount, boolean stores
   }
 
   private FailureDomains getDomains() {
-    return new FailureDomains(manager.getZoneByServiceId());
+    return manager.getFailureDomains();
   }
 }

@@ -128,6 +128,7 @@ final class MirrorRotation implements BackupSource {
     return cursor.position() >= cursor.volumeSet().getUsableBytes() / 2
         || needsSecondService()
         || canLeaveDrainingService()
+        || getPlacement().canLeaveSharedDisk(cursor.volumeSet().volumeIds())
         || isOutdated(cursor.volumeSet())
         || volumeSet.getVolumes().stream()
             .anyMatch(

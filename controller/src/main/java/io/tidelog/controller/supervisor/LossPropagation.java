@@ -8,8 +8,10 @@ import io.tidelog.metadata.model.PartitionLosses;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
@@ -24,15 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class LossPropagation {
   private static final long VOLUME_QUERY_INTERVAL_MS = 1000;
 
+  /** Exceeds the interval at which a waiting `abandon-wal` repeats its request. */
+  private static final long REQUEST_LIFETIME_MS = 3000;
+
   private final LeaderContext context;
   private final VolumeManager volumeManager;
   private final IntToLongFunction getAppliedVersion;
 
-  /**
-   * WALs that may never be fenced, and are therefore not awaited: too few of their volumes exist,
-   * or an operator has requested their abandonment too.
-   */
+  /** WALs that are not awaited, because too few of their volumes exist for a fence. */
   private final Set<Long> exemptWalEpochs = new HashSet<>();
+
+  /** WALs that are not awaited while an operator keeps requesting their abandonment too. */
+  private final Map<Long, Long> requestExpiryMsByWalEpoch = new HashMap<>();
 
   private final Set<Long> recentlyQueriedWalEpochs = new HashSet<>();
   private long requiredVersion;
@@ -52,7 +57,9 @@ final class LossPropagation {
 
   /** Records the request to abandon {@code walEpoch}, and returns its refusal or null. */
   @Nullable CommandResult findRefusal(long walEpoch, long currentVersion) {
-    exemptWalEpochs.add(walEpoch);
+    long nowMs = context.getTimeMs();
+    requestExpiryMsByWalEpoch.values().removeIf(expiryMs -> expiryMs <= nowMs);
+    requestExpiryMsByWalEpoch.put(walEpoch, nowMs + REQUEST_LIFETIME_MS);
     exemptWalEpochs.removeIf(
         exemptEpoch -> {
           Wal wal = context.getFleet().findWal(exemptEpoch);
@@ -72,13 +79,14 @@ final class LossPropagation {
     List<Wal> unfencedWals =
         context.getFleet().getWals().stream()
             .filter(wal -> wal.awaitsRecovery() && !exemptWalEpochs.contains(wal.walEpoch()))
+            .filter(wal -> !requestExpiryMsByWalEpoch.containsKey(wal.walEpoch()))
             .filter(this::hasTransactionCoordinator)
             .toList();
     unfencedWals.forEach(this::queryVolume);
     return unfencedWals.isEmpty()
         ? null
         : createRefusal(
-            "WALs %s are not recovered, so their brokers may still commit transactions that include the lost records. Make their volumes reachable, or abandon them too"
+            "WALs %s are not recovered, so their brokers may still commit transactions that include the lost records. Make their volumes reachable, or abandon them while this command waits"
                 .formatted(unfencedWals.stream().map(Wal::walEpoch).toList()),
             currentVersion);
   }

@@ -1,6 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.cloud.volume.FailureDomains;
 import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeManager;
 import io.tidelog.metadata.model.Wal;
@@ -91,7 +90,7 @@ final class ReplicaBalancer {
     Map<String, Integer> counts = new TreeMap<>();
     wals.forEach(wal -> listServiceIds(wal).forEach(id -> counts.merge(id, 1, Integer::sum)));
     Comparator<String> leastUsedFirst = Comparator.comparingInt(id -> counts.getOrDefault(id, 0));
-    var domains = new FailureDomains(manager.getZoneByServiceId());
+    var domains = manager.getFailureDomains();
     List<String> targetIds =
         availableIds.stream().filter(this::acceptsReplicas).sorted(leastUsedFirst).toList();
     for (String targetId : targetIds) {

@@ -30,8 +30,8 @@ final class ReplicaPlacement {
   /** The value of wal.replicas, where 0 stands for the default. */
   private final int configuredReplicaCount;
 
-  // Derived from the manager's list, which rarely changes.
-  private FailureDomains domains = new FailureDomains(Map.of());
+  // Derived from the manager's list and its disks' ids, which rarely change.
+  private FailureDomains domains = new FailureDomains(VolumeServiceList.EMPTY, Map.of());
   private Set<String> activeServiceIds = Set.of();
 
   ReplicaPlacement(LeaderContext context, VolumeManager manager, SlowVolumeServices services) {
@@ -45,7 +45,7 @@ final class ReplicaPlacement {
   /** Must follow each change of the manager's services. */
   void updateServices() {
     VolumeServiceList serviceList = manager.getServices();
-    domains = new FailureDomains(serviceList.getZoneByServiceId());
+    domains = manager.getFailureDomains();
     activeServiceIds = serviceList.listServiceIds(VolumeServiceList.Phase.ACTIVE);
   }
 
@@ -100,9 +100,15 @@ final class ReplicaPlacement {
   /** Returns how many volumes a successor needs to be better than {@code wal}. */
   int getMinSuccessorReplicaCount(Wal wal) {
     return Math.clamp(
-        countWorkingDomains(wal) + (usesDrainingService(wal) ? 0L : 1L),
+        countWorkingDomains(wal) + (mustLeaveService(wal) ? 0L : 1L),
         MIN_REPLICA_COUNT,
         getReplicaCount());
+  }
+
+  /** Two replicas on one disk would form a write quorum. */
+  private boolean mustLeaveService(Wal wal) {
+    return usesDrainingService(wal)
+        || domains.hasSharedDisk(wal.getVolumeIds().stream().map(manager::getServiceId).toList());
   }
 
   private boolean usesDrainingService(Wal wal) {
@@ -135,7 +141,7 @@ final class ReplicaPlacement {
     if (wal.getVolumeIds().size() > getReplicaCount() || balancer.isMoving(wal)) {
       return true;
     }
-    if (usesDrainingService(wal)) {
+    if (mustLeaveService(wal)) {
       return countAvailableDomains(isCounted)
           >= (isReplicated() ? getMinSuccessorReplicaCount(wal) : 1);
     }

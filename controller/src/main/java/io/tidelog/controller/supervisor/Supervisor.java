@@ -70,6 +70,7 @@ public final class Supervisor implements AutoCloseable {
   private final Autoscaler autoscaler;
   private final TopicDeletionMonitor deletions;
   private final LossPropagation losses;
+  private final LossDeclarationCheck lossDeclarations;
   private final CapacityEstimator capacities;
   private final StallReports stalls;
   private final UploadMonitor uploads;
@@ -172,6 +173,7 @@ public final class Supervisor implements AutoCloseable {
         new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
+    lossDeclarations = new LossDeclarationCheck(context, volumeManager);
     autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);
     activity = new FleetActivity(context, detector, volumeManager, volumeDriver, moveQueue);
     nextFullTickMs = context.getTimeMs();
@@ -242,6 +244,9 @@ public final class Supervisor implements AutoCloseable {
     takeHeartbeats();
     if (command instanceof OperatorCommand.AbandonWal(long walEpoch, _)) {
       return losses.findRefusal(walEpoch, state.getVersion());
+    }
+    if (command instanceof OperatorCommand.DeclareVolumesLost declaration) {
+      return lossDeclarations.findRefusal(declaration);
     }
     if (command instanceof OperatorCommand.SetVolumeServices change) {
       return volumeServices.findRefusal(change.services());
@@ -440,6 +445,7 @@ public final class Supervisor implements AutoCloseable {
 
   /** Takes three steps, so that a takeover waits for one of them at most. */
   private void reconcileFleet() {
+    replicas.updateServices();
     sizing.trackDemand();
     wals.reconcileWals();
     followers.reconcileFollowers();

@@ -122,8 +122,14 @@ final class VolumeServiceMembership {
             : "The other volume services have no zones. Set volume.service.zones first";
       }
     }
-    var domains = new FailureDomains(next.getZoneByServiceId());
-    int remainingCount = domains.countDomains(next.listServiceIds(Phase.ACTIVE));
+    FailureDomains domains = manager.getFailureDomains();
+    var nextDomains = new FailureDomains(next, manager.getDiskIdByServiceId());
+    Set<String> remainingIds = next.listServiceIds(Phase.ACTIVE);
+    // A cluster that survives the loss of a zone must not fall back to services as its domains.
+    int remainingCount =
+        domains.isZonal()
+            ? nextDomains.countZones(remainingIds)
+            : nextDomains.countDomains(remainingIds);
     int requiredCount =
         Math.min(
             placement.getReplicaCount(),
@@ -159,6 +165,7 @@ final class VolumeServiceMembership {
       }
     }
     Map<String, ServiceDisk> disks = manager.getDiskByServiceId();
+    FailureDomains domains = manager.getFailureDomains();
     return IntStream.range(0, list.members().size())
         .mapToObj(String::valueOf)
         .map(
@@ -170,7 +177,7 @@ final class VolumeServiceMembership {
                   otherCounts.getOrDefault(serviceId, 0),
                   disk == null ? 0 : disk.totalBytes(),
                   disk == null ? 0 : disk.availableBytes(),
-                  disk == null ? "" : describeDiskProblem(disk));
+                  describeDiskProblem(serviceId, domains.getOriginalId(serviceId), disk));
             })
         .toList();
   }
@@ -182,7 +189,15 @@ final class VolumeServiceMembership {
     return volume.location() == null ? null : volume.location().serviceId();
   }
 
-  private String describeDiskProblem(ServiceDisk disk) {
+  private String describeDiskProblem(
+      String serviceId, String originalId, @Nullable ServiceDisk disk) {
+    if (!originalId.equals(serviceId)) {
+      return "It has the address or disk of volume service %s, so both count as one failure domain. Run `tidelog volumes replace %s HOST:PORT`. If its data.directory is only a copy, delete the file disk-id there and restart it"
+          .formatted(originalId, serviceId);
+    }
+    if (disk == null) {
+      return "";
+    }
     return disk.problem().isEmpty()
             && disk.preallocates()
             && disk.availableBytes() < MIN_FREE_VOLUME_COUNT * walCapacityBytes

@@ -175,6 +175,11 @@ public record Wal(
     return getVolumeIds().size() / 2 + 1;
   }
 
+  /** Returns how many replicas a recovery needs, so that one of them has each commit. */
+  public int getReadQuorum() {
+    return getVolumeIds().size() - getWriteQuorum() + 1;
+  }
+
   public Set<String> getDroppedVolumeIds() {
     return replicas == null ? Set.of() : replicas.droppedVolumeIds();
   }

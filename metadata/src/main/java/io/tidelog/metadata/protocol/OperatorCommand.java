@@ -62,11 +62,17 @@ public sealed interface OperatorCommand extends Command {
   /**
    * Declares that the contents of {@code volumeIds} are permanently lost, so that no recovery waits
    * for them. It discards no tail: a recovery that needs one of them fails. The controller never
-   * submits this by itself.
+   * submits this by itself, and the leader refuses it for a volume service that answers.
+   *
+   * @param forced whether the leader accepts that a WAL keeps too few replicas for its recovery
    */
   @Tag(355)
   @Since(FeatureLevel.REPLICATED_WAL)
-  record DeclareVolumesLost(Set<String> volumeIds) implements OperatorCommand {}
+  record DeclareVolumesLost(Set<String> volumeIds, boolean forced) implements OperatorCommand {
+    public DeclareVolumesLost(Set<String> volumeIds) {
+      this(volumeIds, false);
+    }
+  }
 
   /**
    * Stores the volume services, unless {@code services} is not the next list. The leader submits it
@@ -78,8 +84,9 @@ public sealed interface OperatorCommand extends Command {
 
   /**
    * Steps the expiry time to {@code timeMs}, or to the nodes' wall time if that is earlier. Refused
-   * if these are over an hour apart. The result's value is the step in milliseconds. The leader
-   * appends a {@link SupervisorCommand.StoreTime} instead of this command.
+   * if these are over an hour apart. A forward step also needs every node's clock to agree. The
+   * result's value is the step in milliseconds. The leader appends a {@link
+   * SupervisorCommand.StoreTime} instead of this command.
    */
   @Tag(385)
   @Since(FeatureLevel.STORED_TIME)

@@ -407,7 +407,7 @@ public final class ClusterState {
         new BrokerTransitions(tables).cancelDrains(brokerIds);
         tables.drains.recordCancellations(brokerIds);
       }
-      case OperatorCommand.DeclareVolumesLost(Set<String> volumeIds) ->
+      case OperatorCommand.DeclareVolumesLost(Set<String> volumeIds, _) ->
           new WalTransitions(tables).declareVolumesLost(volumeIds);
       case OperatorCommand.SetVolumeServices(VolumeServiceList services) ->
           new VolumeTransitions(tables).setServices(services);
