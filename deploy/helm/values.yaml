@@ -16,6 +16,9 @@ secrets:
 
 # Keeps the pods of each role on different nodes, so that a writer never shares one with its standbys.
 separateNodes: true
+# With volumeService, a volume service or controller waits for room in a zone that has the fewest of them.
+# Set it to false if the nodes lack the label topology.kubernetes.io/zone.
+separateZones: true
 
 # The defaults of all pods. Each role below, and the autoscaler, may have its own value of each of these keys.
 nodeSelector: {}

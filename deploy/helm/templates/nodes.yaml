@@ -83,7 +83,12 @@ spec:
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
+          {{- if and $.Values.separateZones (include "tidelog.runsVolumeServices" $) (not $servesClients) }}
+          # A claim keeps its pod in its first zone, so a preference could leave two of three replicas there.
+          whenUnsatisfiable: DoNotSchedule
+          {{- else }}
           whenUnsatisfiable: ScheduleAnyway
+          {{- end }}
           labelSelector:
             matchLabels: {{ $labels }}
       containers:

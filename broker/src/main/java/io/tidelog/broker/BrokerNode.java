@@ -405,6 +405,9 @@ public final class BrokerNode implements Node {
       warmUp.close();
     }
     retirement.onPhase(epoch, broker.phase(), log.getView().version());
+    retirement.onFleetUpdate(
+        log.getView().brokers().values().stream()
+            .anyMatch(other -> other.phase() == Broker.Phase.ACTIVE));
     if (!listenerStarted && broker.isRunning()) {
       listenerStarted = true;
       scheduler.onCompletion(

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +136,20 @@ class HelmChartTest {
     renderChart(ENDPOINT, "broker.watchdog=false");
     assertNull(getPods("broker").findValue("add"));
     assertTrue(getPods("broker").findValuesAsText("name").contains("TIDELOG_WATCHDOG_ENABLED"));
+  }
+
+  @Test
+  void requiresAnEvenSpreadOfTheVolumeServicesOverZones() throws Exception {
+    renderChart(ENDPOINT, "settings.volume\\.backend=service");
+    assertEquals(
+        List.of("DoNotSchedule", "DoNotSchedule", "ScheduleAnyway"),
+        Stream.of("volume-service", "controller", "broker")
+            .map(role -> getPods(role).findValue("whenUnsatisfiable").asText())
+            .toList());
+
+    renderChart(ENDPOINT, "settings.volume\\.backend=service", "separateZones=false");
+    assertEquals(
+        "ScheduleAnyway", getPods("volume-service").findValue("whenUnsatisfiable").asText());
   }
 
   @Test

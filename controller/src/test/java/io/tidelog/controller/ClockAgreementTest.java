@@ -466,6 +466,54 @@ final class ClockAgreementTest {
     assertErrorsAbout(0, 365 * DAY_MS);
   }
 
+  @Test
+  void confirmsNoForwardStepAgainstTheOnlyRightClock() {
+    fixture = new ClockFixture(1, 1);
+    fixture.createTopic();
+    fixture.skewsMs[0] = 8 * DAY_MS;
+    fixture.scheduler.runFor(5000);
+
+    CommandResult result = confirmTimeAhead(8 * DAY_MS);
+
+    assertEquals(CommandResult.Status.INVALID, result.status());
+    assertTrue(result.message().contains("[h1]"), result.message());
+    assertSafeBoundsFor(5000, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"controller 2", "broker 1"})
+  void confirmsNoForwardStepWhileTheClockOfANodeIsUnknown(String node) {
+    fixture = new ClockFixture(3, 0, 3);
+    fixture.createTopic();
+    if (node.startsWith("controller")) {
+      fixture.stopController(2);
+    } else {
+      fixture.fenceBroker(1);
+    }
+    Arrays.fill(fixture.skewsMs, 8 * DAY_MS);
+    fixture.scheduler.runFor(15_000);
+
+    CommandResult result = confirmTimeAhead(8 * DAY_MS);
+
+    assertEquals(CommandResult.Status.UNAVAILABLE, result.status());
+    assertTrue(result.message().contains(node), result.message());
+  }
+
+  @Test
+  void startsAtTheClocksIfNoJobRanBeforeTheUpgrade() {
+    fixture = new ClockFixture(1, 1);
+    fixture.createTopicAtLevel(1);
+
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(5000);
+
+    assertErrorsAbout(0, 0);
+  }
+
+  private CommandResult confirmTimeAhead(long skewMs) {
+    return fixture.getLeader().confirmTime(fixture.scheduler.getWallTimeMs() + skewMs).join();
+  }
+
   private CommandResult confirmTime() {
     return fixture.getLeader().confirmTime(fixture.scheduler.getWallTimeMs()).join();
   }

@@ -11,6 +11,7 @@ import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.VolumeServiceList.Member;
 import io.tidelog.common.VolumeServiceList.Phase;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -185,6 +187,61 @@ class VolumeServiceMembershipTest {
     assertEquals(Status.CONFLICT, submitList(earlier).status());
     removeService(0);
     assertRefused("cannot become ACTIVE", members -> setPhase(members, 0, Phase.ACTIVE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a,b,c"})
+  void keepsOneReplicaOnADiskThatTwoIndexesName(String zones) {
+    startLoad(3, zones);
+
+    cluster.getVolumes().setDiskId(2, "disk-1");
+    cluster.getScheduler().runFor(40_000);
+
+    List<List<String>> volumeSets = listVolumeSets();
+    for (List<String> volumeIds : volumeSets) {
+      assertEquals(2, volumeIds.size(), volumeIds::toString);
+      assertEquals(1, volumeIds.stream().filter(id -> id.startsWith("vol-0-")).count());
+    }
+    assertTrue(
+        describeCluster().volumeServices().services().get(2).diskProblem().contains("service 1"));
+    cluster.getScheduler().runFor(20_000);
+    assertEquals(volumeSets, listVolumeSets());
+    assertAccepted(
+        members -> {
+          addMember(members, zones.isEmpty() ? "" : "c");
+          setPhase(members, 2, Phase.DRAINING);
+        });
+    removeService(2);
+    cluster.runUntil(
+        "every WAL has three replicas",
+        () -> describeCluster().listUnderReplicatedWals().isEmpty());
+    checkCluster();
+  }
+
+  @Test
+  void keepsThreeReplicasWhileADrainingServiceIsInAThirdZone() {
+    startLoad(3, "a,a,b");
+
+    assertAccepted(
+        members -> {
+          addMember(members, "c");
+          setPhase(members, 2, Phase.DRAINING);
+        });
+
+    for (int count = 0; count < 60; count++) {
+      cluster.getScheduler().runFor(500);
+      assertEquals(3, scenario.getOwningWal().getVolumeIds().size());
+    }
+    removeService(2);
+    checkCluster();
+  }
+
+  /** Returns the volumes of each WAL and of the mirror. */
+  private List<List<String>> listVolumeSets() {
+    return Stream.concat(
+            cluster.getState().getFleet().getWals().stream().map(Wal::getVolumeIds),
+            Stream.of(cluster.getController().getLastLeader().log.getVolumeIds()))
+        .toList();
   }
 
   private void startLoad(int serviceCount, String zones) {

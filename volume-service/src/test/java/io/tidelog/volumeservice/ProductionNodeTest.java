@@ -10,8 +10,10 @@ import io.tidelog.cloud.volume.VolumeBackend;
 import io.tidelog.cloud.volume.VolumeBackendContract;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.FreePorts;
 import io.tidelog.common.Node;
+import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.rpc.Transport;
 import java.nio.file.Path;
@@ -75,6 +77,20 @@ class ProductionNodeTest extends VolumeBackendContract {
     assertTrue(disk.preallocates());
     assertTrue(disk.availableBytes() > 0 && disk.availableBytes() < disk.totalBytes());
     assertEquals("", disk.problem());
+  }
+
+  @Test
+  void countsAsOneFailureDomainUnderTwoAddresses() {
+    String addresses =
+        "127.0.0.1:%1$s,localhost:%1$s".formatted(settings.getValue(NodeSettings.RPC_PORT));
+    try (VolumeManager twice =
+        VolumeBackend.loadBackend(settings)
+            .openManager(
+                settings.withValue(VolumeSettings.SERVICE_ADDRESSES, addresses), GROUP.next())) {
+      twice.listVolumes().join();
+
+      assertEquals(1, twice.getFailureDomains().countDomains(List.of("0", "1")));
+    }
   }
 
   @Test

@@ -28,6 +28,7 @@ public final class BrokerRetirement {
   private volatile long brokerEpoch;
   private volatile long viewVersion;
   private volatile boolean stopping;
+  private volatile boolean hasActiveBroker = true;
 
   /** {@code disconnectClients} must not block. */
   public BrokerRetirement(
@@ -43,10 +44,14 @@ public final class BrokerRetirement {
     return completion;
   }
 
-  /** Drains this broker because its process must stop. Completes early if the drain is refused. */
+  /**
+   * Drains this broker because its process must stop. Completes early if the drain is refused, or
+   * has no target left.
+   */
   public CompletableFuture<Void> drainBeforeShutdown() {
     stopping = true;
     requestDrain();
+    stopIfNoTarget();
     return completion.runAfterEither(refusal, () -> {});
   }
 
@@ -72,6 +77,19 @@ public final class BrokerRetirement {
           controller.submitCommand(
               new OperatorCommand.DrainBrokers(
                   List.of(brokerId), new Precondition(previousViewVersion, newBrokerEpoch)));
+    }
+  }
+
+  /** Must follow each {@link #onPhase}, with whether any broker is ACTIVE in that update. */
+  public void onFleetUpdate(boolean newHasActiveBroker) {
+    hasActiveBroker = newHasActiveBroker;
+    stopIfNoTarget();
+  }
+
+  /** When all brokers stop together, the last one's drain is refused, and it exits first. */
+  private void stopIfNoTarget() {
+    if (stopping && phase == Broker.Phase.DRAINING && !hasActiveBroker && refusal.complete(null)) {
+      LOG.info("Stopping without completing the drain: no ACTIVE broker is left");
     }
   }
 

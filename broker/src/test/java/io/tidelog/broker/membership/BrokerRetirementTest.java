@@ -2,6 +2,7 @@ package io.tidelog.broker.membership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.Broker.Phase;
@@ -49,6 +50,19 @@ class BrokerRetirementTest {
     controller.status = CommandResult.Status.OK;
 
     assertFalse(retirement.drainBeforeShutdown().isDone());
+  }
+
+  @Test
+  void stopsOnceTheLastTargetOfItsDrainHasLeft() {
+    retirement.onPhase(1, Phase.ACTIVE, 1);
+    CompletableFuture<Void> shutdown = retirement.drainBeforeShutdown();
+    retirement.onPhase(1, Phase.DRAINING, 2);
+    retirement.onFleetUpdate(true);
+    assertFalse(shutdown.isDone());
+
+    retirement.onFleetUpdate(false);
+
+    assertTrue(shutdown.isDone());
   }
 
   private static final class CountingController implements ControllerClient {

@@ -1,7 +1,11 @@
 package io.tidelog.cli.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.cli.health.Problem.Kind;
 import io.tidelog.cli.http.MetricSamples;
+import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
@@ -168,15 +172,30 @@ public final class ProblemFinder {
 
   private void checkDisks(@Nullable VolumeServicesStatus status) {
     for (int index = 0; status != null && index < status.services().size(); index++) {
+      VolumeServiceList.Member member = status.list().members().get(index);
+      if (member.phase() != VolumeServiceList.Phase.REMOVED
+          && !status.services().get(index).available()
+          && !isProbed(member.address())) {
+        problems.add(
+            Problem.of(
+                Kind.VOLUME_SERVICE_UNAVAILABLE,
+                "Volume service %d at %s does not answer the controller leader"
+                    .formatted(index, member.address())));
+      }
       String problem = status.services().get(index).diskProblem();
       if (!problem.isEmpty()) {
         problems.add(
             Problem.of(
                 Kind.VOLUME_DISK_PROBLEM,
-                "Volume service %d at %s: %s"
-                    .formatted(index, status.list().members().get(index).address(), problem)));
+                "Volume service %d at %s: %s".formatted(index, member.address(), problem)));
       }
     }
+  }
+
+  /** A probe is more recent than the leader's listing, but needs the services in the settings. */
+  private boolean isProbed(Address address) {
+    return sample.services().stream()
+        .anyMatch(service -> service.address().equals(address.toString()));
   }
 
   private void checkWals(ClusterStatus cluster) {
@@ -232,9 +251,14 @@ public final class ProblemFinder {
   private boolean isUnresponsive(BrokerStatus status) {
     Broker broker = status.broker();
     return broker.phase() == Broker.Phase.FENCED
-        || (expectsBrokerAnswers
+        || ((expectsBrokerAnswers || isSuspected(broker))
             && broker.isRunning()
             && !sample.metricsByBrokerId().containsKey(broker.brokerId()));
+  }
+
+  private boolean isSuspected(Broker broker) {
+    ClusterStatus.Liveness liveness = requireNonNull(sample.cluster()).liveness();
+    return liveness != null && liveness.suspectedBrokerIds().contains(broker.brokerId());
   }
 
   private double getMetric(BrokerStatus status, String name, String... labels) {

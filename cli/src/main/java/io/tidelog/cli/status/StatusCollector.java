@@ -115,12 +115,13 @@ public final class StatusCollector {
     var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
     var readersFuture = startRequest(() -> listReaders(settings, REMOTE_TIMEOUT));
     HealthSample sample = collector.takeSample(settings, REMOTE_TIMEOUT);
-    List<Problem> problems = ProblemFinder.findProblems(sample, false);
+    List<Problem> problems = new ArrayList<>(ProblemFinder.findProblems(sample, false));
     ClusterStatus status = sample.cluster();
     if (status == null) {
       throw new OperationException(
           problems.stream().map(Problem::formatText).collect(Collectors.joining("\n")));
     }
+    problems.addAll(findRemoteNodeProblems(status));
     if (status.brokers().stream().filter(broker -> broker.broker().isRunning()).count()
         > sample.metricsByBrokerId().size()) {
       collector.warnings.add(
@@ -169,6 +170,44 @@ public final class StatusCollector {
         problems,
         collector.findings,
         collector.lastChange);
+  }
+
+  /**
+   * A remote cluster has no list of its brokers' machines, and a retired broker stops like one that
+   * fails to restart. The count that the cluster needs tells them apart.
+   */
+  static List<Problem> findRemoteNodeProblems(ClusterStatus status) {
+    List<Problem> problems = new ArrayList<>();
+    String unreadyBrokers = describeBrokers(status, Set.of(State.STARTING, State.DRAINING));
+    if (!unreadyBrokers.isEmpty()) {
+      problems.add(
+          Problem.of(Problem.Kind.NODE_NOT_READY, unreadyBrokers)
+              .withAction("Stop no other broker meanwhile. If this lasts, read the broker's log."));
+    }
+    long runningCount =
+        status.brokers().stream().filter(broker -> broker.broker().isRunning()).count();
+    ClusterStatus.Liveness liveness = status.liveness();
+    if (liveness != null && runningCount < liveness.expectedBrokerCount()) {
+      String stoppedBrokers = describeBrokers(status, Set.of(State.STOPPED));
+      problems.add(
+          Problem.of(
+                  Problem.Kind.NODE_NOT_READY,
+                  "%d brokers run, but the load and autoscale.min.brokers need %d%s"
+                      .formatted(
+                          runningCount,
+                          liveness.expectedBrokerCount(),
+                          stoppedBrokers.isEmpty() ? "" : ": " + stoppedBrokers))
+              .withAction(
+                  "Start the missing brokers, or read their logs. If they are retired, lower autoscale.min.brokers."));
+    }
+    return problems;
+  }
+
+  private static String describeBrokers(ClusterStatus status, Set<State> states) {
+    return status.brokers().stream()
+        .filter(broker -> states.contains(getState(broker)))
+        .map(broker -> "broker-" + broker.broker().brokerId() + " is " + getState(broker))
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns the state of a broker as the controller sees it. */

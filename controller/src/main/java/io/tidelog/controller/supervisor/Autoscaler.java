@@ -90,6 +90,12 @@ final class Autoscaler {
     return desiredBrokerCount;
   }
 
+  /** Returns the count that the recent load and the minimum need, without the delay of a step. */
+  int getRequiredBrokerCount() {
+    Demand demand = recentDemands.peekFirst();
+    return clampBrokerCount(demand == null ? 0 : demand.brokerCount());
+  }
+
   List<String> listNotices() {
     List<Broker> retained = homes.listBrokersUpToLastHome();
     Demand demand = recentDemands.peekFirst();

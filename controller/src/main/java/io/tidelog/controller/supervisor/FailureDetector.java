@@ -148,7 +148,7 @@ final class FailureDetector {
       }
       long heartbeatAgeMs = nowMs - session.lastContactMs;
       if (!broker.isRunning()) {
-        if (removalAllowed && heartbeatAgeMs > RETENTION_MS) {
+        if (removalAllowed && heartbeatAgeMs > RETENTION_MS && LargestFleet.ensureStored(context)) {
           context.submitCommand(
               new SupervisorCommand.RemoveBroker(broker.brokerId(), broker.brokerEpoch()));
         }

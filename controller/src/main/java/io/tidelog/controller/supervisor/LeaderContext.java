@@ -96,6 +96,10 @@ final class LeaderContext {
     return state.getPartitions();
   }
 
+  Map<String, byte[]> getEntries() {
+    return state.getEntries();
+  }
+
   long getVersion() {
     return state.getVersion();
   }

@@ -46,6 +46,7 @@ public final class Supervisor implements AutoCloseable {
   private final ClusterState state;
   private final LeaderContext context;
   private final FailureDetector detector;
+  private final DuplicateBrokerIds duplicateIds;
   private final LoadTracker loads;
   private final CoordinatorStateRecorder coordinatorStates;
   private final StateRingCapacity stateRings;
@@ -110,6 +111,7 @@ public final class Supervisor implements AutoCloseable {
             this::reconcileChange,
             this::takeHeartbeats);
     detector = new FailureDetector(context, prober);
+    duplicateIds = new DuplicateBrokerIds(context, detector);
     loads = new LoadTracker(context);
     coordinatorStates = new CoordinatorStateRecorder(context);
     stateRings = new StateRingCapacity(context, loads);
@@ -244,6 +246,9 @@ public final class Supervisor implements AutoCloseable {
     takeHeartbeats();
     if (command instanceof OperatorCommand.AbandonWal(long walEpoch, _)) {
       return losses.findRefusal(walEpoch, state.getVersion());
+    }
+    if (command instanceof BrokerCommand.RegisterBroker registration) {
+      return duplicateIds.findRefusal(registration);
     }
     if (command instanceof OperatorCommand.DeclareVolumesLost declaration) {
       return lossDeclarations.findRefusal(declaration);
@@ -482,6 +487,7 @@ public final class Supervisor implements AutoCloseable {
         events.getEvents(),
         Stream.of(
                 FleetWarnings.listWarnings(context, silentBrokers, stalls.listStalledBrokerIds()),
+                duplicateIds.listWarnings(),
                 uploads.listWarnings(),
                 networkCuts.listWarnings(),
                 stateRings.listWarnings(),
@@ -492,7 +498,13 @@ public final class Supervisor implements AutoCloseable {
         Stream.of(status.notices(), autoscaler.listNotices(), volumeServices.listNotices())
             .flatMap(List::stream)
             .toList(),
-        volumeServices.describeServices());
+        volumeServices.describeServices(),
+        new ClusterStatus.Liveness(
+            Math.min(autoscaler.getRequiredBrokerCount(), LargestFleet.getBrokerCount(context)),
+            state.getFleet().getBrokers().stream()
+                .filter(broker -> broker.isRunning() && !detector.isResponsive(broker))
+                .map(Broker::brokerId)
+                .toList()));
   }
 
   private @Nullable Broker findRegistration(int brokerId, long brokerEpoch) {

@@ -2,27 +2,27 @@ package io.tidelog.controller.supervisor;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.Wal;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's metrics. One instance per process; its gauges are 0 while the node is a follower.
+ * The leader's metrics. One instance per process; its gauges have no samples while the node does
+ * not lead, since an autoscaler would act on a 0.
  */
 public final class SupervisorMetrics {
-  private record StatusGauge(Gauge gauge, ToLongFunction<ClusterStatus> getValue) {}
-
-  private final List<StatusGauge> gauges = new ArrayList<>();
   private final Histogram eventDurations;
   private final Gauge missingReplicas;
+  private volatile @Nullable ClusterStatus publishedStatus;
   private Set<String> publishedWalEpochs = Set.of();
 
   final Counter committedHandoffs;
@@ -127,7 +127,7 @@ public final class SupervisorMetrics {
   }
 
   void publishStatus(ClusterStatus status) {
-    gauges.forEach(entry -> entry.gauge().set((double) entry.getValue().applyAsLong(status)));
+    publishedStatus = status;
     publishMissingReplicas(status.listUnderReplicatedWals());
   }
 
@@ -145,7 +145,7 @@ public final class SupervisorMetrics {
   }
 
   void clearStatus() {
-    gauges.forEach(entry -> entry.gauge().set(0));
+    publishedStatus = null;
     publishMissingReplicas(List.of());
   }
 
@@ -160,10 +160,17 @@ public final class SupervisorMetrics {
       String name,
       String help,
       ToLongFunction<ClusterStatus> getValue) {
-    gauges.add(
-        new StatusGauge(
-            Gauge.builder().name("tidelog_controller_" + name).help(help).register(registry),
-            getValue));
+    GaugeWithCallback.builder()
+        .name("tidelog_controller_" + name)
+        .help(help)
+        .callback(
+            callback -> {
+              ClusterStatus status = publishedStatus;
+              if (status != null) {
+                callback.call((double) getValue.applyAsLong(status));
+              }
+            })
+        .register(registry);
   }
 
   private static Counter addCounter(PrometheusRegistry registry, String name, String help) {

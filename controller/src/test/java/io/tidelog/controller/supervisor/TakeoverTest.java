@@ -259,7 +259,7 @@ class TakeoverTest {
   }
 
   @Test
-  void abandonsUnreachableWalsOfCoordinatorsOnceEachWasRequested() {
+  void abandonsUnreachableWalsOfCoordinatorsOnlyWhileEachIsRequested() {
     Wal otherWal = fleet.getWal(3);
     var _ = fleet.createTopic(Topic.TRANSACTION_STATE, 2, 3, VICTIM_ID);
     fleet.volumesStalled = true;
@@ -268,8 +268,13 @@ class TakeoverTest {
     fleet.scheduler.runFor(2000);
 
     assertNotNull(findAbandonmentRefusal(wal));
-    assertNull(findAbandonmentRefusal(otherWal));
-    assertNull(findAbandonmentRefusal(wal));
+    // The first command has given up, so the coordinators of its WAL may commit for any time.
+    assertNotNull(findAbandonmentRefusal(otherWal));
+    for (Wal requested : List.of(wal, otherWal)) {
+      fleet.scheduler.runFor(500);
+      assertNull(
+          fleet.getSupervisor().findRefusal(new OperatorCommand.AbandonWal(requested.walEpoch())));
+    }
   }
 
   @Test

@@ -16,6 +16,8 @@ import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collection;
@@ -333,6 +335,43 @@ class WalRedundancyTest {
                                   ""))));
       fleet.scheduler.runFor(1_000);
     }
+  }
+
+  @Test
+  void declaresOnlyAServiceLostThatIsDownAndLeavesAReadQuorum() {
+    SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
+    fleet.volumes.getNode(1).killProcess();
+    fleet.volumes.getNode(2).killProcess();
+    fleet.scheduler.runFor(5_000);
+    // The leader's periodic listing has yet to notice this start.
+    fleet.volumes.getNode(1).restartProcess();
+
+    assertTrue(declareLost(fleet, 1, true).message().startsWith("Volume service 1 answers"));
+    assertEquals(CommandResult.Status.OK, declareLost(fleet, 2, false).status());
+    assertEquals(CommandResult.Status.OK, declareLost(fleet, 2, false).status());
+    fleet.volumes.getNode(1).killProcess();
+    fleet.scheduler.runFor(5_000);
+    assertTrue(declareLost(fleet, 1, false).message().contains("too few replicas"));
+    assertEquals(CommandResult.Status.OK, declareLost(fleet, 1, true).status());
+  }
+
+  /** Repeats the declaration while it is UNAVAILABLE, as the command line does. */
+  private static CommandResult declareLost(SimulatedFleet fleet, int serviceIndex, boolean forced) {
+    var declaration =
+        new OperatorCommand.DeclareVolumesLost(
+            listWals(fleet).stream()
+                .flatMap(wal -> wal.getVolumeIds().stream())
+                .filter(id -> id.startsWith("vol-" + serviceIndex + "-"))
+                .collect(Collectors.toSet()),
+            forced);
+    CommandResult refusal = fleet.getSupervisor().findRefusal(declaration);
+    for (int retry = 0;
+        retry < 60 && refusal != null && refusal.status() == CommandResult.Status.UNAVAILABLE;
+        retry++) {
+      fleet.scheduler.runFor(500);
+      refusal = fleet.getSupervisor().findRefusal(declaration);
+    }
+    return refusal == null ? fleet.applyCommand(declaration) : refusal;
   }
 
   /** Returns the duration, throughout which each partition must have an OPEN WAL. */

@@ -111,6 +111,11 @@ public final class FakeVolumeService extends RemoteVolumeManager {
     fleet.failingTypeByNodeIndex.put(nodeIndex, commandType);
   }
 
+  /** Replaces the id in the node's listings, which is "disk-" and its index. */
+  public void setDiskId(int nodeIndex, String diskId) {
+    fleet.diskIdByNodeIndex.put(nodeIndex, diskId);
+  }
+
   public FaultInjector getFaults() {
     return fleet.faults;
   }
@@ -138,6 +143,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
     final MemoryVolumeStorage storage;
     final Map<Integer, Boolean> frozenByStoppedIndex = new HashMap<>();
     final Map<Integer, Class<?>> failingTypeByNodeIndex = new HashMap<>();
+    final Map<Integer, String> diskIdByNodeIndex = new HashMap<>();
     Predicate<String> isFailingToken = _ -> false;
     private final Scheduler scheduler;
 
@@ -172,7 +178,8 @@ public final class FakeVolumeService extends RemoteVolumeManager {
                         listed.volumes().stream()
                             .filter(volume -> volume.volumeId().startsWith(idPrefix))
                             .toList(),
-                        listed.disk())
+                        listed.disk(),
+                        diskIdByNodeIndex.getOrDefault(nodeIndex, "disk-" + nodeIndex))
                     : response);
       };
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings the conditions of the fleet on which an operator should act, as sentences
  * @param notices explanations of a healthy fleet, as sentences
  * @param volumeServices null for another back end, or from a leader of 0.3.0
+ * @param liveness null from a leader before 0.5.0
  */
 public record ClusterStatus(
     String clusterId,
@@ -29,7 +30,53 @@ public record ClusterStatus(
     List<Event> events,
     List<String> warnings,
     List<String> notices,
-    @Nullable VolumeServicesStatus volumeServices) {
+    @Nullable VolumeServicesStatus volumeServices,
+    @Nullable Liveness liveness) {
+
+  /** Creates a status without the leader's view of the brokers' processes. */
+  public ClusterStatus(
+      String clusterId,
+      long version,
+      int topicCount,
+      int partitionCount,
+      int unavailablePartitionCount,
+      int movingPartitionCount,
+      int desiredBrokerCount,
+      List<BrokerStatus> brokers,
+      List<WalStatus> wals,
+      List<Volume> volumes,
+      List<Event> events,
+      List<String> warnings,
+      List<String> notices,
+      @Nullable VolumeServicesStatus volumeServices) {
+    this(
+        clusterId,
+        version,
+        topicCount,
+        partitionCount,
+        unavailablePartitionCount,
+        movingPartitionCount,
+        desiredBrokerCount,
+        brokers,
+        wals,
+        volumes,
+        events,
+        warnings,
+        notices,
+        volumeServices,
+        null);
+  }
+
+  /**
+   * What the leader knows about the brokers' processes.
+   *
+   * @param expectedBrokerCount what the load and autoscale.min.brokers need, but no more brokers
+   *     than the cluster has ever had
+   * @param suspectedBrokerIds registered brokers whose connection has closed or whose heartbeats
+   *     are late
+   */
+  public record Liveness(int expectedBrokerCount, List<Integer> suspectedBrokerIds) {}
+
   public List<WalStatus> listUnderReplicatedWals() {
     return wals.stream().filter(wal -> wal.missingReplicaCount() > 0).toList();
   }

@@ -314,7 +314,7 @@ public final class FleetTable {
   }
 
   /** Returns the broker's recent registration ids, the current one last. */
-  List<UUID> getRegistrationIds(int brokerId) {
+  public List<UUID> getRegistrationIds(int brokerId) {
     return registrationIds.getOrDefault(brokerId, List.of());
   }
 

@@ -1,0 +1,80 @@
+package io.tidelog.cli.status;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.cli.health.HealthSample;
+import io.tidelog.cli.health.Problem;
+import io.tidelog.cli.health.ProblemFinder;
+import io.tidelog.common.Address;
+import io.tidelog.common.VolumeServiceList;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.Broker.Phase;
+import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.ClusterStatus.Liveness;
+import io.tidelog.metadata.model.VolumeServicesStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The problems of a remote cluster, of which the operator's machine reaches only controllers. */
+class StatusCollectorTest {
+  private static final Address ADDRESS = new Address("a", 9093);
+
+  @Test
+  void reportsAStoppedBrokerOnlyIfTheClusterNeedsIt() {
+    BrokerStatus stopped = createBroker(1, Phase.DRAINED, false);
+
+    assertEquals(
+        List.of(
+            "1 brokers run, but the load and autoscale.min.brokers need 2: broker-1 is stopped."),
+        listCauses(new Liveness(2, List.of()), true, stopped));
+    assertEquals(List.of(), listCauses(new Liveness(1, List.of()), true, stopped));
+  }
+
+  @Test
+  void reportsABrokerThatHasNoWalYet() {
+    assertEquals(
+        List.of("broker-1 is starting."),
+        listCauses(new Liveness(2, List.of()), true, createBroker(1, Phase.ACTIVE, false)));
+  }
+
+  @Test
+  void reportsBrokersThatTheLeaderSuspectsBeforeTheyAreFenced() {
+    assertEquals(
+        List.of("No broker accepts writes.", "There is no answer from brokers 0, 1."),
+        listCauses(new Liveness(2, List.of(0, 1)), true, createBroker(1, Phase.ACTIVE, true)));
+  }
+
+  @Test
+  void reportsAVolumeServiceThatItsSettingsOmit() {
+    assertEquals(
+        List.of("Volume service 0 at a:9093 does not answer the controller leader."),
+        listCauses(new Liveness(2, List.of()), false, createBroker(1, Phase.ACTIVE, true)));
+  }
+
+  private static BrokerStatus createBroker(int brokerId, Phase phase, boolean hasOpenWal) {
+    var broker = new Broker(brokerId, 1, "host", ADDRESS, ADDRESS, phase);
+    return new BrokerStatus(broker, hasOpenWal, 0, 0, 0, 0, 0, 0);
+  }
+
+  private static List<String> listCauses(
+      Liveness liveness, boolean serviceAvailable, BrokerStatus secondBroker) {
+    var member = new VolumeServiceList.Member(ADDRESS, "", VolumeServiceList.Phase.ACTIVE);
+    var service = new VolumeServicesStatus.ServiceStatus(serviceAvailable, List.of(), 0, 2, 1, "");
+    var services =
+        new VolumeServicesStatus(new VolumeServiceList(0, List.of(member)), List.of(service));
+    List<BrokerStatus> brokers = List.of(createBroker(0, Phase.ACTIVE, true), secondBroker);
+    var cluster =
+        new ClusterStatus(
+            "cluster", 9, 0, 0, 0, 0, 0, brokers, List.of(), List.of(), List.of(), List.of(),
+            List.of(), services, liveness);
+    var sample = new HealthSample(cluster, List.of(), List.of(), Map.of(), Map.of());
+    return Stream.concat(
+            ProblemFinder.findProblems(sample, false).stream(),
+            StatusCollector.findRemoteNodeProblems(cluster).stream())
+        .map(Problem::cause)
+        .toList();
+  }
+}
