@@ -79,6 +79,16 @@ class VolumeServiceMembershipTest {
   }
 
   @Test
+  void refusesARestoreWithFewerServicesThanTheFirstSitesSettingsHad() {
+    startLoad(3, "");
+    cluster.getVolumes().limitServiceCount(1);
+
+    Throwable error = assertThrows(RuntimeException.class, this::restoreControllers);
+
+    assertTrue(error.getMessage().contains("List at least 3 services"), error::toString);
+  }
+
+  @Test
   void aDrainKeepsEveryReplicaAndWaitsForTheUpload() {
     startLoad(3, "");
     cluster.getObjects().setUnavailable(true);

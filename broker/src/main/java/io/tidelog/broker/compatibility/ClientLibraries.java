@@ -13,6 +13,10 @@ final class ClientLibraries {
   private static final String SARAMA_NAME = "sarama";
   private static final String LIBRDKAFKA_CLIENT_ID = "rdkafka";
 
+  // The client ids of the consumers with which Kafka Streams fills its state stores end in these.
+  private static final String RESTORE_CONSUMER_SUFFIX = "-restore-consumer";
+  private static final String GLOBAL_CONSUMER_SUFFIX = "-global-consumer";
+
   /** The software names of the load generator and of the broker's warm-up. */
   private static final Set<String> OWN_CLIENT_NAMES = Set.of("tidelog-bench", "warm-up");
 
@@ -77,8 +81,14 @@ final class ClientLibraries {
 
   private ClientLibraries() {}
 
-  static boolean isDefaultClientId(@Nullable String clientId) {
-    return SARAMA_NAME.equals(clientId) || LIBRDKAFKA_CLIENT_ID.equals(clientId);
+  /** Returns the part of {@code clientId} that a known library has chosen, or null. */
+  static @Nullable String findDefaultClientId(@Nullable String clientId) {
+    if (clientId == null || clientId.equals(SARAMA_NAME) || clientId.equals(LIBRDKAFKA_CLIENT_ID)) {
+      return clientId;
+    }
+    return clientId.endsWith(RESTORE_CONSUMER_SUFFIX) || clientId.endsWith(GLOBAL_CONSUMER_SUFFIX)
+        ? RESTORE_CONSUMER_SUFFIX
+        : null;
   }
 
   static EnumSet<ClientTrait> findConnectionTraits(ClientFingerprint client) {
@@ -86,6 +96,9 @@ final class ClientLibraries {
     String name = client.softwareName();
     if (isJava(client)) {
       traits.addAll(JAVA_TRAITS);
+      if (client.defaultClientId().equals(RESTORE_CONSUMER_SUFFIX)) {
+        traits.add(ClientTrait.REBUILDS_STATE_AFTER_OUT_OF_RANGE);
+      }
       if (client.softwareVersion().startsWith("4.4.")) {
         traits.add(ClientTrait.LISTS_TRANSACTIONS_FROM_CACHED_BROKERS);
       }

@@ -1,6 +1,7 @@
 package io.tidelog.broker.compatibility;
 
 import java.util.EnumSet;
+import java.util.Objects;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -77,9 +78,8 @@ public final class ClientProfile {
   /** Returns this profile if {@code header} reveals nothing new. */
   public ClientProfile withRequestHeader(RequestHeader header) {
     String defaultClientId =
-        ClientLibraries.isDefaultClientId(header.clientId())
-            ? header.clientId()
-            : fingerprint.defaultClientId();
+        Objects.requireNonNullElse(
+            ClientLibraries.findDefaultClientId(header.clientId()), fingerprint.defaultClientId());
     short metadataVersion =
         header.apiKey() == ApiKeys.METADATA ? header.apiVersion() : fingerprint.metadataVersion();
     return defaultClientId.equals(fingerprint.defaultClientId())

@@ -55,6 +55,11 @@ public enum ClientTrait {
 
   /** Resets an offset that is out of range to the log start, never to a timestamp. */
   RESETS_TO_LOG_START,
+  /**
+   * Answers OFFSET_OUT_OF_RANGE by discarding a state store, and rebuilding it from the log start.
+   * Kafka Streams also aborts its other tasks' transaction then, and may skip their input.
+   */
+  REBUILDS_STATE_AFTER_OUT_OF_RANGE,
   /** Does not advance past batches without records. Depends on the Fetch request. */
   ADVANCES_ONLY_BY_RECORDS,
   /** Takes a record with a marker's key for a marker. Depends on the Fetch request. */

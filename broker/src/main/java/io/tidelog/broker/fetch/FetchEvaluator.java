@@ -269,6 +269,9 @@ final class FetchEvaluator {
         position,
         LostRange.skipLostOffsets(ranges, entry.logStartOffset),
         resetsToLogStart);
+    if (client.hasTrait(ClientTrait.REBUILDS_STATE_AFTER_OUT_OF_RANGE)) {
+      tracker.recordArrival(entry.partitionId, position, ranges);
+    }
     return ranges.stream()
         .filter(
             range -> range.endOffset() > position && !tracker.isReadable(entry.partitionId, range))

@@ -11,7 +11,9 @@ import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Partition;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
@@ -20,12 +22,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.Deserializer;
@@ -72,6 +76,35 @@ public final class BrokerInspection {
                 Math.min(endOffset, lost.endOffset()) - Math.max(fromOffset, lost.startOffset()));
       }
       return count;
+    }
+
+    /** Adds the offsets that a forced promotion of the topic has skipped to the lost ones. */
+    public OffsetRange addPromotionGap(@Nullable TopicLink link, int partitionIndex) {
+      TopicLink.Promotion promotion = link == null ? null : link.promotion();
+      if (promotion == null || !promotion.wasForced()) {
+        return this;
+      }
+      var gap =
+          new LostRange(
+              -1,
+              promotion.getEndOffset(partitionIndex),
+              promotion.getFirstWritableOffset(partitionIndex));
+      return new OffsetRange(
+          startOffset, endOffset, Stream.concat(lostRanges.stream(), Stream.of(gap)).toList());
+    }
+
+    /** Returns the offset from which {@code count} offsets remain, without the lost ones. */
+    public long findOffsetBeforeEnd(long count) {
+      long offset = endOffset - count;
+      for (LostRange lost :
+          lostRanges.stream()
+              .sorted(Comparator.comparingLong(LostRange::endOffset).reversed())
+              .toList()) {
+        if (lost.endOffset() > offset) {
+          offset -= Math.max(0, Math.min(endOffset, lost.endOffset()) - lost.startOffset());
+        }
+      }
+      return Math.max(startOffset, offset);
     }
   }
 
@@ -120,7 +153,12 @@ public final class BrokerInspection {
             .put(
                 partition.partitionId(),
                 new OffsetRange(
-                    leader.getLogStartOffset(), leader.getHighWatermark(), leader.getLostRanges()));
+                        leader.getLogStartOffset(),
+                        leader.getHighWatermark(),
+                        leader.getLostRanges())
+                    .addPromotionGap(
+                        topicView.topic().link(),
+                        PartitionIds.getPartitionIndex(partition.partitionId())));
         records.forEach(record -> addCommittedOffset(record, view, offsets));
       }
     }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidelog.metadata.model.LostRange;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -72,6 +73,20 @@ public final class LostRangeTracker {
           || (fetchOffset == report.timestampMatchOffset()
               && !rangesWithTimestampRewind.add(range))) {
         readableRanges.add(range);
+      }
+    }
+  }
+
+  /**
+   * Makes the range that starts at {@code fetchOffset} readable, for a consumer that would only
+   * rebuild the state that it has. One inside a range has applied lost records, and needs the
+   * error.
+   */
+  public synchronized void recordArrival(
+      long partitionId, long fetchOffset, List<LostRange> ranges) {
+    for (LostRange range : ranges) {
+      if (range.startOffset() == fetchOffset) {
+        readableRanges.add(new PartitionRange(partitionId, range));
       }
     }
   }

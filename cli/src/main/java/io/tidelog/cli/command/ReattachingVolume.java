@@ -8,6 +8,7 @@ import io.tidelog.wal.ReopeningVolume;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a volume from a host that the controller has not recorded, and that its audit therefore
@@ -20,6 +21,9 @@ final class ReattachingVolume implements BlockVolume {
   private BlockVolume volume;
   private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(null);
   private boolean closed;
+
+  /** Each further attempt to attach a missing volume would take as long as an attachment. */
+  private volatile @Nullable Throwable absence;
 
   ReattachingVolume(Supplier<CompletableFuture<BlockVolume>> attachAndOpen) {
     this.attachAndOpen = attachAndOpen;
@@ -45,6 +49,10 @@ final class ReattachingVolume implements BlockVolume {
 
   private synchronized <T> CompletableFuture<T> runAttempt(
       Function<BlockVolume, CompletableFuture<T>> operation, int attemptCount) {
+    Throwable knownAbsence = absence;
+    if (knownAbsence != null) {
+      return CompletableFuture.failedFuture(knownAbsence);
+    }
     if (attemptCount > 1 && !closed) {
       volume.close();
       volume = new ReopeningVolume(attachAndOpen);
@@ -52,10 +60,15 @@ final class ReattachingVolume implements BlockVolume {
     return operation
         .apply(volume)
         .exceptionallyCompose(
-            error ->
-                attemptCount < MAX_ATTEMPT_COUNT && mayBeDetached(Completions.unwrapFailure(error))
-                    ? runAttempt(operation, attemptCount + 1)
-                    : CompletableFuture.failedFuture(error));
+            error -> {
+              Throwable cause = Completions.unwrapFailure(error);
+              if (VolumeException.hasKind(cause, VolumeException.Kind.NOT_FOUND)) {
+                absence = cause;
+              }
+              return attemptCount < MAX_ATTEMPT_COUNT && mayBeDetached(cause)
+                  ? runAttempt(operation, attemptCount + 1)
+                  : CompletableFuture.failedFuture(error);
+            });
   }
 
   /** A detached device reports an I/O error, and an attachment fails during a detachment. */

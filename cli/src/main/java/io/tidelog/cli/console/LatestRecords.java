@@ -2,6 +2,7 @@ package io.tidelog.cli.console;
 
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.inspection.BatchInspection;
+import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
 import io.tidelog.broker.security.AccessControl;
 import io.tidelog.cli.console.OffsetSampler.PartitionRow;
 import io.tidelog.cli.console.RecordPreviews.RecordRow;
@@ -9,6 +10,7 @@ import io.tidelog.cli.http.HttpException;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.TopicView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,15 +27,18 @@ record LatestRecords(ConsoleBackend backend, OffsetSampler offsets) {
           404, "The topic has partitions 0 to " + (partitions.size() - 1) + ".");
     }
     ClusterView view = backend.fetchView();
-    long partitionId =
-        PartitionIds.of(OffsetSampler.requireTopic(view, topicName).topic().topicNumber(), index);
+    TopicView topic = OffsetSampler.requireTopic(view, topicName);
+    long partitionId = PartitionIds.of(topic.topic().topicNumber(), index);
     Broker owner = view.brokers().get(partitions.get(index).leaderId());
     Long endOffset = partitions.get(index).endOffset();
     if (owner == null || endOffset == null) {
       throw new HttpException(503, "The partition's broker does not answer.");
     }
     List<RecordRow> rows = new ArrayList<>();
-    long offset = endOffset - OFFSET_COUNT;
+    long offset =
+        new OffsetRange(0, endOffset, topic.partitions().get(index).lostRanges())
+            .addPromotionGap(topic.topic().link(), index)
+            .findOffsetBeforeEnd(OFFSET_COUNT);
     while (offset < endOffset) {
       BatchInspection.Batches result = backend.readBatches(owner, partitionId, offset);
       byte[] batches = ByteBufUtil.getBytes(result.batches());

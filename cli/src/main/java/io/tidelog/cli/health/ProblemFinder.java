@@ -71,6 +71,15 @@ public final class ProblemFinder {
                       "Nothing is taken over or uploaded. A leader needs the volumes of its mirror, so restore the volume services first. `tidelog quorum status` shows each controller.")
                   : problem);
     }
+    if (sample.cluster() == null) {
+      problems.replaceAll(
+          problem ->
+              problem.kind() == Kind.VOLUME_SERVICE_UNAVAILABLE
+                  ? problem.withAction(
+                      "Ignore this if `tidelog volumes` has removed the service, which only a controller leader knows. Otherwise: "
+                          + problem.action())
+                  : problem);
+    }
   }
 
   private void addLinkProblem(HealthSample.LinkSummary link) {

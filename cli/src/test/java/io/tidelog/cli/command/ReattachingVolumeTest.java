@@ -9,6 +9,7 @@ import io.tidelog.cloud.volume.BlockVolume;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,23 @@ class ReattachingVolumeTest {
       assertTrue(VolumeException.hasKind(volume.readBlocks(0, 8).exceptionNow(), kind));
     }
     assertEquals(expectedAttemptCount, closeCount);
+  }
+
+  @Test
+  void attachesAMissingVolumeOnlyOnce() {
+    var attachmentCount = new AtomicInteger();
+    try (var volume =
+        new ReattachingVolume(
+            () -> {
+              attachmentCount.incrementAndGet();
+              return CompletableFuture.failedFuture(
+                  new VolumeException(Kind.NOT_FOUND, "injected"));
+            })) {
+      for (int count = 0; count < 10; count++) {
+        assertTrue(VolumeException.hasKind(volume.readBlocks(0, 8).exceptionNow(), Kind.NOT_FOUND));
+      }
+    }
+    assertEquals(1, attachmentCount.get());
   }
 
   /** The volume returns each read's position, and fails after {@code maxReadCount} reads. */

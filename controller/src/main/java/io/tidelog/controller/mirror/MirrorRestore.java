@@ -267,6 +267,28 @@ public final class MirrorRestore {
           "The cluster's volume services have the indexes %s, and volume.service.addresses names none of them. Give it an address at each of those indexes, and an unused address at each other index."
               .formatted(usedIds));
     }
+    int knownCount = context.volumeManager().getServices().members().size();
+    int requiredCount = knownCount == 0 ? 0 : countRequiredServices(state);
+    if (requiredCount > knownCount) {
+      throw new MirrorConflictException(
+          "The cluster has volumes on volume service %d, but volume.service.addresses ends at index %d. Nothing was changed. List at least %d services; an empty one stands for a lost one."
+              .formatted(requiredCount - 1, knownCount - 1, requiredCount));
+    }
+  }
+
+  /** The state has no list of its services until an operator has changed them. */
+  private int countRequiredServices(MirroredState state) {
+    Stream<String> mirrorIds =
+        state.getGeneration() == null
+            ? Stream.empty()
+            : state.getAppliedCursor().volumeSet().volumeIds().stream();
+    return Stream.concat(
+            mirrorIds,
+            state.getClusterState().getFleet().getVolumes().stream()
+                .flatMap(volume -> Stream.ofNullable(volume.volumeId())))
+        .mapToInt(volumeId -> Integer.parseInt(context.volumeManager().getServiceId(volumeId)) + 1)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the last generation's newest backup, or else that generation's first snapshot. */

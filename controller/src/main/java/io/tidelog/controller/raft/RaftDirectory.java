@@ -4,6 +4,7 @@ import io.tidelog.common.settings.PrivateDirectories;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -49,6 +50,23 @@ public final class RaftDirectory {
                       storage.getStorageDir().getStateMachineDir(),
                       SimpleStateMachineStorage.getSnapshotFileName(term, index)));
     }
+    // Root restores for a controller that runs as the directory's owner.
+    if (Files.getAttribute(RatisInternals.getGroupDirectory(dataDirectory), "unix:uid").equals(0)) {
+      Object ownerId = Files.getAttribute(dataDirectory, "unix:uid");
+      try (Stream<Path> files = Files.walk(dataDirectory.toRealPath())) {
+        for (Path file : files.filter(file -> !file.endsWith("lost+found")).toList()) {
+          if (!Files.getAttribute(file, "unix:uid", LinkOption.NOFOLLOW_LINKS).equals(ownerId)) {
+            Files.setAttribute(file, "unix:uid", ownerId, LinkOption.NOFOLLOW_LINKS);
+          }
+        }
+      }
+    }
     StorageSync.syncTree(dataDirectory);
+  }
+
+  /** Returns whether the log belongs to another user, which Ratis reports like a damaged one. */
+  static boolean isAccessDenied(Path dataDirectory) {
+    return Stream.of(dataDirectory, RatisInternals.getGroupDirectory(dataDirectory))
+        .anyMatch(directory -> Files.exists(directory) && !Files.isWritable(directory));
   }
 }

@@ -116,6 +116,11 @@ public final class RaftMember implements ConsensusLog, AutoCloseable {
       division = startServer();
     } catch (IOException | RuntimeException e) {
       peers.client().close();
+      if (RaftDirectory.isAccessDenied(dataDirectory)) {
+        throw new ConfigurationException(
+            "Cannot load data.directory=%s: this user may not write to it or to its files. Check their owner, and whether the file system is read-only."
+                .formatted(dataDirectory));
+      }
       String repair =
           peers.getRemoteIds().isEmpty()
               ? "run `tidelog quorum restore --into " + dataDirectory + "`"

@@ -6,6 +6,7 @@ import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.VolumeServiceList;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.volume.model.EmulatedVolumeService;
 import io.tidelog.emulator.volume.model.FaultInjector;
@@ -43,6 +44,7 @@ public final class FakeVolumeService extends RemoteVolumeManager {
 
   private final Fleet fleet;
   private final Map<VolumeRequest.OpenVolume, FakeHost> lockOwners = new HashMap<>();
+  private int maxServiceCount = Integer.MAX_VALUE;
 
   public FakeVolumeService(Scheduler scheduler, RandomGenerator random) {
     this(scheduler, random, Map.of());
@@ -114,6 +116,20 @@ public final class FakeVolumeService extends RemoteVolumeManager {
   /** Replaces the id in the node's listings, which is "disk-" and its index. */
   public void setDiskId(int nodeIndex, String diskId) {
     fleet.diskIdByNodeIndex.put(nodeIndex, diskId);
+  }
+
+  /** Omits the further services from {@link #getServices}, as shorter settings would. */
+  public void limitServiceCount(int count) {
+    maxServiceCount = count;
+  }
+
+  @Override
+  public VolumeServiceList getServices() {
+    VolumeServiceList services = super.getServices();
+    return services.members().size() <= maxServiceCount
+        ? services
+        : new VolumeServiceList(
+            services.changeCount(), services.members().subList(0, maxServiceCount));
   }
 
   public FaultInjector getFaults() {

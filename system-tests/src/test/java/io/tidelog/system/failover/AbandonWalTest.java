@@ -275,6 +275,8 @@ class AbandonWalTest {
         }
       }
       assertReplayEndsWithError(fixture);
+      assertRestorationFailsOnlyInsideTheRange(fixture, "app-StateUpdater-1-restore-consumer");
+      assertRestorationFailsOnlyInsideTheRange(fixture, "app-global-consumer");
       var partition = new TopicPartition("unuploaded", 0);
       assertEquals(
           Wal.LOST_OFFSET_COUNT,
@@ -585,6 +587,25 @@ class AbandonWalTest {
       }
       consumer.seekToBeginning(List.of(partition));
       assertEquals(0, consumer.position(partition));
+    }
+  }
+
+  /** Reads as Kafka Streams restores a store: from a checkpoint after a lost record, and anew. */
+  private static void assertRestorationFailsOnlyInsideTheRange(
+      FailoverFixture fixture, String clientId) {
+    var partition = new TopicPartition(TOPIC, 0);
+    Map<String, Object> config = Map.of("auto.offset.reset", "none", "client.id", clientId);
+    try (var consumer = KafkaClients.createConsumer(fixture.cluster.getBootstrap(), config)) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 2);
+      assertThrows(OffsetOutOfRangeException.class, () -> KafkaClients.pollRecords(consumer, 1));
+    }
+    try (var consumer = KafkaClients.createConsumer(fixture.cluster.getBootstrap(), config)) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      assertEquals(
+          List.of("kept", "next"),
+          KafkaClients.pollRecords(consumer, 2).stream().map(record -> record.value()).toList());
     }
   }
 

@@ -10,6 +10,10 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cli.local.NodeId;
 import io.tidelog.cli.local.PortLayout;
+import io.tidelog.common.VolumeServiceList;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
@@ -44,13 +48,19 @@ class VolumeServiceReplacementTest {
       topic.waitForAcknowledgements(100);
       runCommand(1, "volumes", "drain", 0).assertErrorContains("Add a volume service first");
       runCommand(1, "volumes", "add", getAddress(1).replace("127.0.0.1", "localhost"))
-          .assertErrorContains("has volumes");
+          .assertErrorContains("has the disk of volume service 1");
+      // The leader's settings list this service, but those of another node may not.
+      runRemoteCommand(0, "volumes", "add", getAddress(2));
+      assertEquals(
+          3,
+          VolumeServiceList.readEntry(harness.getAdmin().fetchView().entries()).members().size());
+      runRemoteCommand(1, "declare-lost", 1, "--confirm").assertErrorContains("service 1 answers");
 
       runCommand(0, "volumes", "replace", 0, getAddress(3));
       assertEquals(0, ClusterHarness.sumMetric(getService(0), "tidelog_volume_service_volumes"));
       getService(0).killProcess();
       getService(1).killProcess();
-      runCommand(0, "volumes", "replace", 1, getAddress(4));
+      runRemoteCommand(0, "volumes", "replace", 1, getAddress(4));
       assertEquals(List.of(), harness.getAdmin().describeCluster().listUnderReplicatedWals());
 
       // These processes find two of the three services only in the controller's state.
@@ -67,6 +77,30 @@ class VolumeServiceReplacementTest {
       assertEquals(-1, status.indexOf("is unavailable"), status);
     }
     topic.verifyRecords();
+    assertUpgradeNeedsAnAddedService();
+  }
+
+  private void assertUpgradeNeedsAnAddedService() {
+    try (var admin = cluster.createClusterAdmin()) {
+      admin.submitCommand(
+          new TopicCommand.UpdateEntries(
+              ActiveFeatureLevel.createEntry(FeatureLevel.VOLUME_SERVICE_LIST), List.of()));
+    }
+    getService(4).killProcess();
+    runRemoteCommand(1, "finish-upgrade").assertErrorContains(getAddress(4) + " does not answer");
+  }
+
+  /** Names only the controllers, as on an operator's machine. */
+  @CanIgnoreReturnValue
+  private CommandRun runRemoteCommand(int expectedExitCode, Object... arguments) {
+    Map<String, String> entries = cluster.getCluster().getClientEntries();
+    return CommandRun.startCommand(
+            Map.of("TIDELOG_CLUSTER_SECRET", entries.get("cluster.secret")),
+            Stream.concat(
+                    Stream.of(arguments),
+                    Stream.of("--controllers", entries.get("controller.addresses")))
+                .toArray())
+        .assertExitCode(expectedExitCode);
   }
 
   private String getAddress(int id) {

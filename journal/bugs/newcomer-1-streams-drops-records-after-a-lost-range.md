@@ -1,0 +1,17 @@
+# newcomer-1: after a lossy restore, an exactly-once Streams job dropped new records
+
+**State:** fixed.
+
+**Test:** `AbandonWalTest.replaysACompactedTopicOnceAndStartsAfterALostBeginning`, with the client ids of Streams.
+
+**Found by** the tester who followed the manual as a new user.
+
+**Effect.** Restorations long after the loss left up to 41,572 of 270,000 new records without output, or a task unrestored.
+
+**Cause.** A lost range stays in a changelog, and each new connection got `OFFSET_OUT_OF_RANGE` there. Streams then closes the task as corrupted,
+which aborts its thread's transaction, and later commits the other tasks' input offsets.
+
+**Fix.** The restore and global consumers of Streams, known by the end of their client id, cross a range that they reach at its first offset.
+They have applied no lost record, so the error only made them rebuild the same state. See [the decision](../decisions/lost-ranges-and-streams.md).
+
+**Remainder.** A checkpoint inside a range has lost records in its store, and gets the error once, as after a truncation on Kafka. That can trigger the same reaction.
