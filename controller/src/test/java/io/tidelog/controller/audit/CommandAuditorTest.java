@@ -87,7 +87,7 @@ class CommandAuditorTest {
 
     activateLevel();
     assertEquals(
-        List.of(new Change("Set feature level", "cluster", "0", "2")),
+        List.of(new Change("Set feature level", "cluster", "0", "" + FeatureLevel.AUDIT_LOG)),
         listChanges(Category.CHANGE, ""));
   }
 
