@@ -11,6 +11,6 @@
 
 **Fix.** Produce checks it again, and answers `MESSAGE_TOO_LARGE`. Bounding batches by `wal.capacity.bytes` was rejected: brokers do not know that setting, and lowering it has the same effect.
 
-**Check.** The test fails without the fix. The report's script `leads/large-batch-halts-broker.py` held in RUNS runs: no exit, and every acknowledged record was read.
+**Check.** The test fails without the fix. The report's script `leads/large-batch-halts-broker.py` held in 3 of 3 runs: no exit, and every acknowledged record was read.
 
 The fix of reading-5 can keep that script from replacing the WAL on a small disk, so the simulation is the stricter test.

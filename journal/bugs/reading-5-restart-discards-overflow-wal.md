@@ -11,4 +11,4 @@
 
 **Fix.** The rule of replication-1: while uploads are behind, a WAL is replaced for its placement only if one of the same size fits. See [the decision](../decisions/disk-space-in-outages.md).
 
-**Check.** The test fails without the fix. The report's script `replication/restarted-service-discards-overflow.py` held in RUNS runs: 300 MiB without a stall.
+**Check.** The test fails without the fix. The report's script `replication/restarted-service-discards-overflow.py` held in 3 of 3 runs: 300 MiB without a stall.

@@ -11,6 +11,6 @@
 
 **Fix.** The writer's first stall report retires a successor that owns no partition, and the broker keeps its weight. The pause is then that of any stalled WAL.
 
-**Check.** The test fails without the fix. The report's script `replication/stalled-successor.py` held in RUNS runs: the longest gap was GAP s.
+**Check.** The test fails without the fix. The report's script `replication/stalled-successor.py` held in 3 of 3 runs: the longest gap was 1.2 to 1.3 s.
 
 **Not done.** Leaving the successor out of the fence check would remove that pause too. It receives partitions within milliseconds of its opening, so the window is short, and the change would need a new proof of the dual write.

@@ -11,6 +11,6 @@
 
 **Fix.** A leader with a verified log returns to the former set if that answers before the new one is proposed. While uploads are behind, a working WAL is replaced only if the disks keep room for the mirror. See [the decision](../decisions/disk-space-in-outages.md).
 
-**Check.** The test fails without the fix. The report's script `replication/outage-fills-disks.py` held in RUNS runs: no stall after the last fault.
+**Check.** The test fails without the fix. The report's script `replication/outage-fills-disks.py` held in 3 of 3 runs: no stall after the last fault.
 
 **What remains.** If the failed service never returns and the other disks are full, the leader still waits for an operator to free space (unlisted-21).

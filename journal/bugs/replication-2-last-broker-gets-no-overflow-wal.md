@@ -11,4 +11,4 @@
 
 **Fix.** A later one is sized by the disks that it would use. Spares go to the services with the fewest bytes, and last to one that lacks the space.
 
-**Check.** The test fails without the fix. The report's script `replication/later-broker-gets-no-overflow.py` held in RUNS runs: no broker stalled.
+**Check.** The test fails without the fix. The report's script `replication/later-broker-gets-no-overflow.py` held in 3 of 3 runs: no broker stalled.

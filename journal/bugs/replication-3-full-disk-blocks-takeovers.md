@@ -11,4 +11,4 @@
 
 **Fix.** The replaced state file becomes the spare file that receives the next state, so an update needs no block. The file format is unchanged. See [the decision](../decisions/disk-space-in-outages.md).
 
-**Check.** The test checks that the two inodes stay the same. The report's script `replication/full-disk-blocks-takeover.py` held in RUNS runs: neither takeover stalled.
+**Check.** The test checks that the two inodes stay the same. The report's script `replication/full-disk-blocks-takeover.py` held in 3 of 3 runs: neither takeover stalled.

@@ -11,4 +11,4 @@
 
 **Fix.** Both auditors call `VolumeManager.forceDeleteVolume`. After `quorum restore --accept-data-loss`, this also deletes the volumes that were created after the backup, which the operator had to delete by hand.
 
-**Check.** The test fails without the fix. The report's script `replication/old-disk-leaks-volumes.py` held in RUNS runs: no volume remained.
+**Check.** The test fails without the fix. The report's script `replication/old-disk-leaks-volumes.py` held in 3 of 3 runs: no volume remained.

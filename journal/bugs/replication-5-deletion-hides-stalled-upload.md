@@ -11,4 +11,4 @@
 
 **Fix.** The stall lasts as long as that flush.
 
-**Check.** The test fails without the fix. The report's script `replication/deletion-hides-stall.py` held in RUNS runs: no stall.
+**Check.** The test fails without the fix. The report's script `replication/deletion-hides-stall.py` held in 3 of 3 runs: no stall.

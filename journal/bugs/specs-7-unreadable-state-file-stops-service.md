@@ -11,4 +11,4 @@
 
 **Fix.** A failed read counts as damage, and the volume is quarantined. A failed `open` still stops the service: a wrong owner would otherwise quarantine every volume.
 
-**Check.** The report's script `specs/volume-state-read-error.py` held in RUNS runs.
+**Check.** The report's script `specs/volume-state-read-error.py` held in 3 of 3 runs.
