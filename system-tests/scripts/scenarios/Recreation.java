@@ -75,18 +75,17 @@ public class Recreation {
     }
   }
 
-  static void checkIdleProducer(String topic, boolean restores) throws Exception {
+  static void checkIdleProducer(String topic) throws Exception {
     createTopic(topic);
     var producer = createProducer();
     sendRecords(producer, topic, "before", 3);
     deleteTopic(topic);
     createTopic(topic);
-    if (restores) runUndelete(topic, "--as", topic + "-old");
     Thread.sleep(2000);
     var acknowledged = sendRecords(producer, topic, "after", 3);
     var stored = scanTopic(topic);
-    System.out.println((stored.equals(acknowledged) ? "ok" : "VIOLATION") + " idle producer, restores=" + restores + ": acknowledged=" + acknowledged
-        + " stored=" + stored + (restores ? " in the restored topic=" + scanTopic(topic + "-old") : ""));
+    System.out.println((stored.equals(acknowledged) ? "ok" : "VIOLATION") + " idle producer: acknowledged=" + acknowledged
+        + " stored=" + stored);
   }
 
   public static void main(String[] words) throws Exception {
@@ -94,8 +93,7 @@ public class Recreation {
     admin = Admin.create(createConfig());
     String steps = words.length > 3 ? words[3] : "none move undelete recreate move paused-recreate undelete move paused-undelete recreate paused-recreate";
     if (steps.equals("--short")) {
-      checkIdleProducer("control", false);
-      checkIdleProducer("orders", true);
+      checkIdleProducer("orders");
       Runtime.getRuntime().halt(0);
     }
     createTopic("events");

@@ -183,7 +183,7 @@ def run_scenario():
     call_admin(lambda admin: admin.delete_topics(["topic-undo", "topic-final", "reused", "txn", "nested"]))
     transactional.commit_transaction(60)
     aborting.abort_transaction(60)
-    expected["renamed"] = expected.pop("reused")
+    del expected["reused"]
     create_topic("reused")
     send_records("reused", 90)
     check_equal("positions of a reused name", get_positions("group-reused"), [])
@@ -204,13 +204,13 @@ def run_scenario():
     if not CONTROL:
         cluster.send_signal("broker-1", signal.SIGSTOP)
         threading.Timer(5, lambda: cluster.send_signal("broker-1", signal.SIGCONT)).start()
-    for arguments in (["topic-undo"], ["records-undo", "--id", re.search(r"records-undo +(\d+)", listing)[1]], ["retention-undo"], ["bytes"], ["txn"], ["nested"], ["reused", "--as", "renamed"]):
+    for arguments in (["topic-undo"], ["records-undo", "--id", re.search(r"records-undo +(\d+)", listing)[1]], ["retention-undo"], ["bytes"], ["txn"], ["nested"]):
         check_equal(f"undelete {arguments}", run_undelete(*arguments).returncode, 0)
     log_message("seconds since the deletions:", time.time() - deletion_time)
     restart_nodes([cluster.find_leader(), "broker-2"])
 
     def verify_restored(stage):
-        for topic in ("topic-undo", "records-undo", "retention-undo", "bytes", "txn", "renamed", "reused"):
+        for topic in ("topic-undo", "records-undo", "retention-undo", "bytes", "txn", "reused"):
             verify_topic(stage, topic)
         for topic in ("nested", "purged", "records-final"):
             verify_topic(stage, topic, 1050)
@@ -222,7 +222,7 @@ def run_scenario():
     verify_restored("restored")
     remaining = run_share_consumer("share", "topic-undo", 10 ** 6)
     check_equal("share records: repeated, total", (len(shared & remaining), len(shared | remaining)), (0, 3300))
-    for topic in ("topic-undo", "records-undo", "renamed", "txn"):
+    for topic in ("topic-undo", "records-undo", "txn"):
         send_records(topic, 30)
     time.sleep(max(0, retention_time + GRACE_SECONDS + 25 - time.time()))
     restart_nodes(cluster.nodes)

@@ -87,15 +87,13 @@ final class DeletingOperator {
                 : deletion.offsetCount() == 0
                     ? "undo.nothing"
                     : deletion.previousRetention() == null ? "undo.records" : "undo.retention");
-    String name =
-        random.nextBoolean() ? deletion.topicName() : "restored-" + deletion.topicNumber();
     cluster.submitCommand(
         new OperatorCommand.UndoDeletion(
             deletion.topicNumber(),
             deletion.topicId(),
             deletion.deletionId(),
             listing.version(),
-            name,
+            deletion.topicName(),
             Precondition.NONE));
   }
 

@@ -79,12 +79,6 @@ final class FetchEvaluator {
   /** Makes all checks, and returns whether the client may read at its position. */
   private boolean verifyPartition(FetchSession session, FetchRequest request, FetchEntry entry) {
     entry.verified = false;
-    if (entry.topic.isRenamed(directory.getLog().getView())) {
-      session.invalidateEpoch();
-      entry.setError(
-          entry.topic.getUnknownPartitionError(directory.getLog().getView(), request.version));
-      return false;
-    }
     ReadablePartition partition = entry.partition;
     if (partition == null || partition.getStatus() == ReadablePartition.Status.CLOSED) {
       partition =

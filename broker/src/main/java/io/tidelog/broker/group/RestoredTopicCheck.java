@@ -39,7 +39,7 @@ record RestoredTopicCheck(ControllerAccess controller) {
         .handle(
             (current, failure) -> {
               for (Topic deleted : deletedTopics) {
-                // Without a leader, the topic is assumed to be restored under its own name.
+                // Without a leader, the topic is assumed to be restored.
                 Topic restored =
                     failure == null
                         ? current.findTopic(PartitionIds.of(deleted.topicNumber(), 0))

@@ -53,11 +53,6 @@ public record ViewOffsetNames(Supplier<ClusterView> views) implements OffsetName
         == 1;
   }
 
-  @Override
-  public Uuid findTopicId(String name) {
-    return TopicLookup.findTopicId(views.get(), name);
-  }
-
   private static String getArchiveName(Topic topic) {
     return ARCHIVE_PREFIX + topic.topicNumber();
   }

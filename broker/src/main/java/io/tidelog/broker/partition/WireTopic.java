@@ -107,17 +107,10 @@ public final class WireTopic {
         : -1;
   }
 
-  /** Returns whether the topic has since been restored under another name and id. */
-  public boolean isRenamed(ClusterView view) {
-    TopicView current = view.topicsByNumber().get(topicNumber);
-    return topic != null && current != null && !current.topic().topicId().equals(topic.topicId());
-  }
-
   /** Returns the error for a partition of this topic that {@code view} does not have. */
   public Errors getUnknownPartitionError(ClusterView view, short version) {
     return version >= FIRST_TOPIC_ID_VERSION
-            && (view.findVisiblePartition(PartitionIds.of(topicNumber, 0)) == null
-                || isRenamed(view))
+            && view.findVisiblePartition(PartitionIds.of(topicNumber, 0)) == null
         ? Errors.UNKNOWN_TOPIC_ID
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }

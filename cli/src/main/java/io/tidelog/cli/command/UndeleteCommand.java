@@ -42,12 +42,6 @@ public final class UndeleteCommand implements Runnable {
   private @Nullable Long deletionId;
 
   @Option(
-      names = "--as",
-      paramLabel = "NAME",
-      description = "Restores a deleted topic under another name.")
-  private @Nullable String newName;
-
-  @Option(
       names = "--purge",
       description = "Makes the deletions of TOPIC final at once, instead of undoing them.")
   private boolean purges;
@@ -56,14 +50,11 @@ public final class UndeleteCommand implements Runnable {
 
   @Override
   public void run() {
-    if (topicNames.size() != 1 && (deletionId != null || newName != null)) {
-      throw new ConfigurationException("--id and --as need exactly one TOPIC");
+    if (topicNames.size() != 1 && deletionId != null) {
+      throw new ConfigurationException("--id needs exactly one TOPIC");
     }
     if (topicNames.isEmpty() && purges) {
       throw new ConfigurationException("--purge needs a TOPIC");
-    }
-    if (purges && newName != null) {
-      throw new ConfigurationException("--purge and --as exclude each other");
     }
     try (var admin = new ClusterAdmin(target.loadRunningClusterSettings())) {
       ClusterQuery.Deletions listing = listDeletions(admin);
@@ -135,7 +126,7 @@ public final class UndeleteCommand implements Runnable {
         deletions.getFirst().topicName());
   }
 
-  private void undoDeletion(
+  private static void undoDeletion(
       ClusterAdmin admin, ClusterQuery.Deletions listing, List<DeletionStatus> candidates) {
     DeletionStatus deletion = candidates.getLast();
     // The earlier deletions of records in a deleted topic stay in effect.
@@ -155,15 +146,10 @@ public final class UndeleteCommand implements Runnable {
                         && other.deletionId() >= deletion.deletionId())
             .toList();
     boolean restoresTopic = undone.getLast().deletesTopic();
-    if (newName != null && !restoresTopic) {
-      throw new OperationException(
-          "--as applies only to a deleted topic, and topic '%s' exists."
-              .formatted(deletion.topicName()));
-    }
-    String name = newName == null ? deletion.topicName() : newName;
+    String name = deletion.topicName();
     if (restoresTopic && admin.fetchView().topicsByName().containsKey(name)) {
       throw new OperationException(
-          "Another topic has the name '%s'. Restore the deleted one with --as NAME, or delete the other one first and repeat this command with --id %d."
+          "Another topic has the name '%s'. Stop its producers, copy the records that you need from it, delete it, and repeat this command with --id %d."
               .formatted(name, deletion.deletionId()));
     }
     admin.submitCommand(

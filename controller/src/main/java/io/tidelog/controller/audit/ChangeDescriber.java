@@ -164,7 +164,7 @@ record ChangeDescriber(ClusterState state) {
                           "Undo deletion",
                           "topic " + topic.name(),
                           "deletion " + undo.deletionId(),
-                          topic.deleted() ? "restored as " + undo.newName() : "records restored"));
+                          topic.deleted() ? "topic restored" : "records restored"));
       case OperatorCommand.PurgeDeletions purge ->
           purge.lastDeletionIdByTopicNumber().entrySet().stream()
               .flatMap(

@@ -141,7 +141,7 @@ public record Topic(
   }
 
   public Topic withDeletionVersion(long version) {
-    return withVisibility(topicId, name, minContinuousProducerId, version, deleted);
+    return withVisibility(minContinuousProducerId, version, deleted);
   }
 
   public Topic withReplicationFactors(ReplicationFactors newFactors) {
@@ -186,20 +186,20 @@ public record Topic(
 
   /** Returns this topic during its grace period. */
   public Topic markDeleted() {
-    return withVisibility(topicId, name, minContinuousProducerId, deletionVersion, true);
+    return withVisibility(minContinuousProducerId, deletionVersion, true);
   }
 
   /** Returns this topic after its restoration. */
-  public Topic markRestored(UUID newId, String newName, long newMinProducerId) {
-    return withVisibility(newId, newName, newMinProducerId, 0, false);
+  public Topic markRestored(long newMinProducerId) {
+    return withVisibility(newMinProducerId, 0, false);
   }
 
   private Topic withVisibility(
-      UUID newId, String newName, long newMinProducerId, long version, boolean isDeleted) {
+      long newMinProducerId, long version, boolean isDeleted) {
     return new Topic(
         topicNumber,
-        newId,
-        newName,
+        topicId,
+        name,
         partitionCount,
         configs,
         firstNewProducerId,

@@ -97,8 +97,7 @@ public sealed interface OperatorCommand extends Command {
    * listVersion}.
    *
    * @param topicId orders this command with the other changes of the topic
-   * @param newName the name of a topic that this command restores, which gets a new id unless this
-   *     is its previous name
+   * @param topicName orders this command with the creations of a topic of that name
    */
   @Tag(341)
   @Since(FeatureLevel.RESTORABLE_DELETIONS)
@@ -107,13 +106,13 @@ public sealed interface OperatorCommand extends Command {
       UUID topicId,
       long deletionId,
       long listVersion,
-      String newName,
+      String topicName,
       Precondition precondition)
       implements OperatorCommand, ConditionalCommand {
     @Override
     public Command withPrecondition(Precondition newPrecondition) {
       return new UndoDeletion(
-          topicNumber, topicId, deletionId, listVersion, newName, newPrecondition);
+          topicNumber, topicId, deletionId, listVersion, topicName, newPrecondition);
     }
   }
 

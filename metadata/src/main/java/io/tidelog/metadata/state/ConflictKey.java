@@ -85,7 +85,7 @@ public record ConflictKey(Kind kind, int hash) {
                   .map(Object::toString));
       case OperatorCommand.UndoDeletion undo ->
           Set.of(
-              createNameKey(undo.newName()),
+              createNameKey(undo.topicName()),
               new ConflictKey(Kind.TOPIC_ID, undo.topicId().hashCode()));
       case OperatorCommand.DrainBrokers drain ->
           createKeys(Kind.BROKER, drain.brokerIds().stream());

@@ -240,7 +240,7 @@ final class DeletionTransitions {
         topic.name());
     List<RestorableDeletion> undone = pending.subList(kept.size(), pending.size());
     if (topic.deleted()) {
-      restoreTopic(topic, command.newName(), pending.getLast().nextLeaderEpoch());
+      restoreTopic(topic, pending.getLast().nextLeaderEpoch());
     }
     deletions.setDeletions(command.topicNumber(), kept);
     undone.stream()
@@ -260,21 +260,8 @@ final class DeletionTransitions {
     tables.changes.notifyAllBrokers();
   }
 
-  private void restoreTopic(Topic topic, String name, int nextLeaderEpoch) {
-    requireCondition(
-        name.matches("[a-zA-Z0-9._-]{1,249}")
-            && !name.matches("\\.\\.?")
-            && !Topic.isInternalName(name),
-        Status.INVALID,
-        "A topic's name has 1 to 249 letters, digits, periods, underscores and hyphens, and is not reserved");
-    // A client that still knows the id would otherwise write to the renamed topic under the old
-    // name.
-    UUID topicId =
-        name.equals(topic.name())
-            ? topic.topicId()
-            : UUID.nameUUIDFromBytes(
-                (topic.topicId() + "/" + tables.changes.getVersion())
-                    .getBytes(StandardCharsets.UTF_8));
+  private void restoreTopic(Topic topic, int nextLeaderEpoch) {
+    String name = topic.name();
     for (Topic other : topics.getTopics()) {
       if (!other.deleted()) {
         // As in Kafka, names that differ only in '.' and '_' exclude each other.
@@ -284,19 +271,17 @@ final class DeletionTransitions {
             "Topic '%s' exists",
             other.name());
         requireCondition(
-            !other.topicId().equals(topicId),
+            !other.topicId().equals(topic.topicId()),
             Status.ALREADY_EXISTS,
             "A link has created topic '%s' with the deleted topic's id",
             other.name());
       }
     }
     int minLeaderEpoch = topics.getFirstLeaderEpoch(name);
-    boolean mayFollowOtherTopic = minLeaderEpoch > nextLeaderEpoch || !name.equals(topic.name());
+    boolean mayFollowOtherTopic = minLeaderEpoch > nextLeaderEpoch;
     tables.replaceTopic(
         topic,
         topic.markRestored(
-            topicId,
-            name,
             mayFollowOtherTopic
                 ? tables.fleet.allocateProducerIds(0)
                 : topic.minContinuousProducerId()));

@@ -116,11 +116,11 @@ class DeletionTransitionsTest {
   @Test
   void aDelayedOrRepeatedUndoRevealsNothing() {
     deleteRecords(10);
-    Command delayed = createUndo(listDeletions().getFirst(), "events");
+    Command delayed = createUndo(listDeletions().getFirst());
     deleteRecords(20);
     fixture.assertRefused(Status.INVALID, delayed);
 
-    Command repeated = createUndo(listDeletions().getFirst(), "events");
+    Command repeated = createUndo(listDeletions().getFirst());
     fixture.applyCommand(repeated);
     deleteRecords(20);
     fixture.assertRefused(Status.NOT_FOUND, repeated);
@@ -249,9 +249,7 @@ class DeletionTransitionsTest {
     deleteTopic(topic);
     Topic successor = createSuccessor();
     DeletionStatus deletion = listDeletions().getFirst();
-    fixture.assertRefused(Status.ALREADY_EXISTS, createUndo(deletion, "events"));
-    fixture.assertRefused(Status.INVALID, createUndo(deletion, Topic.CONSUMER_OFFSETS));
-    fixture.assertRefused(Status.INVALID, createUndo(deletion, "a b"));
+    fixture.assertRefused(Status.ALREADY_EXISTS, createUndo(deletion));
     long successorId = PartitionIds.of(successor.topicNumber(), 0);
     fixture.movePartition(
         successorId,
@@ -265,17 +263,6 @@ class DeletionTransitionsTest {
 
     assertEquals(topic.topicId(), getView().topicsByName().get("events").topicId());
     assertTrue(fixture.getPartition(partitionId).leaderEpoch() > seenLeaderEpoch);
-  }
-
-  @Test
-  void aRenamedTopicGivesUpItsId() {
-    deleteTopic(topic);
-
-    fixture.applyCommand(createUndo(listDeletions().getFirst(), "renamed"));
-
-    assertEquals(topic.topicNumber(), getView().topicsByName().get("renamed").topicNumber());
-    assertNull(getView().topicsById().get(topic.topicId()));
-    assertNull(state.findTopicById(topic.topicId()));
   }
 
   private Topic createSuccessor() {
@@ -304,16 +291,16 @@ class DeletionTransitionsTest {
   }
 
   private void undoDeletion(DeletionStatus deletion) {
-    fixture.applyCommand(createUndo(deletion, deletion.topicName()));
+    fixture.applyCommand(createUndo(deletion));
   }
 
-  private Command createUndo(DeletionStatus deletion, String name) {
+  private Command createUndo(DeletionStatus deletion) {
     return new OperatorCommand.UndoDeletion(
         deletion.topicNumber(),
         deletion.topicId(),
         deletion.deletionId(),
         state.getVersion(),
-        name,
+        deletion.topicName(),
         Precondition.NONE);
   }
 

@@ -152,24 +152,23 @@ final class UndeleteTest {
     assertEquals(Map.of(), getPositions("buyers"));
     commitPosition(orders, 0);
 
-    runUndelete(1, "orders").assertErrorContains("--as NAME");
-    runUndelete(0, "orders", "--as", "old-orders");
-
-    var restored = new TopicPartition("old-orders", 0);
-    TestCluster.waitUntil(
-        "both topics have their positions",
-        () ->
-            getPositions("buyers")
-                .equals(
-                    Map.of(orders, new OffsetAndMetadata(0), restored, new OffsetAndMetadata(3))));
-    assertEquals(
-        List.of("committed after"),
-        HISTORY.readRecords(restored, 0).stream().map(ConsumerRecord::value).toList());
-    assertEquals(0, HISTORY.findOffset(orders, OffsetSpec.latest()));
     // The idle producer still knows the id of the deleted topic.
     getResult(idle.send(new ProducerRecord<>("orders", "new")));
     idle.close();
     assertEquals(1, HISTORY.findOffset(orders, OffsetSpec.latest()));
+    String deletionId =
+        runUndelete(0).getOutput().replaceFirst("(?sm).*^orders +(\\d+).*", "$1");
+
+    runUndelete(1, "orders").assertErrorContains("--id " + deletionId);
+    getResult(HISTORY.kafkaAdmin.deleteTopics(List.of("orders")).all());
+    runUndelete(0, "orders", "--id", deletionId);
+
+    TestCluster.waitUntil(
+        "the restored topic has its position",
+        () -> getPositions("buyers").equals(Map.of(orders, new OffsetAndMetadata(3))));
+    assertEquals(
+        List.of("committed after"),
+        HISTORY.readRecords(orders, 0).stream().map(ConsumerRecord::value).toList());
   }
 
   @Test

@@ -64,18 +64,11 @@ final class OffsetArchive {
       if (topic.name().equals(newName)) {
         continue;
       }
-      Uuid newId =
-          newName == null || OffsetNames.isArchiveName(newName)
-              ? topic.id()
-              : names.findTopicId(newName);
-      if (newName != null && newId.equals(Uuid.ZERO_UUID)) {
-        continue; // The topic has just been deleted again, which causes another pass.
-      }
       boolean complete = true;
       for (CoordinatorRecord tombstone : listTombstones.apply(topic)) {
         var key = (OffsetCommitKey) tombstone.key();
         if (newName != null) {
-          copyOffset(key, topic.id(), newName, newId, records);
+          copyOffset(key, topic.id(), newName, records);
         }
         if (mayDelete.test(key)) {
           records.add(tombstone);
@@ -112,25 +105,18 @@ final class OffsetArchive {
       OffsetCommitKey key,
       Uuid topicId,
       String newName,
-      Uuid newId,
       List<CoordinatorRecord> records) {
     OffsetAndMetadata source = offsets.offset(key.group(), key.topic(), key.partition());
     OffsetAndMetadata target = offsets.offset(key.group(), newName, key.partition());
     boolean committedAfterRestoration =
-        target != null && target.topicId.equals(newId) && !OffsetNames.isArchiveName(newName);
+        target != null && target.topicId.equals(topicId) && !OffsetNames.isArchiveName(newName);
     if (source != null && source.topicId.equals(topicId) && !committedAfterRestoration) {
       records.add(
           GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
               key.group(),
               newName,
               key.partition(),
-              new OffsetAndMetadata(
-                  source.committedOffset,
-                  source.leaderEpoch,
-                  source.metadata,
-                  source.commitTimestampMs,
-                  source.expireTimestampMs,
-                  newId)));
+              source));
     }
   }
 

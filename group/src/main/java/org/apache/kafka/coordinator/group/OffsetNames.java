@@ -28,11 +28,6 @@ public interface OffsetNames {
         public boolean keepsShareState(Uuid topicId) {
           return false;
         }
-
-        @Override
-        public Uuid findTopicId(String name) {
-          return Uuid.ZERO_UUID;
-        }
       };
 
   /** Returns the name that an offset should have now, or null if its topic is gone. */
@@ -46,12 +41,6 @@ public interface OffsetNames {
    * ids.
    */
   boolean keepsShareState(Uuid topicId);
-
-  /**
-   * Returns the id of the topic with this name, or zero. A restoration under another name changes
-   * it.
-   */
-  Uuid findTopicId(String name);
 
   static boolean isArchiveName(String name) {
     return name.startsWith(ARCHIVE_PREFIX);

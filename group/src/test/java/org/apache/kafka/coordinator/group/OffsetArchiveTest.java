@@ -94,14 +94,6 @@ class OffsetArchiveTest implements OffsetNames {
     return namesByTopicId.containsKey(topicId);
   }
 
-  @Override
-  public Uuid findTopicId(String name) {
-    return namesByTopicId.keySet().stream()
-        .filter(topicId -> name.equals(namesByTopicId.get(topicId)))
-        .findFirst()
-        .orElse(Uuid.ZERO_UUID);
-  }
-
   private long fetchOffset(Uuid topicId) {
     fixture.topicId = topicId;
     return fixture.fetchOffset();
