@@ -7,7 +7,6 @@ import io.tidelog.broker.protocol.WireWriter;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
-import io.tidelog.metadata.model.TopicView;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

@@ -194,8 +194,7 @@ public record Topic(
     return withVisibility(newMinProducerId, 0, false);
   }
 
-  private Topic withVisibility(
-      long newMinProducerId, long version, boolean isDeleted) {
+  private Topic withVisibility(long newMinProducerId, long version, boolean isDeleted) {
     return new Topic(
         topicNumber,
         topicId,

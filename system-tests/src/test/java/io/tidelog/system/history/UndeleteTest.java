@@ -156,8 +156,7 @@ final class UndeleteTest {
     getResult(idle.send(new ProducerRecord<>("orders", "new")));
     idle.close();
     assertEquals(1, HISTORY.findOffset(orders, OffsetSpec.latest()));
-    String deletionId =
-        runUndelete(0).getOutput().replaceFirst("(?sm).*^orders +(\\d+).*", "$1");
+    String deletionId = runUndelete(0).getOutput().replaceFirst("(?sm).*^orders +(\\d+).*", "$1");
 
     runUndelete(1, "orders").assertErrorContains("--id " + deletionId);
     getResult(HISTORY.kafkaAdmin.deleteTopics(List.of("orders")).all());

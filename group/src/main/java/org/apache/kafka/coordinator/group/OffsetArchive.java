@@ -102,10 +102,7 @@ final class OffsetArchive {
   }
 
   private void copyOffset(
-      OffsetCommitKey key,
-      Uuid topicId,
-      String newName,
-      List<CoordinatorRecord> records) {
+      OffsetCommitKey key, Uuid topicId, String newName, List<CoordinatorRecord> records) {
     OffsetAndMetadata source = offsets.offset(key.group(), key.topic(), key.partition());
     OffsetAndMetadata target = offsets.offset(key.group(), newName, key.partition());
     boolean committedAfterRestoration =
@@ -113,10 +110,7 @@ final class OffsetArchive {
     if (source != null && source.topicId.equals(topicId) && !committedAfterRestoration) {
       records.add(
           GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
-              key.group(),
-              newName,
-              key.partition(),
-              source));
+              key.group(), newName, key.partition(), source));
     }
   }
 
