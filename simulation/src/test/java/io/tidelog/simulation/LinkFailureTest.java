@@ -131,8 +131,7 @@ class LinkFailureTest {
   void aBatchInFlightWaitsForItsCopyThroughAMoveOrAPause(boolean moves) {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
-    cluster.getSource().getProcess().setPaused(true);
-    CompletableFuture<Long> endAtAcknowledgement =
+    source.withholdsBatches = true; CompletableFuture<Long> endAtAcknowledgement =
         sendBatch(createBatch())
             .thenApply(
                 response -> response.errorCode() == 0 ? findPartition().getHighWatermark() : -1);
@@ -142,12 +141,25 @@ class LinkFailureTest {
     } else {
       setPaused(true);
     }
-    cluster.getSource().getProcess().setPaused(false);
-    assertEquals(2, cluster.getScheduler().awaitResult(endAtAcknowledgement));
+    cluster.getScheduler().runFor(1000); assertEquals(2, source.endOffset); source.withholdsBatches = false; assertEquals(2, cluster.getScheduler().awaitResult(endAtAcknowledgement));
   }
 
   @Test
-  void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
+  void aBatchThatTheSourceLosesBeforeItsCopyIsNotAcknowledged() {
+    startLink(Map.of(), Map.of(), 0);
+    assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
+    source.withholdsBatches = true;
+    var lost = sendBatch(createBatch());
+    cluster.getScheduler().runFor(100);
+    assertEquals(2, source.endOffset);
+    source.truncateLastBatch();
+    source.withholdsBatches = false;
+    appendRecords(1);
+    assertEquals(Errors.REQUEST_TIMED_OUT, getError(lost));
+    waitUntilCopied();
+  }
+
+  @Test void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
     source.electLeader(-1);
@@ -475,8 +487,7 @@ class LinkFailureTest {
   }
 
   private void setPaused(boolean paused) {
-    operator.setPaused(paused);
-    cluster.getScheduler().runFor(500);
+    operator.setPaused(paused); cluster.getScheduler().runFor(500);
   }
 
   private void movePartition() {

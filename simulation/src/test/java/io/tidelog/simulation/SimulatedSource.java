@@ -195,7 +195,7 @@ final class SimulatedSource {
         if (error == Errors.NONE) {
           answer.setHighWatermark(log.endOffset).setLogStartOffset(log.startOffset);
         }
-        if (error == Errors.NONE && remainingBytes > 0) {
+        if (error == Errors.NONE && remainingBytes > 0 && !log.withholdsBatches) {
           answer.setRecords(
               log.readBatches(
                   partition.fetchOffset(),

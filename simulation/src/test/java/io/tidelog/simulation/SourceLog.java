@@ -27,7 +27,10 @@ final class SourceLog {
   long startOffset;
   long endOffset;
 
-  private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
+ /** Whether Fetch gets no records, as if its responses were delayed. */
+ boolean withholdsBatches;
+
+ private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
   private final Map<Long, ArrayDeque<RecordBatch>> recentBatchesByProducerId = new HashMap<>();
   private final Map<Long, Long> openOffsetsByProducerId = new TreeMap<>();

@@ -220,7 +220,7 @@ final class ChunkAppender {
             index,
             timestamp >= 0 && timestamp < minActiveTimestamp,
             computeDigest(target, batches, index));
-    stepBytes += status == Status.APPENDED ? sizeBytes + BATCH_OVERHEAD_BYTES : 0;
+    if (status == Status.APPENDED) { stepBytes += sizeBytes + BATCH_OVERHEAD_BYTES; target.relayed.compareCopy(batches, index); }
     return status;
   }
 

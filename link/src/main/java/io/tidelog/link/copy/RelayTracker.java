@@ -265,8 +265,10 @@ final class RelayTracker {
     if (result.baseOffset() >= 0) {
       pending.requiredEndOffset = result.baseOffset() + pending.offsetCount;
     }
-    uncopiedBatches.add(pending);
-    confirmBatch(pending);
+    if (pending.isPartitionActive() && result.baseOffset() >= pending.linked.mirror.getEndOffset()) {
+      pending.linked.relayed.expectCopy(pending.batch, result);
+    }
+    uncopiedBatches.add(pending); confirmBatch(pending);
   }
 
   private void confirmBatch(PendingBatch pending) {
@@ -302,7 +304,7 @@ final class RelayTracker {
   private void acknowledgeBatch(PendingBatch pending) {
     RelayResult result = pending.result;
     long digest = pending.batch.getDigest();
-    if (digest != BatchDigests.NONE && result.verdict() == null) {
+    if (pending.batch.isReplaced()) { result = UNKNOWN_OUTCOME; } else if (digest != BatchDigests.NONE && result.verdict() == null) {
       if (pending.isPartitionActive()) {
         var verdict = new AppendResult();
         pending.linked.mirror.checkBatch(
@@ -389,7 +391,7 @@ final class RelayTracker {
     if (pendingBatches.remove(pending)) {
       endRelay(pending, result);
       releaseSession(pending);
-      pending.linked.relayed.removeBatch(pending.producerId, pending.batch);
+      pending.linked.relayed.removeBatch(pending.producerId, pending.batch, pending.result.baseOffset());
       uncopiedBatches.remove(pending);
       usedBytes -= pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
       pending.onResult.accept(result);

@@ -1,5 +1,7 @@
 package io.tidelog.link.copy;
 
+import io.tidelog.link.relay.RelayResult;
+
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.link.PartitionProgress;
@@ -24,6 +26,11 @@ final class RelayedWrites {
   /** The last maximal ranges of the offsets that the source has assigned to relayed batches. */
   private final TreeMap<Long, Long> endOffsetsByStart = new TreeMap<>();
 
+  private record StoredBatch(RelayedBatch batch, long appendTimeMs) {}
+
+  /** By base offset: the batches that the source has acknowledged, and that await their copy. */
+  private final TreeMap<Long, List<StoredBatch>> expectedByOffset = new TreeMap<>();
+
   /** When this broker became the owner, or last failed to learn a batch's offsets. */
   private long unknownTimeNs;
 
@@ -37,7 +44,8 @@ final class RelayedWrites {
     }
   }
 
-  void removeBatch(long producerId, RelayedBatch batch) {
+  void removeBatch(long producerId, RelayedBatch batch, long baseOffset) {
+    expectedByOffset.computeIfPresent(baseOffset, (_, expected) -> expected.removeIf(stored -> stored.batch() == batch) && expected.isEmpty() ? null : expected);
     List<RelayedBatch> batches = batchesByProducerId.get(producerId);
     if (batches != null && batches.remove(batch) && batches.isEmpty()) {
       batchesByProducerId.remove(producerId);
@@ -69,6 +77,36 @@ final class RelayedWrites {
       }
     }
     return BatchDigests.NONE;
+  }
+
+  void expectCopy(RelayedBatch batch, RelayResult response) {
+    expectedByOffset.computeIfAbsent(response.baseOffset(), _ -> new ArrayList<>(1)).add(new StoredBatch(batch, response.logAppendTimeMs()));
+  }
+
+  /** After an unclean election, the source assigns an acknowledged batch's offsets to another one. */
+  void compareCopy(ByteBuf buffer, int index) {
+    while (!expectedByOffset.isEmpty() && expectedByOffset.firstKey() < RecordBatches.getEndOffset(buffer, index)) {
+      var expected = expectedByOffset.pollFirstEntry();
+      long distance = expected.getKey() - RecordBatches.getBaseOffset(buffer, index);
+      for (StoredBatch stored : expected.getValue()) {
+        // A lower offset is in a gap, so the source has deleted it.
+        if (distance > 0 || (distance == 0 && !hasSameHeader(stored, buffer, index))) {
+          stored.batch().markAsReplaced();
+        }
+      }
+    }
+  }
+
+  /** The source may recompress a batch, which changes its checksum. */
+  private static boolean hasSameHeader(StoredBatch stored, ByteBuf buffer, int index) {
+    ByteBuf relayed = stored.batch().getBatch();
+    long producerId = RecordBatches.getProducerId(relayed, 0);
+    long timestamp = stored.appendTimeMs() >= 0 ? stored.appendTimeMs() : RecordBatches.getMaxTimestamp(relayed, 0);
+    return producerId == RecordBatches.getProducerId(buffer, index)
+        && RecordBatches.getOffsetCount(relayed, 0) == RecordBatches.getOffsetCount(buffer, index)
+        && (producerId < 0
+            ? timestamp == RecordBatches.getMaxTimestamp(buffer, index)
+            : RecordBatches.getBaseSequence(relayed, 0) == RecordBatches.getBaseSequence(buffer, index));
   }
 
   void recordOffsets(long startOffset, long endOffset) {
