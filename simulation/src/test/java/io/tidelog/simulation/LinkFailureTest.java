@@ -131,7 +131,8 @@ class LinkFailureTest {
   void aBatchInFlightWaitsForItsCopyThroughAMoveOrAPause(boolean moves) {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createBatch())));
-    source.withholdsBatches = true; CompletableFuture<Long> endAtAcknowledgement =
+    source.withholdsBatches = true;
+    CompletableFuture<Long> endAtAcknowledgement =
         sendBatch(createBatch())
             .thenApply(
                 response -> response.errorCode() == 0 ? findPartition().getHighWatermark() : -1);
@@ -141,7 +142,10 @@ class LinkFailureTest {
     } else {
       setPaused(true);
     }
-    cluster.getScheduler().runFor(1000); assertEquals(2, source.endOffset); source.withholdsBatches = false; assertEquals(2, cluster.getScheduler().awaitResult(endAtAcknowledgement));
+    cluster.getScheduler().runFor(1000);
+    assertEquals(2, source.endOffset);
+    source.withholdsBatches = false;
+    assertEquals(2, cluster.getScheduler().awaitResult(endAtAcknowledgement));
   }
 
   @Test
@@ -159,7 +163,8 @@ class LinkFailureTest {
     waitUntilCopied();
   }
 
-  @Test void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
+  @Test
+  void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
     source.electLeader(-1);
@@ -487,7 +492,8 @@ class LinkFailureTest {
   }
 
   private void setPaused(boolean paused) {
-    operator.setPaused(paused); cluster.getScheduler().runFor(500);
+    operator.setPaused(paused);
+    cluster.getScheduler().runFor(500);
   }
 
   private void movePartition() {

@@ -27,10 +27,10 @@ final class SourceLog {
   long startOffset;
   long endOffset;
 
- /** Whether Fetch gets no records, as if its responses were delayed. */
- boolean withholdsBatches;
+  /** Whether Fetch gets no records, as if its responses were delayed. */
+  boolean withholdsBatches;
 
- private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
+  private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
   private final Map<Long, ArrayDeque<RecordBatch>> recentBatchesByProducerId = new HashMap<>();
   private final Map<Long, Long> openOffsetsByProducerId = new TreeMap<>();

@@ -220,7 +220,10 @@ final class ChunkAppender {
             index,
             timestamp >= 0 && timestamp < minActiveTimestamp,
             computeDigest(target, batches, index));
-    if (status == Status.APPENDED) { stepBytes += sizeBytes + BATCH_OVERHEAD_BYTES; target.relayed.compareCopy(batches, index); }
+    if (status == Status.APPENDED) {
+      stepBytes += sizeBytes + BATCH_OVERHEAD_BYTES;
+      target.relayed.compareCopy(batches, index);
+    }
     return status;
   }
 

@@ -265,10 +265,12 @@ final class RelayTracker {
     if (result.baseOffset() >= 0) {
       pending.requiredEndOffset = result.baseOffset() + pending.offsetCount;
     }
-    if (pending.isPartitionActive() && result.baseOffset() >= pending.linked.mirror.getEndOffset()) {
+    if (pending.isPartitionActive()
+        && result.baseOffset() >= pending.linked.mirror.getEndOffset()) {
       pending.linked.relayed.expectCopy(pending.batch, result);
     }
-    uncopiedBatches.add(pending); confirmBatch(pending);
+    uncopiedBatches.add(pending);
+    confirmBatch(pending);
   }
 
   private void confirmBatch(PendingBatch pending) {
@@ -304,7 +306,9 @@ final class RelayTracker {
   private void acknowledgeBatch(PendingBatch pending) {
     RelayResult result = pending.result;
     long digest = pending.batch.getDigest();
-    if (pending.batch.isReplaced()) { result = UNKNOWN_OUTCOME; } else if (digest != BatchDigests.NONE && result.verdict() == null) {
+    if (pending.batch.isReplaced()) {
+      result = UNKNOWN_OUTCOME;
+    } else if (digest != BatchDigests.NONE && result.verdict() == null) {
       if (pending.isPartitionActive()) {
         var verdict = new AppendResult();
         pending.linked.mirror.checkBatch(
@@ -391,7 +395,8 @@ final class RelayTracker {
     if (pendingBatches.remove(pending)) {
       endRelay(pending, result);
       releaseSession(pending);
-      pending.linked.relayed.removeBatch(pending.producerId, pending.batch, pending.result.baseOffset());
+      pending.linked.relayed.removeBatch(
+          pending.producerId, pending.batch, pending.result.baseOffset());
       uncopiedBatches.remove(pending);
       usedBytes -= pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
       pending.onResult.accept(result);

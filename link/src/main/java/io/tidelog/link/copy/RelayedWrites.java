@@ -1,10 +1,9 @@
 package io.tidelog.link.copy;
 
-import io.tidelog.link.relay.RelayResult;
-
 import io.netty.buffer.ByteBuf;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.link.PartitionProgress;
+import io.tidelog.link.relay.RelayResult;
 import io.tidelog.link.relay.RelayedBatch;
 import io.tidelog.log.api.BatchDigests;
 import java.util.ArrayList;
@@ -45,7 +44,12 @@ final class RelayedWrites {
   }
 
   void removeBatch(long producerId, RelayedBatch batch, long baseOffset) {
-    expectedByOffset.computeIfPresent(baseOffset, (_, expected) -> expected.removeIf(stored -> stored.batch() == batch) && expected.isEmpty() ? null : expected);
+    expectedByOffset.computeIfPresent(
+        baseOffset,
+        (_, expected) ->
+            expected.removeIf(stored -> stored.batch() == batch) && expected.isEmpty()
+                ? null
+                : expected);
     List<RelayedBatch> batches = batchesByProducerId.get(producerId);
     if (batches != null && batches.remove(batch) && batches.isEmpty()) {
       batchesByProducerId.remove(producerId);
@@ -80,12 +84,17 @@ final class RelayedWrites {
   }
 
   void expectCopy(RelayedBatch batch, RelayResult response) {
-    expectedByOffset.computeIfAbsent(response.baseOffset(), _ -> new ArrayList<>(1)).add(new StoredBatch(batch, response.logAppendTimeMs()));
+    expectedByOffset
+        .computeIfAbsent(response.baseOffset(), _ -> new ArrayList<>(1))
+        .add(new StoredBatch(batch, response.logAppendTimeMs()));
   }
 
-  /** After an unclean election, the source assigns an acknowledged batch's offsets to another one. */
+  /**
+   * After an unclean election, the source assigns an acknowledged batch's offsets to another one.
+   */
   void compareCopy(ByteBuf buffer, int index) {
-    while (!expectedByOffset.isEmpty() && expectedByOffset.firstKey() < RecordBatches.getEndOffset(buffer, index)) {
+    while (!expectedByOffset.isEmpty()
+        && expectedByOffset.firstKey() < RecordBatches.getEndOffset(buffer, index)) {
       var expected = expectedByOffset.pollFirstEntry();
       long distance = expected.getKey() - RecordBatches.getBaseOffset(buffer, index);
       for (StoredBatch stored : expected.getValue()) {
@@ -101,12 +110,16 @@ final class RelayedWrites {
   private static boolean hasSameHeader(StoredBatch stored, ByteBuf buffer, int index) {
     ByteBuf relayed = stored.batch().getBatch();
     long producerId = RecordBatches.getProducerId(relayed, 0);
-    long timestamp = stored.appendTimeMs() >= 0 ? stored.appendTimeMs() : RecordBatches.getMaxTimestamp(relayed, 0);
+    long timestamp =
+        stored.appendTimeMs() >= 0
+            ? stored.appendTimeMs()
+            : RecordBatches.getMaxTimestamp(relayed, 0);
     return producerId == RecordBatches.getProducerId(buffer, index)
         && RecordBatches.getOffsetCount(relayed, 0) == RecordBatches.getOffsetCount(buffer, index)
         && (producerId < 0
             ? timestamp == RecordBatches.getMaxTimestamp(buffer, index)
-            : RecordBatches.getBaseSequence(relayed, 0) == RecordBatches.getBaseSequence(buffer, index));
+            : RecordBatches.getBaseSequence(relayed, 0)
+                == RecordBatches.getBaseSequence(buffer, index));
   }
 
   void recordOffsets(long startOffset, long endOffset) {

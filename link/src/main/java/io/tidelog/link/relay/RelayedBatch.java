@@ -33,7 +33,7 @@ public final class RelayedBatch {
   private final long digest;
   private final long deadlineNs;
   private volatile boolean cancelled;
- private volatile boolean replaced;
+  private volatile boolean replaced;
 
   /**
    * Copies the batch.
@@ -72,9 +72,13 @@ public final class RelayedBatch {
   }
 
   /** Records that the copy has another batch at the offset that the source has acknowledged. */
-  public void markAsReplaced() { replaced = true; }
+  public void markAsReplaced() {
+    replaced = true;
+  }
 
-  public boolean isReplaced() { return replaced; }
+  public boolean isReplaced() {
+    return replaced;
+  }
 
   void markAsStored() {
     stored.set(true);
