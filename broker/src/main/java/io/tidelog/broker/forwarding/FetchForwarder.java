@@ -1,5 +1,7 @@
 package io.tidelog.broker.forwarding;
 
+import java.util.Comparator;
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.forwarding.ForwardedFetch.Position;
 import io.tidelog.broker.forwarding.ForwardedFetch.Result;
@@ -60,6 +62,9 @@ final class FetchForwarder {
   /** The number of the last response with each owner's records. The lowest goes first. */
   private final Map<Integer, Long> responseNumbersByOwnerId = new HashMap<>();
 
+  /** The owners with records that the last response lacked, or that the current request has seen. */
+  private final Set<Integer> unreadOwnerIds = new HashSet<>();
+
   private long responseCount;
   private boolean retryScheduled;
 
@@ -69,6 +74,12 @@ final class FetchForwarder {
 
   /** When the wait for records ends, or has ended. Only missing results delay the response then. */
   private long waitEndNs;
+
+  /** When the request last may have waited for this broker's memory, which is no outage. */
+  private long memoryWaitNs;
+
+  /** If present, only this owner is asked for records, since those of others would be discarded. */
+  private Optional<Integer> selectedOwnerId = Optional.empty();
 
   private Scheduler.Timer timer = () -> {};
 
@@ -84,6 +95,12 @@ final class FetchForwarder {
   /** The previous request must have been answered. */
   void startRequest(ForwardedFetch newRequest) {
     request = newRequest;
+    memoryWaitNs = context.scheduler().getTimeNs();
+    selectedOwnerId =
+        isMemoryExhausted.getAsBoolean() && !newRequest.throttled
+            ? unreadOwnerIds.stream().min(Comparator.comparingLong(this::getResponseNumber))
+            : Optional.empty();
+    unreadOwnerIds.clear();
     waitEndNs =
         newRequest.throttled || newRequest.isIncremental()
             ? context.scheduler().getTimeNs()
@@ -104,7 +121,8 @@ final class FetchForwarder {
    * memory is exhausted.
    */
   void releaseScarceMemory() {
-    if (context.scheduler().getTimeNs() - waitEndNs > RECORD_HOLD_NS) {
+    memoryWaitNs = context.scheduler().getTimeNs();
+    if (memoryWaitNs - waitEndNs > RECORD_HOLD_NS) {
       results.discardRecords();
     }
   }
@@ -163,9 +181,13 @@ final class FetchForwarder {
     long remainingNs = Math.max(0, waitEndNs - context.scheduler().getTimeNs());
     int maxWaitMs = (int) Math.ceilDiv(remainingNs, TimeUnit.MILLISECONDS.toNanos(1));
     fetch.waitEnded = maxWaitMs == 0;
-    ByteBuf encoded =
-        fetch.source.encodeRequest(
-            fetch.positions, maxWaitMs, maxBytes, this::translateLeaderEpoch);
+    var limits =
+        new ForwardedFetch.OwnerLimits(
+            maxWaitMs,
+            getMinBytes(fetch.source),
+            maxBytes,
+            fetch.source.throttled || selectedOwnerId.orElse(ownerId) != ownerId);
+    ByteBuf encoded = fetch.source.encodeRequest(fetch.positions, limits, this::translateLeaderEpoch);
     fetchesByOwnerId.put(ownerId, fetch);
     context.handleResponse(
         context
@@ -207,6 +229,9 @@ final class FetchForwarder {
       }
       failedPartitionIds.remove(position.getPartitionId());
       accepted.put(position, result);
+      if (fetch.source.hasUnreadRecords(position, result.offsets())) {
+        unreadOwnerIds.add(ownerId);
+      }
       hasErrors |= result.error() != Errors.NONE;
       hasRecords |= result.recordBytes() > 0;
     }
@@ -216,11 +241,9 @@ final class FetchForwarder {
     }
     if (fetch.source.equals(current)) {
       results.addResults(ownerId, frame, accepted);
-      results.limitRecords(
-          isMemoryExhausted.getAsBoolean() ? 0 : current.maxBytes,
-          id -> responseNumbersByOwnerId.getOrDefault(id, 0L));
+      results.limitRecords(isMemoryExhausted.getAsBoolean() ? 0 : current.maxBytes, this::getResponseNumber);
       // With a min.bytes of 0, an owner waits only for the first batch from its history.
-      if ((hasErrors || hasRecords) && current.minBytes > 0) {
+      if ((hasErrors || hasRecords) && getMinBytes(current) > 0) {
         endRecordWait();
       }
     }
@@ -293,7 +316,7 @@ final class FetchForwarder {
     if (results.getResultCount() < current.positions.size()
         && !listMissingPartitionIds(current).allMatch(failedPartitionIds::contains)) {
       // An outage normally ends this wait earlier, through failedPartitionIds.
-      return waitEndNs + PartitionOutages.MAX_HOLD_NS;
+      return (memoryWaitNs - waitEndNs > 0 ? memoryWaitNs : waitEndNs) + PartitionOutages.MAX_HOLD_NS;
     }
     return fetchesByOwnerId.values().stream().anyMatch(fetch -> fetch.source.equals(current))
         ? waitEndNs + FAILED_HOLD_NS
@@ -312,15 +335,29 @@ final class FetchForwarder {
       listMissingPartitionIds(current).forEach(failedPartitionIds::add);
     }
     responseCount++;
-    results.listOwnersWithRecords().forEach(id -> responseNumbersByOwnerId.put(id, responseCount));
+    Stream.concat(results.listOwnersWithRecords().stream(), selectedOwnerId.stream())
+        .forEach(
+            ownerId -> {
+              responseNumbersByOwnerId.put(ownerId, responseCount);
+              unreadOwnerIds.remove(ownerId);
+            });
     OwnerResults completed = results;
     results = new OwnerResults();
     request = null;
     current.results.complete(completed);
   }
 
+  private long getResponseNumber(int ownerId) {
+    return responseNumbersByOwnerId.getOrDefault(ownerId, 0L);
+  }
+
+  /** The selected owner must not wait for new records, while the others have some. */
+  private int getMinBytes(ForwardedFetch current) {
+    return selectedOwnerId.isPresent() ? 0 : current.minBytes;
+  }
+
   private boolean awaitsRecords(ForwardedFetch current) {
-    return current.minBytes > 0 && context.scheduler().getTimeNs() - waitEndNs < 0;
+    return getMinBytes(current) > 0 && context.scheduler().getTimeNs() - waitEndNs < 0;
   }
 
   private void endRecordWait() {

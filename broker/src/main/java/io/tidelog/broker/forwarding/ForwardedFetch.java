@@ -87,6 +87,9 @@ final class ForwardedFetch {
   /** The bounds that the broker and the client's quota put on one request. */
   record Limits(int maxBytes, long maxWaitNs, boolean throttled) {}
 
+  /** The bounds of the request to one owner. With {@code omitsRecords}, it answers at once. */
+  record OwnerLimits(int maxWaitMs, int minBytes, int maxBytes, boolean omitsRecords) {}
+
   /** Parses the body at which {@code reader} is positioned. */
   ForwardedFetch(
       RequestHeader header,
@@ -118,18 +121,21 @@ final class ForwardedFetch {
     return sessionEpoch != FetchMetadata.INITIAL_EPOCH && sessionEpoch != FetchMetadata.FINAL_EPOCH;
   }
 
+  /** Returns whether the client may read a record at {@code position}. */
+  boolean hasUnreadRecords(Position position, Offsets offsets) {
+    return position.fetchOffset()
+        < (isReadCommitted() ? offsets.lastStableOffset() : offsets.highWatermark());
+  }
+
   ByteBuf encodeRequest(
-      List<Position> selected,
-      int maxWaitMs,
-      int ownerMaxBytes,
-      ToIntFunction<Position> getLeaderEpoch) {
+      List<Position> selected, OwnerLimits limits, ToIntFunction<Position> getLeaderEpoch) {
     FrameBuilder builder =
-        FrameBuilder.beginRequest(header, throttled ? RequestOrigin.THROTTLED_CORRELATION_ID : 0);
+        FrameBuilder.beginRequest(header, limits.omitsRecords() ? RequestOrigin.THROTTLED_CORRELATION_ID : 0);
     ByteBuf buffer = builder.buffer;
     if (version <= LAST_REPLICA_ID_VERSION) {
       buffer.writeInt(ABSENT);
     }
-    buffer.writeInt(maxWaitMs).writeInt(minBytes).writeInt(ownerMaxBytes).writeByte(isolationLevel);
+    buffer.writeInt(limits.maxWaitMs()).writeInt(limits.minBytes()).writeInt(limits.maxBytes()).writeByte(isolationLevel);
     if (version >= FIRST_SESSION_VERSION) {
       buffer.writeInt(FetchMetadata.INVALID_SESSION_ID).writeInt(sessionEpoch);
     }
@@ -250,13 +256,15 @@ final class ForwardedFetch {
         error, offsets, recordBytes, reader.getBuffer(), startIndex, endIndex - startIndex);
   }
 
+  private boolean isReadCommitted() {
+    return isolationLevel == IsolationLevel.READ_COMMITTED.id();
+  }
+
   private void writeEmptyResult(FrameBuilder builder, Position position, Result result) {
-    boolean readCommitted = isolationLevel == IsolationLevel.READ_COMMITTED.id();
     Offsets offsets = result.offsets();
     Errors error = result.error();
     if (error == Errors.NONE
-        && position.fetchOffset()
-            < (readCommitted ? offsets.lastStableOffset() : offsets.highWatermark())
+        && hasUnreadRecords(position, offsets)
         && sessionEpoch == FetchMetadata.FINAL_EPOCH
         && position.leaderEpoch() < 0
         && profile.hasSessionlessFetchTrait(
@@ -274,7 +282,7 @@ final class ForwardedFetch {
     if (version >= FIRST_LOG_START_OFFSET_VERSION) {
       builder.buffer.writeLong(offsets.logStartOffset());
     }
-    builder.writer.writeLength(readCommitted ? 0 : ABSENT);
+    builder.writer.writeLength(isReadCommitted() ? 0 : ABSENT);
     if (version >= FIRST_READ_REPLICA_VERSION) {
       builder.buffer.writeInt(ABSENT);
     }

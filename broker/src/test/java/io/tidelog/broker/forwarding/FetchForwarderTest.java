@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.tidelog.broker.network.RequestOrigin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -171,6 +172,41 @@ class FetchForwarderTest {
     answerRequest(1, 1, 10);
     answerRequest(2, 1, 10);
     assertResponse(request, "NONE 1 records", "NONE 1");
+  }
+
+  @Test
+  void asksOneOwnerAfterAnotherForRecordsWhileMemoryIsExhausted() {
+    memoryExhausted = true;
+    ForwardedFetch first = startRequest(0, 0);
+    answerRequest(1, 9, 10);
+    answerRequest(2, 9, 10);
+    assertResponse(first, "NONE 9 records", "NONE 9");
+
+    for (int ownerId : List.of(2, 1, 2)) {
+      int otherId = 3 - ownerId;
+      ForwardedFetch request = startRequest(1, 1);
+      assertEquals(0, peers.getCalls(ownerId).element().header().correlationId());
+      assertEquals(
+          RequestOrigin.THROTTLED_CORRELATION_ID,
+          peers.getCalls(otherId).element().header().correlationId());
+      answerRequest(otherId, new PartitionData().setHighWatermark(9));
+      answerRequest(ownerId, 9, 10);
+      assertEquals(List.of(ownerId), request.results.resultNow().listOwnersWithRecords());
+      request.results.resultNow().discardRecords();
+    }
+  }
+
+  @Test
+  void reportsNoOutageWhileAResponseWaitsForMemory() {
+    ForwardedFetch request = startRequest(0);
+    for (int second = 0; second < 10; second++) {
+      peers.scheduler.runFor(1000);
+      forwarder.releaseScarceMemory();
+    }
+
+    answerRequest(1, 1, 10);
+
+    assertResponse(request, "NONE 1 records");
   }
 
   @Test
