@@ -138,7 +138,7 @@ final class OwnedPartition implements LeaderPartition {
       limitHotReads(partition);
       lostRanges = partition.lostRanges();
     }
-    if (status != newStatus) {
+    if (status != newStatus && newStatus != Status.ACTIVE) {
       pauseStartNs = context.scheduler.getTimeNs();
     }
     logStartOffset = newLogStartOffset;

@@ -106,11 +106,19 @@ final class FetchEvaluator {
             && entry.details.ownershipCheck != null
             && entry.details.ownershipCheck.getNow(false);
     entry.version = partition.getVersion();
+    // A dual write or the next owner may have acknowledged records since the start of a pause.
+    boolean hasStaleOffsets =
+        partition.getStatus() != ReadablePartition.Status.ACTIVE
+            && partition.getPauseStartNs() - request.startNs <= 0;
     entry.setOffsets(
         partition.getLogStartOffset(),
         partition.getLastStableOffset(),
         partition.getHighWatermark());
     Connection connection = request.connection;
+    if (hasStaleOffsets) {
+      withholdOffsets(request, entry, partition);
+      return false;
+    }
     if (partition.getStatus() != ReadablePartition.Status.ACTIVE) {
       awaitResumption(connection, entry, partition);
       return false;
@@ -170,17 +178,24 @@ final class FetchEvaluator {
       CompletableFuture<?> refresh) {
     Connection connection = request.connection;
     var _ = refresh.thenRun(connection::wakeUp);
-    // A response that lists the partition would report its offsets from before the request.
-    long waitEndNs =
-        request.isFull() || entry.hasNewOffsets
-            ? directory.getPauseDeadlineNs(partition)
-            : partition.getPauseStartNs() + REFRESH_WAIT_NS;
+    withholdOffsets(request, entry, partition);
+    long waitEndNs = partition.getPauseStartNs() + REFRESH_WAIT_NS;
     if (connection.getTimeNs() - waitEndNs < 0) {
       request.awaitsRefresh = true;
       connection.wakeUpAt(waitEndNs);
-    } else {
-      awaitResumption(connection, entry, partition);
     }
+  }
+
+  /**
+   * For offsets that may lack a record which was acknowledged before the request. An incremental
+   * response omits the partition, and a full one waits for it.
+   */
+  private void withholdOffsets(
+      FetchRequest request, FetchEntry entry, ReadablePartition partition) {
+    entry.setOffsets(-1, -1, -1);
+    entry.hasNewOffsets = false;
+    awaitResumption(request.connection, entry, partition);
+    request.awaitsRefresh |= request.isFull() && entry.error == Errors.NONE;
   }
 
   /** Returns false if {@code read} failed permanently. */

@@ -146,10 +146,9 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       return false;
     }
     // Each further candidate would need a further poll, so the response might never be complete.
-    boolean defersChanges = request.awaitsRefresh;
-    if (defersChanges) {
-      request.awaitsRefresh = false;
-    } else {
+    boolean defersChanges = request.awaitsRefresh && !request.isFull();
+    request.awaitsRefresh = false;
+    if (!defersChanges) {
       session.collectChanges();
     }
     int throttleMs = guard.checkThrottleTimeMs();
