@@ -70,6 +70,7 @@ public final class ClientState {
   private volatile boolean consumer;
   private volatile boolean describedGroup;
   private volatile boolean producer;
+  private volatile boolean shareConsumer;
   private volatile boolean bootstrapConnection;
   private volatile boolean metadataAnswered;
   private volatile boolean idleCloseRequested;
@@ -190,17 +191,24 @@ public final class ClientState {
   /**
    * Returns why the connection must close once its started requests are answered, or null.
    *
-   * @param nextApiKey that of the next request, if any. An expired session may authenticate again
+   * @param nextApiKey that of the next request, or null for an idle connection. An expired session may
+   *     authenticate again, which a share consumer does only for its next request
    */
   @Nullable String findAccessFailure(@Nullable ApiKeys nextApiKey) {
     if (revocationCheck.getAsBoolean()) {
       return "its password or certificate is no longer valid";
     }
     return sessionExpiryCheck.getAsBoolean()
+            && !(nextApiKey == null && shareConsumer)
             && nextApiKey != ApiKeys.SASL_HANDSHAKE
             && nextApiKey != ApiKeys.SASL_AUTHENTICATE
         ? "its SASL session has expired"
         : null;
+  }
+
+  /** Notes that a close would release the records that the client is processing. */
+  public void markAsShareConsumer() {
+    shareConsumer = true;
   }
 
   /** Precedes the first request that needs authentication. */

@@ -308,7 +308,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     recentCost /= 2;
     processors.onPeriodicCheck(nowNs);
     mover.checkIsolation(nowNs);
-    if (client.findAccessFailure(null) != null) {
+    if (client.findAccessFailure(ApiKeys.FETCH) != null) {
       pendingResponses.endWaits();
       wakeUp();
     }

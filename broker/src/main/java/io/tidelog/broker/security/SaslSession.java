@@ -167,8 +167,10 @@ final class SaslSession {
     if (configuration.maxLifetimeMs() > 0 || expirationTimeMs != Long.MAX_VALUE) {
       long maxLifetimeMs =
           configuration.maxLifetimeMs() > 0 ? configuration.maxLifetimeMs() : Integer.MAX_VALUE;
-      lifetimeMs = Math.clamp(expirationTimeMs - System.currentTimeMillis(), 1, maxLifetimeMs);
-      expiryTimeNs = OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMs));
+      // The validator accepts a token that has just expired, and a lifetime of 0 means no limit.
+      long remainingMs = Math.clamp(expirationTimeMs - System.currentTimeMillis(), 0, maxLifetimeMs);
+      lifetimeMs = Math.max(1, remainingMs);
+      expiryTimeNs = OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMs));
     }
   }
 }

@@ -79,6 +79,7 @@ final class ShareSessions {
     group.sessionsByMemberId.put(memberId, session);
     sessionCount.incrementAndGet();
     if (sessionsByClient.putIfAbsent(client, new HashSet<>()) == null) {
+      client.markAsShareConsumer();
       client.addCloseListener(() -> context.scheduler().execute(() -> closeSessions(client)));
     }
     requireNonNull(sessionsByClient.get(client)).add(session);

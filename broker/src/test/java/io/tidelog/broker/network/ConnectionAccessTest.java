@@ -88,6 +88,20 @@ class ConnectionAccessTest {
     assertTrue(channel.isOpen());
   }
 
+  @Test
+  void keepsTheIdleConnectionOfAShareConsumerUntilItsNextRequest() {
+    connection.getClient().markAsShareConsumer();
+    expired = true;
+    runPeriodicCheck();
+    assertTrue(channel.isOpen());
+
+    sendRequest(ApiKeys.PRODUCE, 1);
+    channel.runPendingTasks();
+
+    assertFalse(channel.isOpen());
+    assertEquals(List.of(), startedIds);
+  }
+
   private void sendRequest(ApiKeys apiKey, int correlationId) {
     channel.writeInbound(
         Unpooled.buffer().writeInt(8).writeShort(apiKey.id).writeShort(0).writeInt(correlationId));
