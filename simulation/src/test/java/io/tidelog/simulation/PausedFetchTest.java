@@ -1,10 +1,10 @@
 package io.tidelog.simulation;
 
-import io.tidelog.log.api.LeaderPartition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tidelog.log.LogEvent;
+import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionIds;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +41,22 @@ class PausedFetchTest {
         () -> cluster.getState().getFleet().getTargetWals().size() == 3);
     cluster.getScheduler().awaitResult(cluster.createTopic(TOPIC_NAME, 1, Map.of(), List.of(0)));
     long partitionId = PartitionIds.of(cluster.listTopics().getFirst().topicNumber(), 0);
-    cluster.runUntil("the partition is served", () -> broker.findActivePartition(partitionId) != null);
+    cluster.runUntil(
+        "the partition is served", () -> broker.findActivePartition(partitionId) != null);
     sessionId = cluster.getScheduler().awaitResult(sendFetch(0, 0)).sessionId();
     produceRecord();
-    cluster.getVolumes().getNode(cluster.getState().getFleet().findOpenWal(0).volumeId()).restartProcess();
+    cluster
+        .getVolumes()
+        .getNode(cluster.getState().getFleet().findOpenWal(0).volumeId())
+        .restartProcess();
     LeaderPartition partition = broker.findActivePartition(partitionId);
-    cluster.getScheduler().runUntil(
-        () -> partition.getStatus() == LeaderPartition.Status.PAUSED && partition.acceptsProducerBatches(), 60_000);
+    cluster
+        .getScheduler()
+        .runUntil(
+            () ->
+                partition.getStatus() == LeaderPartition.Status.PAUSED
+                    && partition.acceptsProducerBatches(),
+            60_000);
     cluster.getController().getProcess().setPaused(true);
     produceRecord();
     assertEquals(1, broker.getLog().getEventCount(LogEvent.HANDOFF_DUAL_WRITE));
@@ -95,7 +104,10 @@ class PausedFetchTest {
             .setTopic(TOPIC_NAME)
             .setPartitions(List.of(new FetchRequestData.FetchPartition()));
     return sendRequest(
-            new FetchRequestData().setSessionId(id).setSessionEpoch(epoch).setTopics(List.of(topic)))
+            new FetchRequestData()
+                .setSessionId(id)
+                .setSessionEpoch(epoch)
+                .setTopics(List.of(topic)))
         .thenApply(FetchResponseData.class::cast);
   }
 

@@ -1,17 +1,17 @@
 package io.tidelog.broker.forwarding;
 
-import java.util.Comparator;
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.forwarding.ForwardedFetch.Position;
 import io.tidelog.broker.forwarding.ForwardedFetch.Result;
 import io.tidelog.common.Scheduler;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -62,7 +62,9 @@ final class FetchForwarder {
   /** The number of the last response with each owner's records. The lowest goes first. */
   private final Map<Integer, Long> responseNumbersByOwnerId = new HashMap<>();
 
-  /** The owners with records that the last response lacked, or that the current request has seen. */
+  /**
+   * The owners with records that the last response lacked, or that the current request has seen.
+   */
   private final Set<Integer> unreadOwnerIds = new HashSet<>();
 
   private long responseCount;
@@ -187,7 +189,8 @@ final class FetchForwarder {
             getMinBytes(fetch.source),
             maxBytes,
             fetch.source.throttled || selectedOwnerId.orElse(ownerId) != ownerId);
-    ByteBuf encoded = fetch.source.encodeRequest(fetch.positions, limits, this::translateLeaderEpoch);
+    ByteBuf encoded =
+        fetch.source.encodeRequest(fetch.positions, limits, this::translateLeaderEpoch);
     fetchesByOwnerId.put(ownerId, fetch);
     context.handleResponse(
         context
@@ -241,7 +244,8 @@ final class FetchForwarder {
     }
     if (fetch.source.equals(current)) {
       results.addResults(ownerId, frame, accepted);
-      results.limitRecords(isMemoryExhausted.getAsBoolean() ? 0 : current.maxBytes, this::getResponseNumber);
+      results.limitRecords(
+          isMemoryExhausted.getAsBoolean() ? 0 : current.maxBytes, this::getResponseNumber);
       // With a min.bytes of 0, an owner waits only for the first batch from its history.
       if ((hasErrors || hasRecords) && getMinBytes(current) > 0) {
         endRecordWait();
@@ -316,7 +320,8 @@ final class FetchForwarder {
     if (results.getResultCount() < current.positions.size()
         && !listMissingPartitionIds(current).allMatch(failedPartitionIds::contains)) {
       // An outage normally ends this wait earlier, through failedPartitionIds.
-      return (memoryWaitNs - waitEndNs > 0 ? memoryWaitNs : waitEndNs) + PartitionOutages.MAX_HOLD_NS;
+      return (memoryWaitNs - waitEndNs > 0 ? memoryWaitNs : waitEndNs)
+          + PartitionOutages.MAX_HOLD_NS;
     }
     return fetchesByOwnerId.values().stream().anyMatch(fetch -> fetch.source.equals(current))
         ? waitEndNs + FAILED_HOLD_NS

@@ -130,12 +130,17 @@ final class ForwardedFetch {
   ByteBuf encodeRequest(
       List<Position> selected, OwnerLimits limits, ToIntFunction<Position> getLeaderEpoch) {
     FrameBuilder builder =
-        FrameBuilder.beginRequest(header, limits.omitsRecords() ? RequestOrigin.THROTTLED_CORRELATION_ID : 0);
+        FrameBuilder.beginRequest(
+            header, limits.omitsRecords() ? RequestOrigin.THROTTLED_CORRELATION_ID : 0);
     ByteBuf buffer = builder.buffer;
     if (version <= LAST_REPLICA_ID_VERSION) {
       buffer.writeInt(ABSENT);
     }
-    buffer.writeInt(limits.maxWaitMs()).writeInt(limits.minBytes()).writeInt(limits.maxBytes()).writeByte(isolationLevel);
+    buffer
+        .writeInt(limits.maxWaitMs())
+        .writeInt(limits.minBytes())
+        .writeInt(limits.maxBytes())
+        .writeByte(isolationLevel);
     if (version >= FIRST_SESSION_VERSION) {
       buffer.writeInt(FetchMetadata.INVALID_SESSION_ID).writeInt(sessionEpoch);
     }

@@ -191,8 +191,8 @@ public final class ClientState {
   /**
    * Returns why the connection must close once its started requests are answered, or null.
    *
-   * @param nextApiKey that of the next request, or null for an idle connection. An expired session may
-   *     authenticate again, which a share consumer does only for its next request
+   * @param nextApiKey that of the next request, or null for an idle connection. An expired session
+   *     may authenticate again, which a share consumer does only for its next request
    */
   @Nullable String findAccessFailure(@Nullable ApiKeys nextApiKey) {
     if (revocationCheck.getAsBoolean()) {

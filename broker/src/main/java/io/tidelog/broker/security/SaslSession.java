@@ -168,9 +168,11 @@ final class SaslSession {
       long maxLifetimeMs =
           configuration.maxLifetimeMs() > 0 ? configuration.maxLifetimeMs() : Integer.MAX_VALUE;
       // The validator accepts a token that has just expired, and a lifetime of 0 means no limit.
-      long remainingMs = Math.clamp(expirationTimeMs - System.currentTimeMillis(), 0, maxLifetimeMs);
+      long remainingMs =
+          Math.clamp(expirationTimeMs - System.currentTimeMillis(), 0, maxLifetimeMs);
       lifetimeMs = Math.max(1, remainingMs);
-      expiryTimeNs = OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMs));
+      expiryTimeNs =
+          OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMs));
     }
   }
 }

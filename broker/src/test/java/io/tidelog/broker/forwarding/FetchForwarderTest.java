@@ -1,12 +1,12 @@
 package io.tidelog.broker.forwarding;
 
-import io.tidelog.broker.network.RequestOrigin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.compatibility.ClientProfile;
+import io.tidelog.broker.network.RequestOrigin;
 import io.tidelog.metadata.model.Broker;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
