@@ -1,5 +1,6 @@
 package io.tidelog.broker.share;
 
+import io.tidelog.broker.network.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.ReferenceCounted;
@@ -16,6 +17,8 @@ import org.apache.kafka.common.message.ShareFetchResponseData.AcquiredRecords;
  * #releaseBatches}. Guarded by the share lock.
  */
 final class Acquisition {
+  private static final int SCARCE_RESPONSE_BYTES = 16 << 10;
+
   /** How far a fetch may exceed its count to finish a batch. This bounds a window's size. */
   private static final int MAX_EXCESS_COUNT = 10_000;
 
@@ -32,6 +35,7 @@ final class Acquisition {
   private final Map<PartitionKey, PartitionRecords> recordsByKey = new LinkedHashMap<>();
   private final int maxCount;
   private int maxBytes;
+  private int maxFirstBatchBytes = Integer.MAX_VALUE;
   private long recordCount;
   private int sizeBytes;
   private boolean full;
@@ -62,8 +66,14 @@ final class Acquisition {
     return Math.max(1, maxBytes - sizeBytes);
   }
 
-  void limitSize(int sizeLimitBytes) {
-    maxBytes = Math.min(maxBytes, sizeLimitBytes);
+  /**
+   * Keeps the response out of the last eighth of {@code responseMemory}, which is for consumers that
+   * are known to read quickly. A larger first batch is acquired only while some of it is free.
+   */
+  void limitSize(MemoryBudget responseMemory) {
+    long freeBytes = responseMemory.getLimitBytes() / 8 * 7 - responseMemory.getUsedBytes();
+    maxBytes = (int) Math.min(maxBytes, Math.max(SCARCE_RESPONSE_BYTES, freeBytes));
+    maxFirstBatchBytes = responseMemory.isExhausted() ? SCARCE_RESPONSE_BYTES : Integer.MAX_VALUE;
   }
 
   boolean isFull() {
@@ -172,7 +182,7 @@ final class Acquisition {
     if (records != null && records.batches.getLast().endOffset() > batch.baseOffset()) {
       return true;
     }
-    if (sizeBytes > 0 && batch.sizeBytes() > maxBytes - sizeBytes) {
+    if (batch.sizeBytes() > (sizeBytes == 0 ? maxFirstBatchBytes : maxBytes - sizeBytes)) {
       full = true;
       return false;
     }

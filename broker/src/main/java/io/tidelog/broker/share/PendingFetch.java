@@ -21,7 +21,6 @@ final class PendingFetch {
   private static final long REPEATED_ERROR_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** As for Fetch, while unsent responses fill their memory. */
-  private static final int SCARCE_RESPONSE_BYTES = 16 << 10;
 
   private final Scheduler scheduler;
   private final MemoryBudget responseMemory;
@@ -117,9 +116,7 @@ final class PendingFetch {
   }
 
   private void acquireRecords() {
-    if (responseMemory.isExhausted()) {
-      acquisition.limitSize(SCARCE_RESPONSE_BYTES);
-    }
+    acquisition.limitSize(responseMemory);
     for (var entries = session.entriesByKey.values().iterator();
         entries.hasNext() && !acquisition.isFull(); ) {
       ShareSession.Entry entry = entries.next();

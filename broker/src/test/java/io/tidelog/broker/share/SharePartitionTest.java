@@ -40,6 +40,7 @@ class SharePartitionTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final MemoryBudget memory = new MemoryBudget(1 << 20);
+  private final MemoryBudget responseMemory = new MemoryBudget(1 << 20);
   private final ShareContext context =
       new ShareContext(scheduler, createFake(HotReader.class), memory, this::applyUpdates);
   private final List<ByteBuf> batches = new ArrayList<>();
@@ -71,6 +72,20 @@ class SharePartitionTest {
     openPartition();
 
     assertEquals(List.of("3-5#1"), acquireRecords(100));
+  }
+
+  @Test
+  void acquiresNoLargeBatchWhileTheResponseMemoryIsExhausted() {
+    addBatch(0, 3);
+    addBatch(3, 5000);
+    openPartition();
+    responseMemory.addUsage(responseMemory.getLimitBytes());
+
+    assertEquals(List.of("0-2#1"), acquireRecords(100));
+    assertEquals(List.of(), acquireRecords(100));
+
+    responseMemory.addUsage(-1);
+    assertEquals(List.of("3-102#1"), acquireRecords(100));
   }
 
   @Test
@@ -169,6 +184,7 @@ class SharePartitionTest {
   /** The first attempt may only start the read. */
   private List<String> acquireRecords(int maxCount) {
     var acquisition = new Acquisition("member", maxCount, 1 << 20, true);
+    acquisition.limitSize(responseMemory);
     for (int attempt = 0; attempt < 2 && acquisition.getRecordCount() == 0; attempt++) {
       partition.acquireRecords(acquisition);
       scheduler.runFor(1);
