@@ -29,6 +29,10 @@ A response holds its memory for as long as its client reads. By Little's law, re
 A batch above the window cannot be split. It is admitted up to 14/16 of the budget for a connection whose last transfer took over a second, and up to 15/16 for an unmeasured one. Cold reads have the same thresholds.
 Waiting requests retry every 100 ms, so the order within a class is random. Network threads admit concurrently, and can each exceed a threshold by one response.
 
+A home sizes a Fetch by the same window, against its own budget too. It divides that limit among the owners, so a response may stay below half of the window although records wait. Any response with records therefore doubles it.
+A home takes the memory only when the owners answer. When 300 slow homed consumers started at once, all were sized for an empty budget, and homed tail consumers got 2 of 100 MB/s for about 9 s before they caught up.
+Applying the window from the first request would avoid that, and was not built because it slows the start of every homed consumer.
+
 ## Segments of unsent responses
 
 Copying every batch would slow the *bulk* shape, whose responses rarely fit the socket. Copying at eviction is too late, because evicting a pinned segment frees nothing and the cache evicts on.

@@ -83,6 +83,9 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
         if (currentThrottleMs > 0) {
           results.discardRecords();
         }
+        if (windowBytes < maxBytes && !results.listOwnersWithRecords().isEmpty()) {
+          window.doubleSize(maxBytes);
+        }
         ByteBuf response = request.encodeResponse(results);
         results.discardRecords();
         traffic.recordFetch(response.readableBytes());

@@ -71,6 +71,14 @@ public final class ResponseWindow {
     return budget.getLimitBytes() - budget.getLimitBytes() / RESERVE_DIVISOR * reserveCount;
   }
 
+  /**
+   * Precedes a response that the window may have limited although it is much smaller, as when a
+   * home divides the limit among owners of which few have records. A slow transfer undoes this.
+   */
+  public void doubleSize(int maxBytes) {
+    windowBytes = Math.max(windowBytes, Math.min(2 * windowBytes, maxBytes));
+  }
+
   /** Charges a flush that the socket has not accepted, until {@link #endTransfer}. */
   void beginTransfer(long sizeBytes) {
     chargedBytes = sizeBytes;

@@ -76,6 +76,8 @@ class UnsentResponseTest {
     fillMemory();
 
     assertEquals(100_000, window.getMaxBytes());
+    window.doubleSize(150_000);
+    assertEquals(150_000, window.getMaxBytes());
   }
 
   @Test
