@@ -45,6 +45,9 @@ final class DispatchedRequest {
   /** Completes with the response and its size field, or with the reason to close the connection. */
   final CompletableFuture<ByteBuf> response = new CompletableFuture<>();
 
+  /** Completes just before the socket takes the response, or when the request is cancelled. */
+  final CompletableFuture<Void> dequeued = new CompletableFuture<>();
+
   /** The network thread completes this when it has taken the response. */
   final CompletableFuture<Void> written = new CompletableFuture<>();
 
@@ -97,6 +100,7 @@ final class DispatchedRequest {
   /** Drops the response, and also the request unless it is {@link #essential}. */
   void cancelRequest() {
     cancelled = true;
+    dequeued.complete(null);
     written.complete(null);
     if (!essential && cancelQueuedTask.getAsBoolean()) {
       response.cancel(false);
@@ -179,6 +183,7 @@ final class DispatchedRequest {
   }
 
   private void submitResponse(RequestContext requestContext, ResponseBody body) {
+    var _ = dequeued.thenRun(body.onDequeued());
     RequestHeader header = requestContext.header;
     throttleTimeMs =
         client.isForwarded()

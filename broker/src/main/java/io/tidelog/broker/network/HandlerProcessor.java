@@ -45,6 +45,7 @@ public final class HandlerProcessor implements RequestProcessor {
           throw malformed;
         }
         lastAnswered = request;
+        request.dequeued.complete(null);
         if (request.getThrottleTimeMs() > 0) {
           connection.pauseRequests(request.getThrottleTimeMs());
         }

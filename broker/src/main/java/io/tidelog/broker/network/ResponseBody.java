@@ -19,18 +19,26 @@ import org.jspecify.annotations.Nullable;
  * @param unsharedBytes the memory that {@code encoder} allocates
  * @param encoder is called at most once, with the throttle time in milliseconds; its caller
  *     releases the buffer
+ * @param onDequeued runs when the socket takes the response, or its request is cancelled
  */
-public record ResponseBody(long sizeBytes, long unsharedBytes, IntFunction<ByteBuf> encoder) {
+public record ResponseBody(
+    long sizeBytes, long unsharedBytes, IntFunction<ByteBuf> encoder, Runnable onDequeued) {
   /** librdkafka's default for receive.message.max.bytes, beyond which it reads no response. */
   private static final int MAX_SIZE_BYTES = 100_000_000;
 
+  public ResponseBody(long sizeBytes, long unsharedBytes, IntFunction<ByteBuf> encoder) {
+    this(sizeBytes, unsharedBytes, encoder, () -> {});
+  }
+
   /**
    * Takes ownership of a body that starts with its throttle time, and whose handler has limited its
-   * size by {@link ListenerResources#responseMemory}. It waits for no further memory.
+   * size by {@code responseMemory}. It waits for no further memory, and is charged at once.
    */
-  public static ResponseBody fromBuffer(ByteBuf body) {
+  public static ResponseBody fromBuffer(ByteBuf body, MemoryBudget responseMemory) {
+    int chargedBytes = body.capacity();
+    responseMemory.addUsage(chargedBytes);
     return new ResponseBody(
-        0, 0, throttleTimeMs -> body.setInt(0, Math.max(body.getInt(0), throttleTimeMs)));
+        0, 0, throttleTimeMs -> body.setInt(0, Math.max(body.getInt(0), throttleTimeMs)), () -> responseMemory.addUsage(-chargedBytes));
   }
 
   /** Throws {@link InvalidRequestException} if the encoded message exceeds the size limit. */

@@ -67,13 +67,23 @@ final class Acquisition {
   }
 
   /**
-   * Keeps the response out of the last eighth of {@code responseMemory}, which is for consumers that
-   * are known to read quickly. A larger first batch is acquired only while some of it is free.
+   * Precedes each attempt. Keeps the response out of the last sixteenth of {@code responseMemory},
+   * which is for consumers that are known to read quickly. A first batch of any size fits while half
+   * of it is free.
    */
   void limitSize(MemoryBudget responseMemory) {
-    long freeBytes = responseMemory.getLimitBytes() / 8 * 7 - responseMemory.getUsedBytes();
-    maxBytes = (int) Math.min(maxBytes, Math.max(SCARCE_RESPONSE_BYTES, freeBytes));
-    maxFirstBatchBytes = responseMemory.isExhausted() ? SCARCE_RESPONSE_BYTES : Integer.MAX_VALUE;
+    long limitBytes = responseMemory.getLimitBytes();
+    long usedBytes = responseMemory.getUsedBytes();
+    int freeBytes =
+        Math.clamp(limitBytes / 16 * 15 - usedBytes, SCARCE_RESPONSE_BYTES, Integer.MAX_VALUE);
+    maxBytes = Math.min(maxBytes, freeBytes);
+    maxFirstBatchBytes = usedBytes < limitBytes / 2 ? Integer.MAX_VALUE : freeBytes;
+    full &= sizeBytes > 0;
+  }
+
+  /** Returns whether the latest attempt had no memory for its first batch. */
+  boolean isAwaitingMemory() {
+    return full && sizeBytes == 0;
   }
 
   boolean isFull() {

@@ -21,6 +21,7 @@ final class PendingFetch {
   private static final long REPEATED_ERROR_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** As for Fetch, while unsent responses fill their memory. */
+  private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Scheduler scheduler;
   private final MemoryBudget responseMemory;
@@ -100,6 +101,8 @@ final class PendingFetch {
     }
     if (waitEnded || acquisition.getRecordCount() > 0) {
       completeFetch();
+    } else if (acquisition.isAwaitingMemory()) {
+      wakeUpAt(nowNs + Math.min(MEMORY_RETRY_NS, waitEndNs - nowNs));
     } else {
       wakeUpAt(waitEndNs);
     }

@@ -1,5 +1,6 @@
 package io.tidelog.broker.share;
 
+import io.tidelog.broker.network.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -59,7 +60,7 @@ final class ShareResponse {
   }
 
   /** Copies the batches of {@code acquisition}, and releases them. */
-  ResponseBody createFetchBody(Acquisition acquisition, short version, int quotaThrottleMs) {
+  ResponseBody createFetchBody(Acquisition acquisition, short version, int quotaThrottleMs, MemoryBudget responseMemory) {
     acquisition
         .getRecordsByKey()
         .forEach(
@@ -69,7 +70,7 @@ final class ShareResponse {
                     .setRecords(new BatchRecords(records.batches, records.sizeBytes)));
     data.setThrottleTimeMs(quotaThrottleMs);
     try {
-      return ResponseBody.fromBuffer(encodeFetchResponse(version));
+      return ResponseBody.fromBuffer(encodeFetchResponse(version), responseMemory);
     } finally {
       acquisition.releaseBatches();
     }

@@ -84,7 +84,7 @@ class SharePartitionTest {
     assertEquals(List.of("0-2#1"), acquireRecords(100));
     assertEquals(List.of(), acquireRecords(100));
 
-    responseMemory.addUsage(-1);
+    responseMemory.addUsage(-responseMemory.getLimitBytes() / 4);
     assertEquals(List.of("3-102#1"), acquireRecords(100));
   }
 
