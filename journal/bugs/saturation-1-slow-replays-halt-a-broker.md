@@ -8,6 +8,6 @@
 **Cause.** A first batch above the limits needed no memory, on the assumption that it is in the hot cache. A cold result's charge ended when it was queued, while the socket retained it.
 
 **Fix.** Every unsent byte is charged, and a batch above the connection's window waits for memory. One batch at a time may exceed the budget. See [the plan](../decisions/direct-memory-plan.md).
-ShareFetch had the same exemption, found by reading. It now acquires no large batch while the budget is full (`SharePartitionTest.acquiresNoLargeBatchWhileTheResponseMemoryIsExhausted`).
+ShareFetch had [the same exemption](connectors-4-share-fetch-responses-exhaust-direct-memory.md).
 
 **Script.** `saturation/slow-replay-ends-broker.py` of the bug reports: held in 1 of 1 runs on 8 cores. Unsent responses peaked at 243 MiB, and direct memory at 2,743 of 3,744 MiB.

@@ -16,6 +16,7 @@ A wrong guess was that blocks of the cold cache retain whole chunks. A program w
 | Adaptive | 418 MB | 284 MB |
 | A pooled one of its own | 396 MB | 369 MB |
 
-The limits on direct memory also still add up to more than `MaxDirectMemorySize`; only the heap has [one plan](../decisions/heap-plan.md).
+Direct memory now has [one plan](../decisions/direct-memory-plan.md). The caches yield to what the allocators retain, and an append without a segment waits, so the allocation that failed here no longer halts a broker.
+The soak test has not been repeated since, so it is unknown whether the usage still rises.
 
 To confirm the fix: `./tidelog fault-test --profile soak --duration 3660 --rate 100 --output /tmp/soak`.

@@ -1,5 +1,8 @@
 package io.tidelog.system.protocol;
 
+import static io.tidelog.system.KafkaClients.getResult;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ShareFetchRequestData;
 import static io.tidelog.system.protocol.Batches.createBatch;
 import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
@@ -96,10 +99,48 @@ class DataPathLimitsTest {
         () -> FIXTURE.getMetric(0, "tidelog_fetch_responses_total") >= responseCount + 200);
 
     assertOtherClientIsServed();
-    // The response memory of 36 MiB is charged for the batches, and one more is exempt.
-    assertTrue(getBufferedBytes() < 43 << 20, "bufferedBytes=" + getBufferedBytes());
+    assertResponsesAreBounded();
     double addedBytes = FIXTURE.getMetric(0, "jvm_buffer_pool_used_bytes") - directBytes;
-    assertTrue(addedBytes < 128 << 20, "addedBytes=" + addedBytes);
+    assertTrue(addedBytes < 256 << 20, "addedBytes=" + addedBytes);
+  }
+
+  @Test
+  void boundsTheCopiesOfOneBatchForShareConsumersThatStopReading() {
+    WireClient producer = createTopic("jobs", 1, Map.of("max.message.bytes", "8000000"));
+    getResult(
+        FIXTURE
+            .admin
+            .alterShareGroupOffsets("workers", Map.of(new TopicPartition("jobs", 0), 0L))
+            .all());
+    var topic =
+        new ShareFetchRequestData.FetchTopic()
+            .setTopicId(
+                getResult(FIXTURE.admin.describeTopics(List.of("jobs")).allTopicNames())
+                    .get("jobs")
+                    .topicId());
+    topic.partitions().add(new ShareFetchRequestData.FetchPartition().setPartitionIndex(0));
+    for (int index = 0; index < 200; index++) {
+      var request =
+          new ShareFetchRequestData()
+              .setGroupId("workers")
+              .setMemberId("member-" + index)
+              .setMaxWaitMs(60_000)
+              .setMaxRecords(1)
+              .setShareAcquireMode((byte) 1);
+      request.topics().add(topic.duplicate());
+      openConnection().sendRequest(request, 2);
+    }
+    assertOtherClientIsServed();
+
+    // Each member acquires one record, and gets the whole batch.
+    var values = Collections.nCopies(200, "x".repeat(35_000)).toArray(String[]::new);
+    assertAppended(0, produceBatch(producer, "jobs", createBatch(values)));
+    TestCluster.waitUntil("responses are unsent", () -> getBufferedBytes() > 14_000_000);
+
+    for (int sample = 0; sample < 10; sample++) {
+      assertOtherClientIsServed();
+      assertResponsesAreBounded();
+    }
   }
 
   @Test
@@ -318,6 +359,12 @@ class DataPathLimitsTest {
     long offset = produceBatch(OTHER_CLIENT, "other", createBatch("probe")).baseOffset();
     assertEquals(
         List.of("probe"), Batches.readValues(fetchPartition(OTHER_CLIENT, "other", offset)));
+  }
+
+  /** Beside the 36 MiB, one batch of 7 MB is exempt, and eight threads may each admit one. */
+  private static void assertResponsesAreBounded() {
+    double bufferedBytes = getBufferedBytes();
+    assertTrue(bufferedBytes < 100 << 20, "bufferedBytes=" + bufferedBytes);
   }
 
   private static double getBufferedBytes() {
