@@ -38,7 +38,10 @@ public record ResponseBody(
     int chargedBytes = body.capacity();
     responseMemory.addUsage(chargedBytes);
     return new ResponseBody(
-        0, 0, throttleTimeMs -> body.setInt(0, Math.max(body.getInt(0), throttleTimeMs)), () -> responseMemory.addUsage(-chargedBytes));
+        0,
+        0,
+        throttleTimeMs -> body.setInt(0, Math.max(body.getInt(0), throttleTimeMs)),
+        () -> responseMemory.addUsage(-chargedBytes));
   }
 
   /** Throws {@link InvalidRequestException} if the encoded message exceeds the size limit. */

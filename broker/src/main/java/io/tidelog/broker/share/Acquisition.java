@@ -1,9 +1,9 @@
 package io.tidelog.broker.share;
 
-import io.tidelog.broker.network.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.ReferenceCounted;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.share.DeliveryWindow.AvailableRange;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -68,8 +68,8 @@ final class Acquisition {
 
   /**
    * Precedes each attempt. Keeps the response out of the last sixteenth of {@code responseMemory},
-   * which is for consumers that are known to read quickly. A first batch of any size fits while half
-   * of it is free.
+   * which is for consumers that are known to read quickly. A first batch of any size fits while
+   * half of it is free.
    */
   void limitSize(MemoryBudget responseMemory) {
     long limitBytes = responseMemory.getLimitBytes();

@@ -1,10 +1,10 @@
 package io.tidelog.broker.share;
 
-import io.tidelog.broker.network.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.ResponseBody;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.common.Address;
@@ -60,7 +60,8 @@ final class ShareResponse {
   }
 
   /** Copies the batches of {@code acquisition}, and releases them. */
-  ResponseBody createFetchBody(Acquisition acquisition, short version, int quotaThrottleMs, MemoryBudget responseMemory) {
+  ResponseBody createFetchBody(
+      Acquisition acquisition, short version, int quotaThrottleMs, MemoryBudget responseMemory) {
     acquisition
         .getRecordsByKey()
         .forEach(

@@ -186,7 +186,10 @@ public final class ShareService implements AutoCloseable {
           results ->
               createResponse(request.client(), session, results)
                   .createFetchBody(
-                      new Acquisition(share.memberId(), 0, 0, true), request.getVersion(), 0, responseMemory));
+                      new Acquisition(share.memberId(), 0, 0, true),
+                      request.getVersion(),
+                      0,
+                      responseMemory));
     }
     resolveEntries(request, session);
     int throttleMs = security.chargeFetchQuota(request.context(), 0);
@@ -276,7 +279,8 @@ public final class ShareService implements AutoCloseable {
     return response.createFetchBody(
         acquisition,
         request.getVersion(),
-        security.chargeFetchQuota(request.context(), acquisition.getSizeBytes()), responseMemory);
+        security.chargeFetchQuota(request.context(), acquisition.getSizeBytes()),
+        responseMemory);
   }
 
   private ShareResponse createResponse(

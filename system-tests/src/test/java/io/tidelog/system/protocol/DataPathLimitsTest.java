@@ -1,8 +1,6 @@
 package io.tidelog.system.protocol;
 
 import static io.tidelog.system.KafkaClients.getResult;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.ShareFetchRequestData;
 import static io.tidelog.system.protocol.Batches.createBatch;
 import static io.tidelog.system.protocol.ProtocolFixture.FETCH_VERSION;
 import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
@@ -29,11 +27,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
