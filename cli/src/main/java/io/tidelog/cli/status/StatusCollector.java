@@ -192,10 +192,10 @@ public final class StatusCollector {
       problems.add(
           Problem.of(
                   Problem.Kind.NODE_NOT_READY,
-                  "%d brokers run, but the load and autoscale.min.brokers need %d%s"
+                  "The load and autoscale.min.brokers need %d brokers, but the cluster has %d%s"
                       .formatted(
-                          runningCount,
                           liveness.expectedBrokerCount(),
+                          runningCount,
                           stoppedBrokers.isEmpty() ? "" : ": " + stoppedBrokers))
               .withAction(
                   "Start the missing brokers, or read their logs. If they are retired, lower autoscale.min.brokers."));

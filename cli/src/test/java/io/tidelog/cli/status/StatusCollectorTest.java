@@ -28,7 +28,7 @@ class StatusCollectorTest {
 
     assertEquals(
         List.of(
-            "1 brokers run, but the load and autoscale.min.brokers need 2: broker-1 is stopped."),
+            "The load and autoscale.min.brokers need 2 brokers, but the cluster has 1: broker-1 is stopped."),
         listCauses(new Liveness(2, List.of()), true, stopped));
     assertEquals(List.of(), listCauses(new Liveness(1, List.of()), true, stopped));
   }
