@@ -163,8 +163,19 @@ class LinkFailureTest {
     waitUntilCopied();
   }
 
-  @Test
-  void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchAtAnOffsetThatTheCopyAlreadyHasIsNotAcknowledged(boolean isIdempotent) {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(3);
+    waitUntilCopied();
+    cluster.getScheduler().runFor(100);
+    source.truncateLastBatch();
+    assertEquals(Errors.REQUEST_TIMED_OUT, getError(sendBatch(isIdempotent ? createIdempotentBatch(OWN_PRODUCER_ID, 0) : createBatch())));
+    assertEquals(3, source.endOffset);
+  }
+
+  @Test void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
     source.electLeader(-1);

@@ -53,7 +53,7 @@ final class OffsetMonitor {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_OFFSETS_PER_COMMAND = 10_000;
 
-  // By partition id. Offsets only rise.
+  // By partition id. The source's end falls if an election discards uncommitted records.
   private final Map<Long, Long> sourceStarts = new ConcurrentHashMap<>();
   private final Map<Long, Long> sourceEnds = new ConcurrentHashMap<>();
   private final Map<Long, Long> localEnds = new ConcurrentHashMap<>();
@@ -61,7 +61,7 @@ final class OffsetMonitor {
   /** By topic number. A promoted topic does not follow them. */
   private final Map<Integer, Integer> sourcePartitionCounts = new ConcurrentHashMap<>();
 
-  /** Returns the highest end that the source has reported to this broker or to an owner, or -1. */
+  /** Returns the last end that the source has reported to this broker or to an owner, or -1. */
   long getSourceEnd(long partitionId) {
     return sourceEnds.getOrDefault(partitionId, -1L);
   }
@@ -74,7 +74,7 @@ final class OffsetMonitor {
     String sourceError = "";
     try {
       context.verifySource(TIMEOUT);
-      ends = readSourceOffsets(context, topics, OffsetKind.HIGH_WATERMARK, sourceEnds);
+      ends = readSourceOffsets(context, topics, OffsetKind.LOG_END, sourceEnds);
       unlinkedCounts = countUnlinkedOffsets(context, ends.layouts());
     } catch (LinkException e) {
       sourceError = e.getMessage();
@@ -158,7 +158,7 @@ final class OffsetMonitor {
     if (!partitions.isEmpty()) {
       context
           .source()
-          .listOffsets(partitions, OffsetKind.HIGH_WATERMARK, TIMEOUT)
+          .listOffsets(partitions, OffsetKind.LOG_END, TIMEOUT)
           .values()
           .forEach((partition, end) -> counts.merge(partition.topic(), end.offset(), Long::sum));
     }
@@ -200,7 +200,7 @@ final class OffsetMonitor {
               SourceCluster.EpochOffset result = results.values().get(partition);
               if (result != null) {
                 answeredIds.add(partitionId);
-                knownOffsets.merge(partitionId, result.offset(), Math::max);
+                knownOffsets.put(partitionId, result.offset());
               }
             });
     return new Reading(layouts, answeredIds, results.failures().keySet());

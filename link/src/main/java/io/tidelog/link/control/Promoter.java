@@ -229,7 +229,7 @@ final class Promoter {
         .sleep(
             Math.max(0, TimeUnit.NANOSECONDS.toMillis(quietEndNs - context.time().nanoseconds())));
     Map<Long, EpochOffset> answers =
-        readSourceOffsets(context, OffsetKind.HIGH_WATERMARK, remaining.get());
+        readSourceOffsets(context, OffsetKind.LOG_END, remaining.get());
     Map<Long, Long> ends = selectOffsets(answers);
     refuseDirectWrites(selectPartitions(id -> !Objects.equals(firstEnds.get(id), ends.get(id))));
     Map<Long, PartitionProgress> progress =
@@ -326,7 +326,7 @@ final class Promoter {
   }
 
   private Map<Long, Long> readSourceEnds(LinkContext context, Duration timeout) {
-    return selectOffsets(readSourceOffsets(context, OffsetKind.HIGH_WATERMARK, timeout));
+    return selectOffsets(readSourceOffsets(context, OffsetKind.LOG_END, timeout));
   }
 
   private Map<Long, EpochOffset> readSourceOffsets(

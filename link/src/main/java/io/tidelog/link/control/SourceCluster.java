@@ -34,7 +34,8 @@ public interface SourceCluster extends AutoCloseable {
   enum OffsetKind {
     LOG_START,
     LAST_STABLE,
-    HIGH_WATERMARK
+ /** Includes the records that the leader has acknowledged with acks=1, and not yet committed. */
+ LOG_END
   }
 
   String readClusterId(Duration timeout);

@@ -1,5 +1,7 @@
 package io.tidelog.link.control;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Address;
@@ -158,7 +160,7 @@ final class SourceTopicClient implements AutoCloseable {
           .computeIfAbsent(state.leaderId(), _ -> new HashMap<>())
           .put(partition, state);
       for (int brokerId :
-          kind == OffsetKind.HIGH_WATERMARK ? state.replicaNodes() : List.<Integer>of()) {
+          kind == OffsetKind.LOG_END ? state.replicaNodes() : List.<Integer>of()) {
         if (metadata.brokers().find(brokerId) != null) {
           statesByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>()).put(partition, state);
         }
@@ -207,12 +209,12 @@ final class SourceTopicClient implements AutoCloseable {
                           ? ListOffsetsRequest.EARLIEST_TIMESTAMP
                           : ListOffsetsRequest.LATEST_TIMESTAMP));
     }
-    return ListOffsetsRequest.Builder.forConsumer(
-            /* requireTimestamp= */ true,
-            kind == OffsetKind.LAST_STABLE
-                ? IsolationLevel.READ_COMMITTED
-                : IsolationLevel.READ_UNCOMMITTED)
-        .setTargetTimes(List.copyOf(topics.values()));
+    var builder = kind == OffsetKind.LOG_END
+        ? ListOffsetsRequest.Builder.forReplica(ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+        : ListOffsetsRequest.Builder.forConsumer(/* requireTimestamp= */ true, kind == OffsetKind.LAST_STABLE ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED);
+    return builder
+
+  .setTargetTimes(List.copyOf(topics.values()));
   }
 
   private static void addOffsets(

@@ -222,7 +222,7 @@ final class ChunkAppender {
             computeDigest(target, batches, index));
     if (status == Status.APPENDED) {
       stepBytes += sizeBytes + BATCH_OVERHEAD_BYTES;
-      target.relayed.compareCopy(batches, index);
+      target.relayed.recordCopy(batches, index);
     }
     return status;
   }

@@ -70,6 +70,9 @@ final class RelayTracker {
     final long producerId;
     final short producerEpoch;
     final int baseSequence;
+
+ /** The copy's end before the relay. */
+ final long copyEndOffset;
     final Consumer<RelayResult> onResult;
 
     /** The source's acknowledgement or the producer table's, once there is one. */
@@ -91,7 +94,7 @@ final class RelayTracker {
         Consumer<RelayResult> onResult) {
       this.linked = linked;
       this.session = session;
-      this.onResult = onResult;
+      this.onResult = onResult; copyEndOffset = linked.mirror.getEndOffset();
       offsetCount = RecordBatches.getOffsetCount(request.buffer(), request.batchIndex());
       producerEpoch = RecordBatches.getProducerEpoch(request.buffer(), request.batchIndex());
       baseSequence = RecordBatches.getBaseSequence(request.buffer(), request.batchIndex());
@@ -108,6 +111,18 @@ final class RelayTracker {
 
     boolean isPartitionActive() {
       return linked.partition.getStatus() == ReadablePartition.Status.ACTIVE;
+    }
+
+    /** A source that has lost records assigns their offsets again. */
+    boolean isReplaced() {
+      if (result.verdict() != null || result.baseOffset() < 0) {
+        return false;
+      }
+      if (result.baseOffset() >= copyEndOffset) {
+        return linked.relayed.hasOtherBatch(batch, result);
+      }
+      // The copy can lack the sequences of a retry only if the source has deleted its first attempt.
+      return producerId < 0 || (!hasCopiedSequences() && result.baseOffset() >= linked.partition.getLogStartOffset());
     }
 
     boolean hasCopiedSequences() {
@@ -175,14 +190,14 @@ final class RelayTracker {
             predecessor,
             followsGap || verdict.isResumed(),
             onResult);
-    pendingBatches.add(pending);
+    pendingBatches.add(pending); linked.relayed.addBatch(relays ? pending.producerId : -1, pending.batch, pending.copyEndOffset);
     usedBytes += pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
     linked.awaitingCount++;
     session.relayCount++;
     if (relays) {
       unansweredBatches.add(pending);
       linked.relayCount++;
-      linked.relayed.addBatch(pending.producerId, pending.batch);
+      
       session.relayBatch(pending.batch);
     } else {
       awaitCopy(pending, decided);
@@ -265,10 +280,6 @@ final class RelayTracker {
     if (result.baseOffset() >= 0) {
       pending.requiredEndOffset = result.baseOffset() + pending.offsetCount;
     }
-    if (pending.isPartitionActive()
-        && result.baseOffset() >= pending.linked.mirror.getEndOffset()) {
-      pending.linked.relayed.expectCopy(pending.batch, result);
-    }
     uncopiedBatches.add(pending);
     confirmBatch(pending);
   }
@@ -306,7 +317,7 @@ final class RelayTracker {
   private void acknowledgeBatch(PendingBatch pending) {
     RelayResult result = pending.result;
     long digest = pending.batch.getDigest();
-    if (pending.batch.isReplaced()) {
+    if (pending.isReplaced()) {
       result = UNKNOWN_OUTCOME;
     } else if (digest != BatchDigests.NONE && result.verdict() == null) {
       if (pending.isPartitionActive()) {
@@ -396,7 +407,7 @@ final class RelayTracker {
       endRelay(pending, result);
       releaseSession(pending);
       pending.linked.relayed.removeBatch(
-          pending.producerId, pending.batch, pending.result.baseOffset());
+          pending.producerId, pending.batch, pending.copyEndOffset);
       uncopiedBatches.remove(pending);
       usedBytes -= pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
       pending.onResult.accept(result);

@@ -19,16 +19,27 @@ final class RelayedWrites {
   /** The responses of different writers arrive in any order, and close the gaps between ranges. */
   private static final int MAX_RANGE_COUNT = 256;
 
+ private static final int MAX_HEADER_COUNT = 4096;
+
   /** The idempotent batches without a result, oldest first. */
   private final Map<Long, List<RelayedBatch>> batchesByProducerId = new HashMap<>();
 
   /** The last maximal ranges of the offsets that the source has assigned to relayed batches. */
   private final TreeMap<Long, Long> endOffsetsByStart = new TreeMap<>();
 
-  private record StoredBatch(RelayedBatch batch, long appendTimeMs) {}
+  /** The source may recompress a batch, which changes its checksum. */
+  private record Header(int offsetCount, long producerId, long sequenceOrTimestamp) {
+    static Header readHeader(ByteBuf buffer, int index, long timestamp) {
+      long producerId = RecordBatches.getProducerId(buffer, index);
+      return new Header(RecordBatches.getOffsetCount(buffer, index), producerId, producerId < 0 ? timestamp : RecordBatches.getBaseSequence(buffer, index));
+    }
+  }
 
-  /** By base offset: the batches that the source has acknowledged, and that await their copy. */
-  private final TreeMap<Long, List<StoredBatch>> expectedByOffset = new TreeMap<>();
+  /** By base offset: the batches that have been copied since the oldest one without a result. */
+  private final TreeMap<Long, Header> copiedHeaders = new TreeMap<>();
+
+  /** How many batches without a result were relayed at each end of the copy. */
+  private final TreeMap<Long, Integer> batchCountsByCopyEnd = new TreeMap<>();
 
   /** When this broker became the owner, or last failed to learn a batch's offsets. */
   private long unknownTimeNs;
@@ -37,20 +48,17 @@ final class RelayedWrites {
     unknownTimeNs = nowNs;
   }
 
-  void addBatch(long producerId, RelayedBatch batch) {
+  void addBatch(long producerId, RelayedBatch batch, long copyEndOffset) { batchCountsByCopyEnd.merge(copyEndOffset, 1, Integer::sum);
     if (producerId >= 0) {
       batchesByProducerId.computeIfAbsent(producerId, _ -> new ArrayList<>(1)).add(batch);
     }
   }
 
-  void removeBatch(long producerId, RelayedBatch batch, long baseOffset) {
-    expectedByOffset.computeIfPresent(
-        baseOffset,
-        (_, expected) ->
-            expected.removeIf(stored -> stored.batch() == batch) && expected.isEmpty()
-                ? null
-                : expected);
-    List<RelayedBatch> batches = batchesByProducerId.get(producerId);
+  void removeBatch(long producerId, RelayedBatch batch, long copyEndOffset) {
+    batchCountsByCopyEnd.computeIfPresent(copyEndOffset, (_, count) -> count == 1 ? null : count - 1);
+    copiedHeaders.headMap(batchCountsByCopyEnd.isEmpty() ? Long.MAX_VALUE : batchCountsByCopyEnd.firstKey()).clear();
+
+  List<RelayedBatch> batches = batchesByProducerId.get(producerId);
     if (batches != null && batches.remove(batch) && batches.isEmpty()) {
       batchesByProducerId.remove(producerId);
     }
@@ -83,43 +91,24 @@ final class RelayedWrites {
     return BatchDigests.NONE;
   }
 
-  void expectCopy(RelayedBatch batch, RelayResult response) {
-    expectedByOffset
-        .computeIfAbsent(response.baseOffset(), _ -> new ArrayList<>(1))
-        .add(new StoredBatch(batch, response.logAppendTimeMs()));
-  }
-
-  /**
-   * After an unclean election, the source assigns an acknowledged batch's offsets to another one.
-   */
-  void compareCopy(ByteBuf buffer, int index) {
-    while (!expectedByOffset.isEmpty()
-        && expectedByOffset.firstKey() < RecordBatches.getEndOffset(buffer, index)) {
-      var expected = expectedByOffset.pollFirstEntry();
-      long distance = expected.getKey() - RecordBatches.getBaseOffset(buffer, index);
-      for (StoredBatch stored : expected.getValue()) {
-        // A lower offset is in a gap, so the source has deleted it.
-        if (distance > 0 || (distance == 0 && !hasSameHeader(stored, buffer, index))) {
-          stored.batch().markAsReplaced();
-        }
+  void recordCopy(ByteBuf buffer, int index) {
+    if (!batchCountsByCopyEnd.isEmpty()) {
+      copiedHeaders.put(RecordBatches.getBaseOffset(buffer, index), Header.readHeader(buffer, index, RecordBatches.getMaxTimestamp(buffer, index)));
+      if (copiedHeaders.size() > MAX_HEADER_COUNT) {
+        copiedHeaders.pollFirstEntry();
       }
     }
   }
 
-  /** The source may recompress a batch, which changes its checksum. */
-  private static boolean hasSameHeader(StoredBatch stored, ByteBuf buffer, int index) {
-    ByteBuf relayed = stored.batch().getBatch();
-    long producerId = RecordBatches.getProducerId(relayed, 0);
-    long timestamp =
-        stored.appendTimeMs() >= 0
-            ? stored.appendTimeMs()
-            : RecordBatches.getMaxTimestamp(relayed, 0);
-    return producerId == RecordBatches.getProducerId(buffer, index)
-        && RecordBatches.getOffsetCount(relayed, 0) == RecordBatches.getOffsetCount(buffer, index)
-        && (producerId < 0
-            ? timestamp == RecordBatches.getMaxTimestamp(buffer, index)
-            : RecordBatches.getBaseSequence(relayed, 0)
-                == RecordBatches.getBaseSequence(buffer, index));
+  /** Returns whether another batch has been copied to the offset in the source's response. */
+  boolean hasOtherBatch(RelayedBatch batch, RelayResult response) {
+    var copied = copiedHeaders.floorEntry(response.baseOffset());
+    if (copied == null || copied.getKey() + copied.getValue().offsetCount() <= response.baseOffset()) {
+      return false;
+    }
+    ByteBuf relayed = batch.getBatch();
+    long timestamp = response.logAppendTimeMs() >= 0 ? response.logAppendTimeMs() : RecordBatches.getMaxTimestamp(relayed, 0);
+    return copied.getKey() != response.baseOffset() || !copied.getValue().equals(Header.readHeader(relayed, 0, timestamp));
   }
 
   void recordOffsets(long startOffset, long endOffset) {

@@ -33,7 +33,7 @@ public final class RelayedBatch {
   private final long digest;
   private final long deadlineNs;
   private volatile boolean cancelled;
-  private volatile boolean replaced;
+  
 
   /**
    * Copies the batch.
@@ -69,15 +69,6 @@ public final class RelayedBatch {
 
   public long getDigest() {
     return digest;
-  }
-
-  /** Records that the copy has another batch at the offset that the source has acknowledged. */
-  public void markAsReplaced() {
-    replaced = true;
-  }
-
-  public boolean isReplaced() {
-    return replaced;
   }
 
   void markAsStored() {

@@ -37,7 +37,7 @@ class SourceTopicClientTest {
       assertEquals(
           Map.of(ORDERS, new EpochOffset(200, 2)),
           client
-              .listOffsets(List.of(ORDERS), OffsetKind.HIGH_WATERMARK, Duration.ofSeconds(60))
+              .listOffsets(List.of(ORDERS), OffsetKind.LOG_END, Duration.ofSeconds(60))
               .values());
     }
   }
@@ -48,7 +48,7 @@ class SourceTopicClientTest {
       assertEquals(
           Map.of(),
           client
-              .listOffsets(List.of(ORDERS), OffsetKind.HIGH_WATERMARK, Duration.ofMillis(500))
+              .listOffsets(List.of(ORDERS), OffsetKind.LOG_END, Duration.ofMillis(500))
               .values());
     }
   }
@@ -110,13 +110,15 @@ class SourceTopicClientTest {
 
     private static ListOffsetsResponse listEnd(int brokerId, ListOffsetsRequest request) {
       int epoch = request.topics().getFirst().partitions().getFirst().currentLeaderEpoch();
-      Errors error = epoch < brokerId ? Errors.FENCED_LEADER_EPOCH : Errors.NONE;
+      // The high watermark is lower.
+ long endOffset = request.replicaId() == ListOffsetsRequest.DEBUGGING_REPLICA_ID ? 100L * brokerId : 50;
+ Errors error = epoch < brokerId ? Errors.FENCED_LEADER_EPOCH : Errors.NONE;
       return new ListOffsetsResponse(
           new ListOffsetsResponseData()
               .setTopics(
                   List.of(
                       ListOffsetsResponse.singletonListOffsetsTopicResponse(
-                          ORDERS, error, -1, 100L * brokerId, brokerId))));
+                          ORDERS, error, -1, endOffset, brokerId))));
     }
 
     @Override
