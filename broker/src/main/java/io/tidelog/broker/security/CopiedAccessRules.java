@@ -1,5 +1,7 @@
 package io.tidelog.broker.security;
 
+import org.apache.kafka.common.resource.PatternType;
+
 import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LinkEntries;
@@ -44,7 +46,7 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
    * exists.
    */
   public static CopiedAccessRules planAcls(
-      ClusterView view, UUID linkId, Collection<AclBinding> bindings) {
+      ClusterView view, UUID linkId, Collection<AclBinding> bindings, Collection<AclBinding> formerBindings) {
     Set<Acl> expected = new TreeSet<>();
     List<String> problems = new ArrayList<>();
     for (AclBinding binding : bindings) {
@@ -58,7 +60,8 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
     Set<Long> storedHashes = decodeHashes(view.entries().getOrDefault(key, new byte[0]));
     Set<Long> expectedHashes =
         expected.stream().map(CopiedAccessRules::computeHash).collect(Collectors.toSet());
-    Set<Long> allHashes = new HashSet<>(storedHashes);
+    formerBindings.forEach(binding -> storedHashes.add(computeHash(AclFinder.fromBinding(binding))));
+ Set<Long> allHashes = new HashSet<>(storedHashes);
     allHashes.addAll(expectedHashes);
     List<Acl> added = expected.stream().filter(acl -> !view.acls().containsAcl(acl)).toList();
     List<Acl> removed =
@@ -75,7 +78,7 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
     // A revocation must not depend on the room for further ACLs.
     splitAcls(removed, false)
         .forEach(acls -> commands.add(new TopicCommand.UpdateAcls(List.of(), acls)));
-    if (!allHashes.equals(storedHashes)) {
+    if (!allHashes.equals(storedHashes) || !view.entries().containsKey(key)) {
       commands.add(storeHashes(key, allHashes));
     }
     Stream.concat(splitAcls(added, true), splitAcls(added, false))
@@ -96,7 +99,7 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
 
   private static boolean isForPromotedTopic(ClusterView view, Acl acl) {
     Topic topic =
-        acl.resourceType() == ResourceType.TOPIC.code()
+        (acl.resourceType() == ResourceType.TOPIC.code() && acl.patternType() == PatternType.LITERAL.code())
             ? view.topicsByName().get(acl.resourceName())
             : null;
     return topic != null && topic.link() != null && !topic.isUnpromoted();

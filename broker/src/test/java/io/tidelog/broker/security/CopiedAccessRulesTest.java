@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 class CopiedAccessRulesTest {
   private final Map<String, byte[]> entries = new HashMap<>();
   private final Map<String, Topic> topicsByName = new HashMap<>();
-  private AclSet acls = AclSet.EMPTY;
+  private final List<AclBinding> formerAcls = new ArrayList<>();
+ private AclSet acls = AclSet.EMPTY;
 
   @Test
   void aRevocationRemovesOnlyTheCopiedAclsOfUnpromotedTopics() {
@@ -57,7 +58,14 @@ class CopiedAccessRulesTest {
   }
 
   @Test
-  void noStateBetweenTwoCommandsAllowsMore() {
+  void anAclOfTheFormerReleaseIsRemovedWithoutAStoredHash() {
+    Acl wildcard = createAcl("*", AclPermissionType.ALLOW);
+    acls = acls.applyChanges(List.of(wildcard), List.of());
+    formerAcls.add(AclFinder.toBinding(wildcard));
+    assertEquals(List.of("-*", "+orders"), replaceAcls(createAcl("orders", AclPermissionType.ALLOW)));
+  }
+
+  @Test void noStateBetweenTwoCommandsAllowsMore() {
     var _ =
         replaceAcls(
             createAcl("oldAllow", AclPermissionType.ALLOW),
@@ -86,7 +94,7 @@ class CopiedAccessRulesTest {
     List<String> changes = new ArrayList<>();
     for (Command command :
         CopiedAccessRules.planAcls(
-                view, new UUID(2, 2), Stream.of(sourceAcls).map(AclFinder::toBinding).toList())
+                view, new UUID(2, 2), Stream.of(sourceAcls).map(AclFinder::toBinding).toList(), formerAcls)
             .commands()) {
       if (command instanceof TopicCommand.UpdateAcls update) {
         acls = acls.applyChanges(update.added(), update.removed());

@@ -1,5 +1,7 @@
 package io.tidelog.link.control;
 
+import io.tidelog.metadata.model.LinkEntries;
+
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
@@ -60,11 +62,16 @@ final class AccessSynchronizer {
     Collection<AclBinding> sourceAcls = context.source().listAcls();
     Predicate<String> pattern = LinkNames.compilePattern(context.link().options().topicPattern());
     Map<String, Topic> topics = context.target().getView().topicsByName();
-    NavigableSet<String> linkedNames =
+    Set<String> linkedNames =
         context.listTopics().stream()
             .filter(Topic::isUnpromoted)
             .map(Topic::name)
-            .collect(Collectors.toCollection(TreeSet::new));
+            .collect(Collectors.toSet());
+    // Release 0.4.0 copied every ACL as it was, and stored no hashes. Its promoted topics rely on those.
+    Map<String, byte[]> entries = context.target().getView().entries();
+ boolean isUpgrade = LinkEntries.findLink(entries, context.link().name()) != null && !entries.containsKey(LinkEntries.getAclsKey(context.link().linkId()));
+    NavigableSet<String> coveredNames = new TreeSet<>(isUpgrade ? context.listTopics().stream().map(Topic::name).toList() : linkedNames);
+    List<AclBinding> omitted = new ArrayList<>();
     List<AclBinding> copies = new ArrayList<>();
     Set<String> narrowedPatterns = new TreeSet<>();
     Set<String> administrators = new TreeSet<>();
@@ -78,7 +85,7 @@ final class AccessSynchronizer {
       } else if (resource.resourceType() == ResourceType.TOPIC) {
         String prefix = resource.patternType() == PatternType.PREFIXED ? name : "";
         narrowedPatterns.add(prefix + "*");
-        linkedNames.tailSet(prefix).stream()
+        omitted.add(acl); coveredNames.tailSet(prefix).stream()
             .takeWhile(linkedName -> linkedName.startsWith(prefix))
             .map(
                 linkedName ->
@@ -87,13 +94,13 @@ final class AccessSynchronizer {
                         acl.entry()))
             .forEach(copies::add);
       } else if (grantsAdministration(acl)) {
-        administrators.add(acl.entry().principal());
+        omitted.add(acl); administrators.add(acl.entry().principal());
       } else {
         copies.add(acl);
       }
     }
     List<String> problems =
-        new ArrayList<>(context.target().replaceAcls(context.link().linkId(), copies));
+        new ArrayList<>(context.target().replaceAcls(context.link().linkId(), copies, isUpgrade ? omitted : List.of()));
     if (!narrowedPatterns.isEmpty()) {
       problems.add(
           "Those for %s apply here only to the linked topics."

@@ -135,14 +135,18 @@ public final class LinkManager {
           .applyPattern(
               /* previousPattern= */ _ -> false,
               () -> {
-                target.submitCommand(
+                // Only a link of release 0.4.0 lacks this entry.
+String aclsKey = LinkEntries.getAclsKey(request.linkId());
+ if (!target.getView().entries().containsKey(aclsKey)) {
+   target.submitCommand(new TopicCommand.UpdateEntries(Map.of(aclsKey, new byte[0]), List.of()));
+ }
+target.submitCommand(
                     new LinkCommand.CreateLink(
                         request.linkId(),
                         request.name(),
                         sourceClusterId,
                         request.options(),
-                        protectCredentials(request.credentials())));
-                return createContext(getLink(request.name()));
+                        protectCredentials(request.credentials()))); return createContext(getLink(request.name()));
               });
     } finally {
       creatingLinkIds.remove(request.linkId());

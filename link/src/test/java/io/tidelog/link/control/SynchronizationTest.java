@@ -85,7 +85,7 @@ class SynchronizationTest extends LinkFixture {
     assertOutcome(DONE, "1500 topics", createRequest(createOptions(".*", false)));
     runPeriodicSteps();
 
-    assertEquals(1 + 12, target.commands.size());
+    assertEquals(2 + 12, target.commands.size());
   }
 
   @Test
@@ -310,7 +310,19 @@ class SynchronizationTest extends LinkFixture {
   }
 
   @Test
-  void credentialsAreEncryptedFromLevel3AndFollowTheSecret() {
+  void onlyALinkOfTheFormerReleaseRemovesTheWildcardsThatItHasCopied() {
+    source.acls.add(createAcl("*"));
+    createLink();
+    assertOutcome(DONE, "Promoted", new LinkRequest.Promote(NAME, "orders", false));
+    assertEquals(Set.of(), target.formerAcls);
+
+    target.submitCommand(new TopicCommand.UpdateEntries(Map.of(), List.of(LinkEntries.getAclsKey(getLink().linkId()))));
+    runPeriodicSteps();
+    assertEquals(Set.of(createAcl("*")), target.formerAcls);
+    assertEquals(Set.of(createAcl("orders"), createAcl("payments")), target.acls);
+  }
+
+  @Test void credentialsAreEncryptedFromLevel3AndFollowTheSecret() {
     var credentials =
         new LinkCredentials(Map.of("security.protocol", "SSL", "ssl.key.password", "hidden"));
     assertOutcome(
