@@ -171,11 +171,15 @@ class LinkFailureTest {
     waitUntilCopied();
     cluster.getScheduler().runFor(100);
     source.truncateLastBatch();
-    assertEquals(Errors.REQUEST_TIMED_OUT, getError(sendBatch(isIdempotent ? createIdempotentBatch(OWN_PRODUCER_ID, 0) : createBatch())));
+    assertEquals(
+        Errors.REQUEST_TIMED_OUT,
+        getError(
+            sendBatch(isIdempotent ? createIdempotentBatch(OWN_PRODUCER_ID, 0) : createBatch())));
     assertEquals(3, source.endOffset);
   }
 
-  @Test void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
+  @Test
+  void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
     source.electLeader(-1);

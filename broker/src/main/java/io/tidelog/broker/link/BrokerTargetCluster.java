@@ -224,9 +224,11 @@ final class BrokerTargetCluster implements TargetCluster {
   }
 
   @Override
-  public List<String> replaceAcls(UUID linkId, Collection<AclBinding> acls, Collection<AclBinding> formerAcls) {
+  public List<String> replaceAcls(
+      UUID linkId, Collection<AclBinding> acls, Collection<AclBinding> formerAcls) {
     List<String> problems =
-        new ArrayList<>(submitRules(CopiedAccessRules.planAcls(getView(), linkId, acls, formerAcls)));
+        new ArrayList<>(
+            submitRules(CopiedAccessRules.planAcls(getView(), linkId, acls, formerAcls)));
     if (!aclsEnabled && !acls.isEmpty()) {
       problems.add("They are stored, but have no effect while this cluster's ACLs are off.");
     }

@@ -1,7 +1,5 @@
 package io.tidelog.broker.security;
 
-import org.apache.kafka.common.resource.PatternType;
-
 import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.LinkEntries;
@@ -27,6 +25,7 @@ import org.apache.kafka.common.metadata.ClientQuotaRecord;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourceType;
 
 /**
@@ -46,7 +45,10 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
    * exists.
    */
   public static CopiedAccessRules planAcls(
-      ClusterView view, UUID linkId, Collection<AclBinding> bindings, Collection<AclBinding> formerBindings) {
+      ClusterView view,
+      UUID linkId,
+      Collection<AclBinding> bindings,
+      Collection<AclBinding> formerBindings) {
     Set<Acl> expected = new TreeSet<>();
     List<String> problems = new ArrayList<>();
     for (AclBinding binding : bindings) {
@@ -60,8 +62,9 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
     Set<Long> storedHashes = decodeHashes(view.entries().getOrDefault(key, new byte[0]));
     Set<Long> expectedHashes =
         expected.stream().map(CopiedAccessRules::computeHash).collect(Collectors.toSet());
-    formerBindings.forEach(binding -> storedHashes.add(computeHash(AclFinder.fromBinding(binding))));
- Set<Long> allHashes = new HashSet<>(storedHashes);
+    formerBindings.forEach(
+        binding -> storedHashes.add(computeHash(AclFinder.fromBinding(binding))));
+    Set<Long> allHashes = new HashSet<>(storedHashes);
     allHashes.addAll(expectedHashes);
     List<Acl> added = expected.stream().filter(acl -> !view.acls().containsAcl(acl)).toList();
     List<Acl> removed =
@@ -99,7 +102,8 @@ public record CopiedAccessRules(List<Command> commands, List<String> problems) {
 
   private static boolean isForPromotedTopic(ClusterView view, Acl acl) {
     Topic topic =
-        (acl.resourceType() == ResourceType.TOPIC.code() && acl.patternType() == PatternType.LITERAL.code())
+        (acl.resourceType() == ResourceType.TOPIC.code()
+                && acl.patternType() == PatternType.LITERAL.code())
             ? view.topicsByName().get(acl.resourceName())
             : null;
     return topic != null && topic.link() != null && !topic.isUnpromoted();

@@ -28,7 +28,7 @@ class CopiedAccessRulesTest {
   private final Map<String, byte[]> entries = new HashMap<>();
   private final Map<String, Topic> topicsByName = new HashMap<>();
   private final List<AclBinding> formerAcls = new ArrayList<>();
- private AclSet acls = AclSet.EMPTY;
+  private AclSet acls = AclSet.EMPTY;
 
   @Test
   void aRevocationRemovesOnlyTheCopiedAclsOfUnpromotedTopics() {
@@ -62,10 +62,12 @@ class CopiedAccessRulesTest {
     Acl wildcard = createAcl("*", AclPermissionType.ALLOW);
     acls = acls.applyChanges(List.of(wildcard), List.of());
     formerAcls.add(AclFinder.toBinding(wildcard));
-    assertEquals(List.of("-*", "+orders"), replaceAcls(createAcl("orders", AclPermissionType.ALLOW)));
+    assertEquals(
+        List.of("-*", "+orders"), replaceAcls(createAcl("orders", AclPermissionType.ALLOW)));
   }
 
-  @Test void noStateBetweenTwoCommandsAllowsMore() {
+  @Test
+  void noStateBetweenTwoCommandsAllowsMore() {
     var _ =
         replaceAcls(
             createAcl("oldAllow", AclPermissionType.ALLOW),
@@ -94,7 +96,10 @@ class CopiedAccessRulesTest {
     List<String> changes = new ArrayList<>();
     for (Command command :
         CopiedAccessRules.planAcls(
-                view, new UUID(2, 2), Stream.of(sourceAcls).map(AclFinder::toBinding).toList(), formerAcls)
+                view,
+                new UUID(2, 2),
+                Stream.of(sourceAcls).map(AclFinder::toBinding).toList(),
+                formerAcls)
             .commands()) {
       if (command instanceof TopicCommand.UpdateAcls update) {
         acls = acls.applyChanges(update.added(), update.removed());

@@ -1,8 +1,7 @@
 package io.tidelog.link.control;
 
-import io.tidelog.metadata.model.LinkEntries;
-
 import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,10 +66,15 @@ final class AccessSynchronizer {
             .filter(Topic::isUnpromoted)
             .map(Topic::name)
             .collect(Collectors.toSet());
-    // Release 0.4.0 copied every ACL as it was, and stored no hashes. Its promoted topics rely on those.
+    // Release 0.4.0 copied every ACL as it was, and stored no hashes. Its promoted topics rely on
+    // those.
     Map<String, byte[]> entries = context.target().getView().entries();
- boolean isUpgrade = LinkEntries.findLink(entries, context.link().name()) != null && !entries.containsKey(LinkEntries.getAclsKey(context.link().linkId()));
-    NavigableSet<String> coveredNames = new TreeSet<>(isUpgrade ? context.listTopics().stream().map(Topic::name).toList() : linkedNames);
+    boolean isUpgrade =
+        LinkEntries.findLink(entries, context.link().name()) != null
+            && !entries.containsKey(LinkEntries.getAclsKey(context.link().linkId()));
+    NavigableSet<String> coveredNames =
+        new TreeSet<>(
+            isUpgrade ? context.listTopics().stream().map(Topic::name).toList() : linkedNames);
     List<AclBinding> omitted = new ArrayList<>();
     List<AclBinding> copies = new ArrayList<>();
     Set<String> narrowedPatterns = new TreeSet<>();
@@ -85,7 +89,8 @@ final class AccessSynchronizer {
       } else if (resource.resourceType() == ResourceType.TOPIC) {
         String prefix = resource.patternType() == PatternType.PREFIXED ? name : "";
         narrowedPatterns.add(prefix + "*");
-        omitted.add(acl); coveredNames.tailSet(prefix).stream()
+        omitted.add(acl);
+        coveredNames.tailSet(prefix).stream()
             .takeWhile(linkedName -> linkedName.startsWith(prefix))
             .map(
                 linkedName ->
@@ -94,13 +99,17 @@ final class AccessSynchronizer {
                         acl.entry()))
             .forEach(copies::add);
       } else if (grantsAdministration(acl)) {
-        omitted.add(acl); administrators.add(acl.entry().principal());
+        omitted.add(acl);
+        administrators.add(acl.entry().principal());
       } else {
         copies.add(acl);
       }
     }
     List<String> problems =
-        new ArrayList<>(context.target().replaceAcls(context.link().linkId(), copies, isUpgrade ? omitted : List.of()));
+        new ArrayList<>(
+            context
+                .target()
+                .replaceAcls(context.link().linkId(), copies, isUpgrade ? omitted : List.of()));
     if (!narrowedPatterns.isEmpty()) {
       problems.add(
           "Those for %s apply here only to the linked topics."

@@ -136,17 +136,19 @@ public final class LinkManager {
               /* previousPattern= */ _ -> false,
               () -> {
                 // Only a link of release 0.4.0 lacks this entry.
-String aclsKey = LinkEntries.getAclsKey(request.linkId());
- if (!target.getView().entries().containsKey(aclsKey)) {
-   target.submitCommand(new TopicCommand.UpdateEntries(Map.of(aclsKey, new byte[0]), List.of()));
- }
-target.submitCommand(
+                String aclsKey = LinkEntries.getAclsKey(request.linkId());
+                if (!target.getView().entries().containsKey(aclsKey)) {
+                  target.submitCommand(
+                      new TopicCommand.UpdateEntries(Map.of(aclsKey, new byte[0]), List.of()));
+                }
+                target.submitCommand(
                     new LinkCommand.CreateLink(
                         request.linkId(),
                         request.name(),
                         sourceClusterId,
                         request.options(),
-                        protectCredentials(request.credentials()))); return createContext(getLink(request.name()));
+                        protectCredentials(request.credentials())));
+                return createContext(getLink(request.name()));
               });
     } finally {
       creatingLinkIds.remove(request.linkId());

@@ -34,8 +34,8 @@ public interface SourceCluster extends AutoCloseable {
   enum OffsetKind {
     LOG_START,
     LAST_STABLE,
- /** Includes the records that the leader has acknowledged with acks=1, and not yet committed. */
- LOG_END
+    /** Includes the records that the leader has acknowledged with acks=1, and not yet committed. */
+    LOG_END
   }
 
   String readClusterId(Duration timeout);

@@ -1,7 +1,5 @@
 package io.tidelog.link.control;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Address;
@@ -36,6 +34,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -159,8 +158,7 @@ final class SourceTopicClient implements AutoCloseable {
       statesByBrokerId
           .computeIfAbsent(state.leaderId(), _ -> new HashMap<>())
           .put(partition, state);
-      for (int brokerId :
-          kind == OffsetKind.LOG_END ? state.replicaNodes() : List.<Integer>of()) {
+      for (int brokerId : kind == OffsetKind.LOG_END ? state.replicaNodes() : List.<Integer>of()) {
         if (metadata.brokers().find(brokerId) != null) {
           statesByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>()).put(partition, state);
         }
@@ -209,12 +207,16 @@ final class SourceTopicClient implements AutoCloseable {
                           ? ListOffsetsRequest.EARLIEST_TIMESTAMP
                           : ListOffsetsRequest.LATEST_TIMESTAMP));
     }
-    var builder = kind == OffsetKind.LOG_END
-        ? ListOffsetsRequest.Builder.forReplica(ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-        : ListOffsetsRequest.Builder.forConsumer(/* requireTimestamp= */ true, kind == OffsetKind.LAST_STABLE ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED);
-    return builder
-
-  .setTargetTimes(List.copyOf(topics.values()));
+    var builder =
+        kind == OffsetKind.LOG_END
+            ? ListOffsetsRequest.Builder.forReplica(
+                ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+            : ListOffsetsRequest.Builder.forConsumer(
+                /* requireTimestamp= */ true,
+                kind == OffsetKind.LAST_STABLE
+                    ? IsolationLevel.READ_COMMITTED
+                    : IsolationLevel.READ_UNCOMMITTED);
+    return builder.setTargetTimes(List.copyOf(topics.values()));
   }
 
   private static void addOffsets(

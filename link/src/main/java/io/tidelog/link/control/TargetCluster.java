@@ -58,8 +58,9 @@ public interface TargetCluster {
   /**
    * Adds {@code acls}, and removes those of the link's previous call that it lacks, except the ones
    * of promoted topics. Also removes {@code formerAcls}. Returns the problems.
- */
- List<String> replaceAcls(UUID linkId, Collection<AclBinding> acls, Collection<AclBinding> formerAcls);
+   */
+  List<String> replaceAcls(
+      UUID linkId, Collection<AclBinding> acls, Collection<AclBinding> formerAcls);
 
   /** Sets the quotas whose values differ. Returns the problems. */
   List<String> setQuotas(Map<ClientQuotaEntity, Map<String, Double>> quotas);

@@ -71,8 +71,9 @@ final class RelayTracker {
     final short producerEpoch;
     final int baseSequence;
 
- /** The copy's end before the relay. */
- final long copyEndOffset;
+    /** The copy's end before the relay. */
+    final long copyEndOffset;
+
     final Consumer<RelayResult> onResult;
 
     /** The source's acknowledgement or the producer table's, once there is one. */
@@ -94,7 +95,8 @@ final class RelayTracker {
         Consumer<RelayResult> onResult) {
       this.linked = linked;
       this.session = session;
-      this.onResult = onResult; copyEndOffset = linked.mirror.getEndOffset();
+      this.onResult = onResult;
+      copyEndOffset = linked.mirror.getEndOffset();
       offsetCount = RecordBatches.getOffsetCount(request.buffer(), request.batchIndex());
       producerEpoch = RecordBatches.getProducerEpoch(request.buffer(), request.batchIndex());
       baseSequence = RecordBatches.getBaseSequence(request.buffer(), request.batchIndex());
@@ -121,8 +123,10 @@ final class RelayTracker {
       if (result.baseOffset() >= copyEndOffset) {
         return linked.relayed.hasOtherBatch(batch, result);
       }
-      // The copy can lack the sequences of a retry only if the source has deleted its first attempt.
-      return producerId < 0 || (!hasCopiedSequences() && result.baseOffset() >= linked.partition.getLogStartOffset());
+      // The copy can lack the sequences of a retry only if the source has deleted its first
+      // attempt.
+      return producerId < 0
+          || (!hasCopiedSequences() && result.baseOffset() >= linked.partition.getLogStartOffset());
     }
 
     boolean hasCopiedSequences() {
@@ -190,14 +194,15 @@ final class RelayTracker {
             predecessor,
             followsGap || verdict.isResumed(),
             onResult);
-    pendingBatches.add(pending); linked.relayed.addBatch(relays ? pending.producerId : -1, pending.batch, pending.copyEndOffset);
+    pendingBatches.add(pending);
+    linked.relayed.addBatch(relays ? pending.producerId : -1, pending.batch, pending.copyEndOffset);
     usedBytes += pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
     linked.awaitingCount++;
     session.relayCount++;
     if (relays) {
       unansweredBatches.add(pending);
       linked.relayCount++;
-      
+
       session.relayBatch(pending.batch);
     } else {
       awaitCopy(pending, decided);
@@ -406,8 +411,7 @@ final class RelayTracker {
     if (pendingBatches.remove(pending)) {
       endRelay(pending, result);
       releaseSession(pending);
-      pending.linked.relayed.removeBatch(
-          pending.producerId, pending.batch, pending.copyEndOffset);
+      pending.linked.relayed.removeBatch(pending.producerId, pending.batch, pending.copyEndOffset);
       uncopiedBatches.remove(pending);
       usedBytes -= pending.batch.getSizeBytes() + BATCH_OVERHEAD_BYTES;
       pending.onResult.accept(result);

@@ -19,7 +19,7 @@ final class RelayedWrites {
   /** The responses of different writers arrive in any order, and close the gaps between ranges. */
   private static final int MAX_RANGE_COUNT = 256;
 
- private static final int MAX_HEADER_COUNT = 4096;
+  private static final int MAX_HEADER_COUNT = 4096;
 
   /** The idempotent batches without a result, oldest first. */
   private final Map<Long, List<RelayedBatch>> batchesByProducerId = new HashMap<>();
@@ -31,7 +31,10 @@ final class RelayedWrites {
   private record Header(int offsetCount, long producerId, long sequenceOrTimestamp) {
     static Header readHeader(ByteBuf buffer, int index, long timestamp) {
       long producerId = RecordBatches.getProducerId(buffer, index);
-      return new Header(RecordBatches.getOffsetCount(buffer, index), producerId, producerId < 0 ? timestamp : RecordBatches.getBaseSequence(buffer, index));
+      return new Header(
+          RecordBatches.getOffsetCount(buffer, index),
+          producerId,
+          producerId < 0 ? timestamp : RecordBatches.getBaseSequence(buffer, index));
     }
   }
 
@@ -48,17 +51,21 @@ final class RelayedWrites {
     unknownTimeNs = nowNs;
   }
 
-  void addBatch(long producerId, RelayedBatch batch, long copyEndOffset) { batchCountsByCopyEnd.merge(copyEndOffset, 1, Integer::sum);
+  void addBatch(long producerId, RelayedBatch batch, long copyEndOffset) {
+    batchCountsByCopyEnd.merge(copyEndOffset, 1, Integer::sum);
     if (producerId >= 0) {
       batchesByProducerId.computeIfAbsent(producerId, _ -> new ArrayList<>(1)).add(batch);
     }
   }
 
   void removeBatch(long producerId, RelayedBatch batch, long copyEndOffset) {
-    batchCountsByCopyEnd.computeIfPresent(copyEndOffset, (_, count) -> count == 1 ? null : count - 1);
-    copiedHeaders.headMap(batchCountsByCopyEnd.isEmpty() ? Long.MAX_VALUE : batchCountsByCopyEnd.firstKey()).clear();
+    batchCountsByCopyEnd.computeIfPresent(
+        copyEndOffset, (_, count) -> count == 1 ? null : count - 1);
+    copiedHeaders
+        .headMap(batchCountsByCopyEnd.isEmpty() ? Long.MAX_VALUE : batchCountsByCopyEnd.firstKey())
+        .clear();
 
-  List<RelayedBatch> batches = batchesByProducerId.get(producerId);
+    List<RelayedBatch> batches = batchesByProducerId.get(producerId);
     if (batches != null && batches.remove(batch) && batches.isEmpty()) {
       batchesByProducerId.remove(producerId);
     }
@@ -93,7 +100,9 @@ final class RelayedWrites {
 
   void recordCopy(ByteBuf buffer, int index) {
     if (!batchCountsByCopyEnd.isEmpty()) {
-      copiedHeaders.put(RecordBatches.getBaseOffset(buffer, index), Header.readHeader(buffer, index, RecordBatches.getMaxTimestamp(buffer, index)));
+      copiedHeaders.put(
+          RecordBatches.getBaseOffset(buffer, index),
+          Header.readHeader(buffer, index, RecordBatches.getMaxTimestamp(buffer, index)));
       if (copiedHeaders.size() > MAX_HEADER_COUNT) {
         copiedHeaders.pollFirstEntry();
       }
@@ -103,12 +112,17 @@ final class RelayedWrites {
   /** Returns whether another batch has been copied to the offset in the source's response. */
   boolean hasOtherBatch(RelayedBatch batch, RelayResult response) {
     var copied = copiedHeaders.floorEntry(response.baseOffset());
-    if (copied == null || copied.getKey() + copied.getValue().offsetCount() <= response.baseOffset()) {
+    if (copied == null
+        || copied.getKey() + copied.getValue().offsetCount() <= response.baseOffset()) {
       return false;
     }
     ByteBuf relayed = batch.getBatch();
-    long timestamp = response.logAppendTimeMs() >= 0 ? response.logAppendTimeMs() : RecordBatches.getMaxTimestamp(relayed, 0);
-    return copied.getKey() != response.baseOffset() || !copied.getValue().equals(Header.readHeader(relayed, 0, timestamp));
+    long timestamp =
+        response.logAppendTimeMs() >= 0
+            ? response.logAppendTimeMs()
+            : RecordBatches.getMaxTimestamp(relayed, 0);
+    return copied.getKey() != response.baseOffset()
+        || !copied.getValue().equals(Header.readHeader(relayed, 0, timestamp));
   }
 
   void recordOffsets(long startOffset, long endOffset) {

@@ -33,7 +33,6 @@ public final class RelayedBatch {
   private final long digest;
   private final long deadlineNs;
   private volatile boolean cancelled;
-  
 
   /**
    * Copies the batch.

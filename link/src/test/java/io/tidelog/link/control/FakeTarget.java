@@ -36,7 +36,7 @@ final class FakeTarget implements TargetCluster {
   final List<GroupPositions> ownPositions = new ArrayList<>();
   final List<String> returnedGroupIds = new ArrayList<>();
   final Set<AclBinding> formerAcls = new HashSet<>();
- final Set<AclBinding> acls = new HashSet<>();
+  final Set<AclBinding> acls = new HashSet<>();
 
   FakeTarget() {
     fixture.state.assignFeatureLevel(FeatureLevel.LINKS);
@@ -132,7 +132,10 @@ final class FakeTarget implements TargetCluster {
   }
 
   @Override
-  public List<String> replaceAcls(UUID linkId, Collection<AclBinding> added, Collection<AclBinding> former) { formerAcls.addAll(former); acls.clear();
+  public List<String> replaceAcls(
+      UUID linkId, Collection<AclBinding> added, Collection<AclBinding> former) {
+    formerAcls.addAll(former);
+    acls.clear();
     acls.addAll(added);
     return List.of();
   }

@@ -36,9 +36,7 @@ class SourceTopicClientTest {
     try (var client = new SourceTopicClient(new SplitSource(true), "source:1")) {
       assertEquals(
           Map.of(ORDERS, new EpochOffset(200, 2)),
-          client
-              .listOffsets(List.of(ORDERS), OffsetKind.LOG_END, Duration.ofSeconds(60))
-              .values());
+          client.listOffsets(List.of(ORDERS), OffsetKind.LOG_END, Duration.ofSeconds(60)).values());
     }
   }
 
@@ -47,9 +45,7 @@ class SourceTopicClientTest {
     try (var client = new SourceTopicClient(new SplitSource(false), "source:1")) {
       assertEquals(
           Map.of(),
-          client
-              .listOffsets(List.of(ORDERS), OffsetKind.LOG_END, Duration.ofMillis(500))
-              .values());
+          client.listOffsets(List.of(ORDERS), OffsetKind.LOG_END, Duration.ofMillis(500)).values());
     }
   }
 
@@ -111,8 +107,9 @@ class SourceTopicClientTest {
     private static ListOffsetsResponse listEnd(int brokerId, ListOffsetsRequest request) {
       int epoch = request.topics().getFirst().partitions().getFirst().currentLeaderEpoch();
       // The high watermark is lower.
- long endOffset = request.replicaId() == ListOffsetsRequest.DEBUGGING_REPLICA_ID ? 100L * brokerId : 50;
- Errors error = epoch < brokerId ? Errors.FENCED_LEADER_EPOCH : Errors.NONE;
+      long endOffset =
+          request.replicaId() == ListOffsetsRequest.DEBUGGING_REPLICA_ID ? 100L * brokerId : 50;
+      Errors error = epoch < brokerId ? Errors.FENCED_LEADER_EPOCH : Errors.NONE;
       return new ListOffsetsResponse(
           new ListOffsetsResponseData()
               .setTopics(

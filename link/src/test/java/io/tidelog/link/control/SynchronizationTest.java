@@ -316,13 +316,16 @@ class SynchronizationTest extends LinkFixture {
     assertOutcome(DONE, "Promoted", new LinkRequest.Promote(NAME, "orders", false));
     assertEquals(Set.of(), target.formerAcls);
 
-    target.submitCommand(new TopicCommand.UpdateEntries(Map.of(), List.of(LinkEntries.getAclsKey(getLink().linkId()))));
+    target.submitCommand(
+        new TopicCommand.UpdateEntries(
+            Map.of(), List.of(LinkEntries.getAclsKey(getLink().linkId()))));
     runPeriodicSteps();
     assertEquals(Set.of(createAcl("*")), target.formerAcls);
     assertEquals(Set.of(createAcl("orders"), createAcl("payments")), target.acls);
   }
 
-  @Test void credentialsAreEncryptedFromLevel3AndFollowTheSecret() {
+  @Test
+  void credentialsAreEncryptedFromLevel3AndFollowTheSecret() {
     var credentials =
         new LinkCredentials(Map.of("security.protocol", "SSL", "ssl.key.password", "hidden"));
     assertOutcome(
