@@ -45,7 +45,7 @@ final class ClockFaults {
 
   List<FaultType> listFaultTypes() {
     var faultTypes = new ArrayList<FaultType>();
-    for (Role role : Role.listRequiredRoles()) {
+    for (Role role : cluster.listRoles()) {
       int weight =
           switch (role) {
             case BROKER, READER -> 3;

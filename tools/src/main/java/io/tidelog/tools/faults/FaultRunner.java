@@ -1,5 +1,6 @@
 package io.tidelog.tools.faults;
 
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.OptionChecks;
@@ -127,6 +128,11 @@ final class FaultRunner {
       if (options.profile == Profile.AGED) {
         workload.startAgedClients(this::pauseOwnerOfDeletedTopic);
       }
+      if (options.profile == Profile.FORWARDING) {
+        workload.startForwardedClients("home", cluster.joinAddresses(Role.BROKER, SandboxCluster.HOME_PORT));
+        workload.startForwardedClients("reader", cluster.joinAddresses(Role.READER, SandboxCluster.HOME_PORT));
+        workload.startLateCommitProbes(cluster.listKafkaAddresses());
+      }
       boolean recovered =
           waitForRecovery(workload)
               && runRounds(workload, faultTypes, new Random(workloadOptions.getSeed()));
@@ -163,7 +169,10 @@ final class FaultRunner {
                 replicaFaults.listFaultTypes(),
                 networkFaults.listFaultTypes(),
                 clockFaults.listFaultTypes(),
-                new ServiceFaults(cluster, control, networkFaults, processFaults).listFaultTypes())
+                new ServiceFaults(cluster, control, networkFaults, processFaults).listFaultTypes(),
+                options.profile == Profile.FORWARDING
+                    ? new ForwardingFaults(cluster, processFaults, trace).listFaultTypes()
+                    : List.<FaultType>of())
             .flatMap(List::stream)
             .filter(this::isSelected)
             .toList();

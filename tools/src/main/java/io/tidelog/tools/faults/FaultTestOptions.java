@@ -24,6 +24,8 @@ final class FaultTestOptions {
     SMALL,
     /** Also short expiries and small budgets, with the clients of {@link AgedWorkload}. */
     AGED,
+    /** As SMALL, with readers, clients that have a home, and {@link ForwardingFaults}. */
+    FORWARDING,
     /** Default settings, with a {@link BackgroundLoad}. */
     LOAD,
     /** A lower {@link BackgroundLoad}, single faults, and a {@link ResourceSampler}. */
@@ -38,7 +40,7 @@ final class FaultTestOptions {
       names = "--profile",
       paramLabel = "PROFILE",
       description =
-          "small (small WALs and caches), aged (also reaches every expiry and budget), load (default settings, over 20 MB/s into 1,000 partitions) or soak (checks that memory, files and storage level off; give it --duration 3600). Default: small")
+          "small (small WALs and caches), aged (also reaches every expiry and budget), forwarding (adds homes, readers and late requests), load (default settings, over 20 MB/s into 1,000 partitions) or soak (checks that memory, files and storage level off; give it --duration 3600). Default: small")
   Profile profile = Profile.SMALL;
 
   @Option(
@@ -151,6 +153,11 @@ final class FaultTestOptions {
     }
     if (profile == Profile.AGED) {
       settings.putAll(AgedWorkload.createSettings(getMaxOutage()));
+    }
+    if (profile == Profile.FORWARDING) {
+      settings.put("kafka.listeners", "HOME://0.0.0.0:" + SandboxCluster.HOME_PORT);
+      settings.put("kafka.listener.routing.map", "HOME:home");
+      settings.put("kafka.routing.owner.client.ids", KafkaConnection.DEFAULT_CLIENT_ID);
     }
     settings.putAll(overrides);
     return settings;

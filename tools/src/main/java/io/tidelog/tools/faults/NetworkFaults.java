@@ -32,7 +32,7 @@ final class NetworkFaults {
 
   List<FaultType> listFaultTypes() {
     var faultTypes = new ArrayList<FaultType>();
-    for (Role role : Role.listRequiredRoles()) {
+    for (Role role : cluster.listRoles()) {
       int weight =
           switch (role) {
             case BROKER, READER -> 6;

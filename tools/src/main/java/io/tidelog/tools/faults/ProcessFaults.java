@@ -41,7 +41,7 @@ final class ProcessFaults {
 
   List<FaultType> listFaultTypes() {
     var faultTypes = new ArrayList<FaultType>();
-    for (Role role : Role.listRequiredRoles()) {
+    for (Role role : cluster.listRoles()) {
       int weight =
           switch (role) {
             case BROKER, READER -> 8;
@@ -67,7 +67,7 @@ final class ProcessFaults {
                 node.startProcess();
                 return () -> {};
               }));
-      if (role != Role.BROKER && cluster.hasMemoryDisks()) {
+      if (role != Role.BROKER && role != Role.READER && cluster.hasMemoryDisks()) {
         faultTypes.add(createFaultType("full disk " + role, 1, role, this::fillDisk));
       }
     }

@@ -1,5 +1,8 @@
 package io.tidelog.tools.faults;
 
+import java.util.stream.Stream;
+import io.tidelog.broker.network.ListenerSettings;
+import io.tidelog.common.Address;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
@@ -27,6 +30,9 @@ import java.util.stream.Collectors;
  */
 final class SandboxCluster {
 
+  /** The listener on which every client has a home. */
+  static final int HOME_PORT = 8092;
+
   private static final int BASE_PORT = 9092;
   private static final int BROKER_COUNT = 4;
 
@@ -43,7 +49,8 @@ final class SandboxCluster {
         LocalCluster.createCluster(
             directory,
             ClusterDefinition.of(BASE_PORT, BROKER_COUNT, options.controllerCount, Map.of())
-                .withNodeCount(Role.VOLUME_SERVICE, options.volumeServiceCount));
+                .withNodeCount(Role.VOLUME_SERVICE, options.volumeServiceCount)
+.withNodeCount(Role.READER, options.profile == FaultTestOptions.Profile.FORWARDING ? 2 : 0));
     options.loadSettings().forEach(cluster::setOverride);
     network.assignHosts(cluster, LocalNode::toString);
     if (options.cephScript != null) {
@@ -88,9 +95,27 @@ final class SandboxCluster {
   }
 
   String getBootstrap() {
-    return getNodes(Role.BROKER).stream()
-        .map(node -> node.getSettings().getValue(NodeSettings.BIND_HOST) + ":" + BASE_PORT)
+    return joinAddresses(Role.BROKER, BASE_PORT);
+  }
+
+  String joinAddresses(Role role, int port) {
+    return getNodes(role).stream()
+        .map(node -> node.getSettings().getValue(NodeSettings.BIND_HOST) + ":" + port)
         .collect(Collectors.joining(","));
+  }
+
+  /** Returns those of the brokers and the readers, in the order of {@link #getNodes}. */
+  List<Address> listKafkaAddresses() {
+    return getNodes(Role.BROKER, Role.READER).stream()
+        .map(node -> node.getAddress(ListenerSettings.KAFKA_PORT))
+        .toList();
+  }
+
+  /** Returns the roles that have nodes. */
+  List<Role> listRoles() {
+    return getNodes(Role.READER).isEmpty()
+        ? Role.listRequiredRoles()
+        : Stream.concat(Role.listRequiredRoles().stream(), Stream.of(Role.READER)).toList();
   }
 
   /** Takes effect within a second, and outlasts restarts. */

@@ -16,13 +16,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A TUN device that drops 15% of the packets that are routed to it, and returns the others to the
- * kernel after 200 ms. It replaces netem, which the kernels of many virtual machines lack. It
+ * A TUN device that drops some of the packets that are routed to it, and returns the others to the
+ * kernel after a delay. It replaces netem, which the kernels of many virtual machines lack. It
  * exists until the process ends.
  */
 final class LossyDevice {
-  private static final double LOSS_PROBABILITY = 0.15;
-  private static final long DELAY_MS = 200;
   private static final long MTU_BYTES = 1500;
 
   private static final int O_RDWR = 2;
@@ -35,26 +33,26 @@ final class LossyDevice {
   private LossyDevice() {}
 
   /** Creates the device in the network namespace of this process. */
-  static void createDevice(String name) {
+  static void createDevice(String name, double lossProbability, long delayMs) {
     int descriptor = (int) callLibc("open", JAVA_INT, "/dev/net/tun", O_RDWR);
     MemorySegment request = Arena.ofAuto().allocate(IFREQ_SIZE_BYTES, Long.BYTES);
     request.setString(0, name);
     request.set(JAVA_SHORT, IFREQ_FLAGS_OFFSET, (short) (IFF_TUN | IFF_NO_PI));
     callLibc("ioctl", JAVA_INT, descriptor, TUNSETIFF, request);
-    Thread.ofPlatform().daemon().name(name).start(() -> forwardPackets(descriptor));
+    Thread.ofPlatform().daemon().name(name).start(() -> forwardPackets(descriptor, lossProbability, delayMs));
   }
 
-  private static void forwardPackets(int descriptor) {
+  private static void forwardPackets(int descriptor, double lossProbability, long delayMs) {
     ScheduledExecutorService writer =
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
     while (true) {
       MemorySegment packet = Arena.ofAuto().allocate(MTU_BYTES);
       long sizeBytes = callLibc("read", JAVA_LONG, descriptor, packet, MTU_BYTES);
-      if (ThreadLocalRandom.current().nextDouble() >= LOSS_PROBABILITY) {
+      if (ThreadLocalRandom.current().nextDouble() >= lossProbability) {
         var _ =
             writer.schedule(
                 () -> callLibc("write", JAVA_LONG, descriptor, packet, sizeBytes),
-                DELAY_MS,
+                delayMs,
                 TimeUnit.MILLISECONDS);
       }
     }

@@ -2,6 +2,8 @@ package io.tidelog.tools.harness;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -27,8 +29,11 @@ public final class VirtualNetwork {
   public static final String CLIENTS = "clients";
 
   private static final String ROUTER = "router";
-  private static final String LOSSY_DEVICE = "lossy";
   private static final int LOSSY_TABLE = 100;
+  private static final int DELAY_TABLE = 101;
+
+  /** Exceeds a takeover, and the timeout of an attempt to open a tunnel. */
+  private static final long LATE_PACKET_DELAY_MS = 7000;
 
   /** After the rules that drop packets, and before the main routing table at 32766. */
   private static final int LOSSY_RULE_PRIORITY = 32_000;
@@ -36,7 +41,7 @@ public final class VirtualNetwork {
   private final Map<String, String> addressesByHost = new HashMap<>();
   private final Map<String, String> routerLinksByHost = new HashMap<>();
   private final AtomicInteger lastRulePriority = new AtomicInteger();
-  private boolean hasLossyDevice;
+  private final Set<Integer> deviceTables = new HashSet<>();
 
   public VirtualNetwork() throws IOException {
     // `ip netns` keeps its handles in /run.
@@ -88,8 +93,7 @@ public final class VirtualNetwork {
                 .formatted(allocateRulePriority(), getAddress(source), getAddress(destination)));
       }
     }
-    rules.forEach(rule -> runIp("-n " + ROUTER + " rule add " + rule));
-    return () -> rules.forEach(rule -> runIp("-n " + ROUTER + " rule delete " + rule));
+    return addRules(rules);
   }
 
   /**
@@ -112,19 +116,24 @@ public final class VirtualNetwork {
 
   /** Drops 15% of the packets that a host sends, and delays the others by 200 ms, until healed. */
   public synchronized Runnable impairOutput(String host) {
-    if (!hasLossyDevice) {
-      LossyDevice.createDevice(LOSSY_DEVICE);
-      runIp("link set %s netns %s up".formatted(LOSSY_DEVICE, ROUTER));
-      runIp("-n %s route add default dev %s table %d".formatted(ROUTER, LOSSY_DEVICE, LOSSY_TABLE));
-      // The returned packets have source addresses of other links.
-      runInRouter("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
-      hasLossyDevice = true;
-    }
+    createDeviceOnce(LOSSY_TABLE, 0.15, 200);
     String rule =
         "priority %d iif %s table %d"
             .formatted(LOSSY_RULE_PRIORITY, routerLinksByHost.get(host), LOSSY_TABLE);
     runIp("-n " + ROUTER + " rule add " + rule);
     return () -> runIp("-n " + ROUTER + " rule delete " + rule);
+  }
+
+  /** Delays the packets from {@code source} by 7 s until healed. Later ones then overtake them. */
+  public synchronized Runnable delayPackets(String source, Collection<String> destinations) {
+    createDeviceOnce(DELAY_TABLE, 0, LATE_PACKET_DELAY_MS);
+    return addRules(
+        destinations.stream()
+            .map(
+                destination ->
+                    "priority %d iif %s to %s table %d"
+                        .formatted(allocateRulePriority(), routerLinksByHost.get(source), getAddress(destination), DELAY_TABLE))
+            .toList());
   }
 
   public long countReceivedBytes(String host) {
@@ -136,6 +145,22 @@ public final class VirtualNetwork {
 
   public String getAddress(String host) {
     return requireNonNull(addressesByHost.get(host));
+  }
+
+  private static Runnable addRules(List<String> rules) {
+    rules.forEach(rule -> runIp("-n " + ROUTER + " rule add " + rule));
+    return () -> rules.forEach(rule -> runIp("-n " + ROUTER + " rule delete " + rule));
+  }
+
+  private void createDeviceOnce(int table, double lossProbability, long delayMs) {
+    if (deviceTables.add(table)) {
+      String device = "lossy" + table;
+      LossyDevice.createDevice(device, lossProbability, delayMs);
+      runIp("link set %s netns %s up".formatted(device, ROUTER));
+      runIp("-n %s route add default dev %s table %d".formatted(ROUTER, device, table));
+      // The returned packets have source addresses of other links.
+      runInRouter("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+    }
   }
 
   private int allocateRulePriority() {

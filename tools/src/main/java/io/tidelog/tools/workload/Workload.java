@@ -2,6 +2,7 @@ package io.tidelog.tools.workload;
 
 import static io.tidelog.tools.client.ClientLibrary.JAVA;
 
+import io.tidelog.common.Address;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientTrace;
@@ -34,6 +35,11 @@ public final class Workload {
   private static final String TAIL_READER = "tail-reader";
   private static final int SHORT_LIVED_STEP_COUNT = 200;
   private static final int RETAINED_RECORD_COUNT = 50;
+  private static final int FORWARDED_RECORDS_PER_SECOND = 100;
+
+  /** Exceeds the time after which a forwarder closes a tunnel that has no response. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(40);
+
   static final int LONG_REQUEST_TIMEOUT_MS = 10_000;
 
   private final WorkloadContext context;
@@ -95,6 +101,33 @@ public final class Workload {
   public void startShareGroups() throws InterruptedException {
     startShareGroup("share", 2, ClientFactory.REQUEST_TIMEOUT_MS);
     startShareGroup("share-long-timeout", 1, LONG_REQUEST_TIMEOUT_MS);
+  }
+
+  /** Adds a producer, a group and transactions whose requests {@code bootstrap} forwards. */
+  public void startForwardedClients(String route, String bootstrap) throws InterruptedException {
+    Map<String, Object> config = Map.of("bootstrap.servers", bootstrap);
+    startWriter(context.createProducer(JAVA, route + "-java", config), FORWARDED_RECORDS_PER_SECOND);
+    startGroup(route + "-group", JAVA, Map.of("bootstrap.servers", bootstrap, "group.protocol", "consumer"));
+    String name = route + "-transactions";
+    startOffsetFetches(name);
+    writers.startActor(
+        name,
+        new TransactionWriter(
+            context, name, context.getTransactionalPartitions(), JAVA, RecordFormat.PLAIN, config, createRandom()));
+  }
+
+  /** Adds a {@link LateCommitProbe} for each address. */
+  public void startLateCommitProbes(List<Address> addresses) {
+    for (int index = 0; index < addresses.size(); index++) {
+      var probe = new LateCommitProbe(trace, addresses, index, PROBE_TIMEOUT);
+      readers.startLoop(
+          "late-commit-probe-" + index,
+          () -> {
+            Thread.sleep(200);
+            var _ = probe.checkOffset() && probe.commitNextOffset();
+          },
+          probe::close);
+    }
   }
 
   /** Waits until every client has completed new work on every partition, or records a failure. */
