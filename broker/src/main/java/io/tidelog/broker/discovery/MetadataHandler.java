@@ -233,7 +233,12 @@ public final class MetadataHandler implements EncodingHandler {
     TopicMetadataCache.Snapshot snapshot =
         cache.takeSnapshot(view, hotPartitionIds == null ? Set.of() : hotPartitionIds.get());
     limitCacheSize(format);
-    List<Broker> brokers = ClusterNodes.listBrokers(view);
+    List<Broker> brokers =
+        homeId != Broker.NO_BROKER
+                && hotPartitionIds == null
+                && request.hasTrait(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER)
+            ? StableBrokerListing.selectBrokers(ClusterNodes.listBrokers(view), view, body, homeId)
+            : ClusterNodes.listBrokers(view);
     if (brokers.isEmpty()) {
       // librdkafka never recovers from a response without brokers, but retries after a disconnect.
       throw new MalformedRequestException("Metadata is unavailable until a broker is registered");
