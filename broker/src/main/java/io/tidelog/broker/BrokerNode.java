@@ -328,6 +328,7 @@ public final class BrokerNode implements Node {
 
   @Override
   public void close() {
+    listener.getServer().closeHomedProducers();
     warmUp.close();
     session.close();
     monitor.close();

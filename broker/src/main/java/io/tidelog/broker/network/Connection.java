@@ -75,6 +75,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether the requests that do not outlive the connection have been cancelled. */
   private boolean cancelled;
 
+  /** Whether the connection starts no further request, and closes after its last response. */
+  private boolean finishing;
+
   private boolean activeSinceCheck = true;
   private boolean requestStartedSinceCheck = true;
   private boolean paused;
@@ -234,6 +237,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   public ResponseWindow getResponseWindow() {
     return output.getWindow();
+  }
+
+  /** Closes the connection between two requests, so that none has an unknown outcome. */
+  void closeAfterResponses() {
+    finishing = true;
+    pendingResponses.endWaits();
+    wakeUp();
   }
 
   /** See {@link RequestProcessor#prefetchState}. */
@@ -407,6 +417,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       startable = !source.isReadable() || startRequests(source);
     } while (writeResponses() && source.isReadable());
     recentCost += output.flushResponses();
+    if (finishing && !closed && pendingResponses.isEmpty() && !output.isDraining()) {
+      closeWithoutLogging();
+    }
     if (!isProcessing()) {
       // The channel is about to close, and these bytes may hold requests that outlive it.
       var _ = input.bufferUnreadBytes(source, 0, false);
@@ -449,7 +462,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (apiKey == null) {
         return true;
       }
-      if (!checkAccess(apiKey)) {
+      if ((finishing && !closed) || !checkAccess(apiKey)) {
         return false;
       }
       if (requiredBytes > MAX_INLINE_REQUEST_BYTES && targetLoop == null) {

@@ -1,5 +1,7 @@
 package io.tidelog.broker.network;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -200,6 +202,24 @@ public final class SocketServer implements AutoCloseable {
               var _ = channel.close();
             });
     forEachConnection(connection -> connection.getClient().requestCloseWhenIdle());
+  }
+
+  /**
+   * Lets the forwarded batches of homed producers complete before this node exits, for up to a
+   * second. Their clients would repeat them at another home, with new sequences. Blocks, so it must
+   * not run on an event loop.
+   */
+  public void closeHomedProducers() {
+    Predicate<ClientState> isSelected = client -> client.isHomed() && client.isProducer();
+    var closures =
+        listClients().stream().filter(isSelected).map(client -> client.closure).toArray(CompletableFuture[]::new);
+    forEachConnection(
+        connection -> {
+          if (isSelected.test(connection.getClient())) {
+            connection.closeAfterResponses();
+          }
+        });
+    CompletableFuture.allOf(closures).completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
   }
 
   /** Gives each client its notice before it returns, so that no later response precedes that. */

@@ -263,6 +263,7 @@ public final class ReaderNode implements Node {
 
   @Override
   public void close() {
+    listener.getServer().closeHomedProducers();
     controller.close();
     diagnostics.close();
     listener.close();

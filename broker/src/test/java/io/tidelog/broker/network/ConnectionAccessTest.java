@@ -81,6 +81,24 @@ class ConnectionAccessTest {
   }
 
   @Test
+  void closesBetweenTwoRequestsBeforeAnExit() {
+    sendRequest(ApiKeys.PRODUCE, 1);
+    connection.closeAfterResponses();
+    sendRequest(ApiKeys.SASL_HANDSHAKE, 2);
+    assertTrue(channel.isOpen());
+
+    answering = true;
+    connection.resumeNow();
+    channel.runPendingTasks();
+
+    ByteBuf response = channel.readOutbound();
+    assertEquals(1, response.readInt());
+    response.release();
+    assertFalse(channel.isOpen());
+    assertEquals(List.of(1), startedIds);
+  }
+
+  @Test
   void acceptsALateAuthentication() {
     expired = true;
     sendRequest(ApiKeys.SASL_HANDSHAKE, 1);
