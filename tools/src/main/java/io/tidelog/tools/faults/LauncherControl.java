@@ -48,13 +48,13 @@ final class LauncherControl implements ClusterControl {
             .map(row -> row.group(1))
             .toList();
     Files.write(KEY_PATTERN_FILE, keys.stream().map(key -> "^" + key + "=").toList());
-    // The script's arguments are this version's java command, which ends with ROLE --config FILE.
+    // The script's arguments are this version's java command, which ends with ROLE --config FILE --set LOG.
     Files.writeString(
         SCRIPT,
         """
         umask 077
-        grep -f %s "${@: -1}" >launcher.properties
-        exec %s "${@: -3:1}" --config launcher.properties
+        grep -f %s "${@: -3:1}" >launcher.properties
+        exec %s "${@: -5:1}" --config launcher.properties
         """
             .formatted(KEY_PATTERN_FILE, LAUNCHER_LINK));
     cluster.getNodes().forEach(node -> cluster.extendLaunchPrefix(node, "bash " + SCRIPT));
