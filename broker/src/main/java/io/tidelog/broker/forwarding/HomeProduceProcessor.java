@@ -50,6 +50,7 @@ final class HomeProduceProcessor implements RoutingProcessor.HomeProcessor {
         (cannotWait && request.acks != 0)
             || (!hasStartedRequest && memory.getUsedBytes() > 2 * memory.getLimitBytes());
     hasStartedRequest = true;
+    connection.getClient().recordForwardedProduce(request.acks);
     boolean abandoned = connection.isClosed() && request.acks != 0;
     request.cancelled = abandoned || lacksMemory;
     var pending = new PendingProduce(request, reader.getSizeBytes());

@@ -66,6 +66,7 @@ public final class ClientState {
   private volatile @Nullable RequestHeader lastHeader;
   private volatile boolean forwarded;
   private volatile boolean homed;
+  private volatile boolean awaitsForwardedProduce;
   private volatile boolean usesCoordinator;
   private volatile boolean consumer;
   private volatile boolean describedGroup;
@@ -278,6 +279,15 @@ public final class ClientState {
     if (apiKey == ApiKeys.PRODUCE) {
       producer = true;
     }
+  }
+
+  public void recordForwardedProduce(short acks) {
+    awaitsForwardedProduce = acks != 0;
+  }
+
+  /** Returns whether the latest Produce request was forwarded, and gets a response. */
+  boolean awaitsForwardedProduce() {
+    return awaitsForwardedProduce;
   }
 
   public boolean isProducer() {

@@ -36,6 +36,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** The cost of a request, beside about one nanosecond for each byte. */
   private static final int REQUEST_COST = 16_000;
 
+  /** kafka-python discards the responses that it reads together with the close. */
+  static final long CLOSE_DELAY_MS = 250;
+
   private final Channel channel;
   private final Map<ApiKeys, ApiEndpoint> endpoints;
   private final ListenerResources resources;
@@ -77,6 +80,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Whether the connection starts no further request, and closes after its last response. */
   private boolean finishing;
+
+  private boolean closeScheduled;
 
   private boolean activeSinceCheck = true;
   private boolean requestStartedSinceCheck = true;
@@ -417,8 +422,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       startable = !source.isReadable() || startRequests(source);
     } while (writeResponses() && source.isReadable());
     recentCost += output.flushResponses();
-    if (finishing && !closed && pendingResponses.isEmpty() && !output.isDraining()) {
-      closeWithoutLogging();
+    if (finishing && !closeScheduled && pendingResponses.isEmpty() && !output.isDraining()) {
+      closeScheduled = true;
+        var _ = channel.eventLoop().schedule(() -> channel.close(), CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
     }
     if (!isProcessing()) {
       // The channel is about to close, and these bytes may hold requests that outlive it.

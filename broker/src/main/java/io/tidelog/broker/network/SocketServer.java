@@ -206,11 +206,12 @@ public final class SocketServer implements AutoCloseable {
 
   /**
    * Lets the forwarded batches of homed producers complete before this node exits, for up to a
-   * second. Their clients would repeat them at another home, with new sequences. Blocks, so it must
+   * second. Their clients would repeat them at another home, with new sequences. A
+   * producer with acks=0 repeats nothing, and would lose what it sent meanwhile. Blocks, so it must
    * not run on an event loop.
    */
   public void closeHomedProducers() {
-    Predicate<ClientState> isSelected = client -> client.isHomed() && client.isProducer();
+    Predicate<ClientState> isSelected = ClientState::awaitsForwardedProduce;
     var closures =
         listClients().stream().filter(isSelected).map(client -> client.closure).toArray(CompletableFuture[]::new);
     forEachConnection(

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -87,8 +88,12 @@ class ConnectionAccessTest {
     sendRequest(ApiKeys.SASL_HANDSHAKE, 2);
     assertTrue(channel.isOpen());
 
+    channel.freezeTime();
     answering = true;
     connection.resumeNow();
+    channel.runPendingTasks();
+    assertTrue(channel.isOpen());
+    channel.advanceTimeBy(Connection.CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
     channel.runPendingTasks();
 
     ByteBuf response = channel.readOutbound();
