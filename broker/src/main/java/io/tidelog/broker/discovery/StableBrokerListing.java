@@ -22,17 +22,21 @@ final class StableBrokerListing {
    */
   static List<Broker> selectBrokers(
       List<Broker> brokers, ClusterView view, MetadataRequest request, int homeId) {
-    if (request.isAllTopics() || request.data().topics().isEmpty() || view.homes().brokerIds().isEmpty()) {
+    if (request.isAllTopics()
+        || request.data().topics().isEmpty()
+        || view.homes().brokerIds().isEmpty()) {
       return brokers;
     }
     Set<Integer> neededIds = new HashSet<>(view.homes().brokerIds());
     neededIds.add(homeId);
     Topic offsets = view.topicsByName().get(Topic.CONSUMER_OFFSETS);
-    TopicView coordinators = offsets == null ? null : view.topicsByNumber().get(offsets.topicNumber());
+    TopicView coordinators =
+        offsets == null ? null : view.topicsByNumber().get(offsets.topicNumber());
     if (coordinators != null) {
       coordinators.partitions().forEach(partition -> neededIds.add(view.getLeaderId(partition)));
     }
-    List<Broker> needed = brokers.stream().filter(broker -> neededIds.contains(broker.brokerId())).toList();
+    List<Broker> needed =
+        brokers.stream().filter(broker -> neededIds.contains(broker.brokerId())).toList();
     return needed.isEmpty() ? brokers : needed;
   }
 }

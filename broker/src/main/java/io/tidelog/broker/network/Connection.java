@@ -424,7 +424,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     recentCost += output.flushResponses();
     if (finishing && !closeScheduled && pendingResponses.isEmpty() && !output.isDraining()) {
       closeScheduled = true;
-        var _ = channel.eventLoop().schedule(() -> channel.close(), CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> channel.close(), CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
     }
     if (!isProcessing()) {
       // The channel is about to close, and these bytes may hold requests that outlive it.

@@ -1,7 +1,5 @@
 package io.tidelog.broker.network;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -36,8 +34,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -206,14 +206,17 @@ public final class SocketServer implements AutoCloseable {
 
   /**
    * Lets the forwarded batches of homed producers complete before this node exits, for up to a
-   * second. Their clients would repeat them at another home, with new sequences. A
-   * producer with acks=0 repeats nothing, and would lose what it sent meanwhile. Blocks, so it must
-   * not run on an event loop.
+   * second. Their clients would repeat them at another home, with new sequences. A producer with
+   * acks=0 repeats nothing, and would lose what it sent meanwhile. Blocks, so it must not run on an
+   * event loop.
    */
   public void closeHomedProducers() {
     Predicate<ClientState> isSelected = ClientState::awaitsForwardedProduce;
     var closures =
-        listClients().stream().filter(isSelected).map(client -> client.closure).toArray(CompletableFuture[]::new);
+        listClients().stream()
+            .filter(isSelected)
+            .map(client -> client.closure)
+            .toArray(CompletableFuture[]::new);
     forEachConnection(
         connection -> {
           if (isSelected.test(connection.getClient())) {

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class StableBrokerListingTest {
   private static final Address ADDRESS = new Address("localhost", 1);
-  private static final Topic OFFSETS = new Topic(1, new UUID(1, 1), Topic.CONSUMER_OFFSETS, 1, Map.of());
+  private static final Topic OFFSETS =
+      new Topic(1, new UUID(1, 1), Topic.CONSUMER_OFFSETS, 1, Map.of());
 
   /** Brokers 0 and 1 are the homes, and broker 4 coordinates groups. */
   private final ClusterView view =
@@ -29,7 +30,11 @@ class StableBrokerListingTest {
           "cluster",
           Map.of(),
           Map.of(9L, new Wal(9, "volume", 0, Wal.Phase.OPEN, 4, 0, Wal.UNKNOWN_END)),
-          Map.of(1, new TopicView(OFFSETS, List.of(new Partition(PartitionIds.of(1, 0), 1, 9, null, 0, List.of())))),
+          Map.of(
+              1,
+              new TopicView(
+                  OFFSETS,
+                  List.of(new Partition(PartitionIds.of(1, 0), 1, 9, null, 0, List.of())))),
           Map.of(OFFSETS.name(), OFFSETS),
           Map.of(),
           new Homes(List.of(0, 1), List.of(0, 1), Map.of()).createEntry());
@@ -50,7 +55,9 @@ class StableBrokerListingTest {
         IntStream.range(0, 6)
             .mapToObj(id -> new Broker(id, 1, "host", ADDRESS, ADDRESS, Broker.Phase.ACTIVE))
             .toList();
-    return StableBrokerListing.selectBrokers(brokers, view, request.build((short) 6), /* homeId= */ 2).stream()
+    return StableBrokerListing.selectBrokers(
+            brokers, view, request.build((short) 6), /* homeId= */ 2)
+        .stream()
         .map(Broker::brokerId)
         .toList();
   }
