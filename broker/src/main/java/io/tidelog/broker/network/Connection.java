@@ -427,7 +427,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       var _ =
           channel
               .eventLoop()
-              .schedule(() -> channel.close(), CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
+              .schedule(this::closeWithoutLogging, CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
     }
     if (!isProcessing()) {
       // The channel is about to close, and these bytes may hold requests that outlive it.
