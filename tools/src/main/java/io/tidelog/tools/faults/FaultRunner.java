@@ -1,9 +1,9 @@
 package io.tidelog.tools.faults;
 
-import io.tidelog.cli.config.Role;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.OptionChecks;
+import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientTrace;
@@ -129,8 +129,10 @@ final class FaultRunner {
         workload.startAgedClients(this::pauseOwnerOfDeletedTopic);
       }
       if (options.profile == Profile.FORWARDING) {
-        workload.startForwardedClients("home", cluster.joinAddresses(Role.BROKER, SandboxCluster.HOME_PORT));
-        workload.startForwardedClients("reader", cluster.joinAddresses(Role.READER, SandboxCluster.HOME_PORT));
+        workload.startForwardedClients(
+            "home", cluster.joinAddresses(Role.BROKER, SandboxCluster.HOME_PORT));
+        workload.startForwardedClients(
+            "reader", cluster.joinAddresses(Role.READER, SandboxCluster.HOME_PORT));
         workload.startLateCommitProbes(cluster.listKafkaAddresses());
       }
       boolean recovered =

@@ -1,14 +1,14 @@
 package io.tidelog.tools.faults;
 
-import io.tidelog.cli.config.Role;
-import io.tidelog.cli.local.LocalNode;
+import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.Polling;
-import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.config.Role;
+import io.tidelog.cli.local.LocalNode;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.faults.FaultType.ActiveFault;
 import io.tidelog.tools.workload.LateCommitProbe;
-import io.tidelog.metadata.model.Broker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +45,9 @@ record ForwardingFaults(SandboxCluster cluster, ProcessFaults processFaults, Cli
     LocalNode node = cluster.chooseNode(random, role);
     List<String> peers =
         random.nextBoolean()
-            ? List.of(FaultType.chooseElement(random, NetworkFaults.listHosts(cluster.getNodes(Role.BROKER), node)))
+            ? List.of(
+                FaultType.chooseElement(
+                    random, NetworkFaults.listHosts(cluster.getNodes(Role.BROKER), node)))
             : NetworkFaults.listHosts(cluster.getNodes(Role.BROKER, Role.CONTROLLER), node);
     return new ActiveFault(
         "from " + node + " to " + peers,
@@ -56,7 +58,8 @@ record ForwardingFaults(SandboxCluster cluster, ProcessFaults processFaults, Cli
   private @Nullable ActiveFault pauseWithCommit(LocalNode node) throws IOException {
     List<LocalNode> nodes = cluster.getNodes(Role.BROKER, Role.READER);
     var probe =
-        new LateCommitProbe(trace, cluster.listKafkaAddresses(), nodes.indexOf(node), REQUEST_TIMEOUT);
+        new LateCommitProbe(
+            trace, cluster.listKafkaAddresses(), nodes.indexOf(node), REQUEST_TIMEOUT);
     ActiveFault pause = probe.commitNextOffset() ? processFaults.injectPause(node) : null;
     if (pause == null) {
       probe.close();

@@ -48,7 +48,8 @@ final class LauncherControl implements ClusterControl {
             .map(row -> row.group(1))
             .toList();
     Files.write(KEY_PATTERN_FILE, keys.stream().map(key -> "^" + key + "=").toList());
-    // The script's arguments are this version's java command, which ends with ROLE --config FILE --set LOG.
+    // The script's arguments are this version's java command, which ends with ROLE --config FILE
+    // --set LOG.
     Files.writeString(
         SCRIPT,
         """

@@ -1,8 +1,6 @@
 package io.tidelog.tools.faults;
 
-import java.util.stream.Stream;
 import io.tidelog.broker.network.ListenerSettings;
-import io.tidelog.common.Address;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.config.ProcessSettings;
 import io.tidelog.cli.config.Role;
@@ -10,6 +8,7 @@ import io.tidelog.cli.local.ClusterDefinition;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.volume.VolumeSettings;
+import io.tidelog.common.Address;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.tools.harness.Sandbox;
 import io.tidelog.tools.harness.VirtualNetwork;
@@ -22,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A local cluster inside a {@link Sandbox}. Each node has its own network namespace, its own wall
@@ -50,7 +50,8 @@ final class SandboxCluster {
             directory,
             ClusterDefinition.of(BASE_PORT, BROKER_COUNT, options.controllerCount, Map.of())
                 .withNodeCount(Role.VOLUME_SERVICE, options.volumeServiceCount)
-.withNodeCount(Role.READER, options.profile == FaultTestOptions.Profile.FORWARDING ? 2 : 0));
+                .withNodeCount(
+                    Role.READER, options.profile == FaultTestOptions.Profile.FORWARDING ? 2 : 0));
     options.loadSettings().forEach(cluster::setOverride);
     network.assignHosts(cluster, LocalNode::toString);
     if (options.cephScript != null) {

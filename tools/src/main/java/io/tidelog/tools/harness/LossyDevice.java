@@ -39,7 +39,10 @@ final class LossyDevice {
     request.setString(0, name);
     request.set(JAVA_SHORT, IFREQ_FLAGS_OFFSET, (short) (IFF_TUN | IFF_NO_PI));
     callLibc("ioctl", JAVA_INT, descriptor, TUNSETIFF, request);
-    Thread.ofPlatform().daemon().name(name).start(() -> forwardPackets(descriptor, lossProbability, delayMs));
+    Thread.ofPlatform()
+        .daemon()
+        .name(name)
+        .start(() -> forwardPackets(descriptor, lossProbability, delayMs));
   }
 
   private static void forwardPackets(int descriptor, double lossProbability, long delayMs) {

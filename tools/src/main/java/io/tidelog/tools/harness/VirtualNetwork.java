@@ -2,8 +2,6 @@ package io.tidelog.tools.harness;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.local.LocalNode;
@@ -15,8 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -132,7 +132,11 @@ public final class VirtualNetwork {
             .map(
                 destination ->
                     "priority %d iif %s to %s table %d"
-                        .formatted(allocateRulePriority(), routerLinksByHost.get(source), getAddress(destination), DELAY_TABLE))
+                        .formatted(
+                            allocateRulePriority(),
+                            routerLinksByHost.get(source),
+                            getAddress(destination),
+                            DELAY_TABLE))
             .toList());
   }
 

@@ -44,7 +44,8 @@ public final class LateCommitProbe implements AutoCloseable {
   private long lastOffset;
   private long acknowledgedOffset = -1;
 
-  public LateCommitProbe(ClientTrace trace, List<Address> addresses, int firstIndex, Duration timeout) {
+  public LateCommitProbe(
+      ClientTrace trace, List<Address> addresses, int firstIndex, Duration timeout) {
     this.trace = trace;
     this.addresses = addresses;
     this.timeout = timeout;
@@ -54,7 +55,8 @@ public final class LateCommitProbe implements AutoCloseable {
   /** Makes one attempt with a new offset, and returns whether it was acknowledged. */
   public boolean commitNextOffset() {
     try {
-      OffsetCommitResponseData response = getConnection().callBroker(createNextCommit(), COMMIT_VERSION);
+      OffsetCommitResponseData response =
+          getConnection().callBroker(createNextCommit(), COMMIT_VERSION);
       if (response.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code()) {
         acknowledgedOffset = lastOffset;
         return true;
@@ -86,16 +88,20 @@ public final class LateCommitProbe implements AutoCloseable {
     var request =
         new OffsetFetchRequestData()
             .setGroupId(group)
-            .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
+            .setTopics(
+                List.of(
+                    new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
     try {
       OffsetFetchResponseData response = getConnection().callBroker(request, FETCH_VERSION);
       if (response.errorCode() == Errors.NONE.code()
-          && response.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code()) {
+          && response.topics().getFirst().partitions().getFirst().errorCode()
+              == Errors.NONE.code()) {
         long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
         if (offset < acknowledgedOffset && !unansweredOffsets.contains(offset)) {
           trace.addFailure(
               Anomaly.WRONG_COMMITTED_OFFSET,
-              "group=%s has offset=%d after the commit of acknowledgedOffset=%d".formatted(group, offset, acknowledgedOffset));
+              "group=%s has offset=%d after the commit of acknowledgedOffset=%d"
+                  .formatted(group, offset, acknowledgedOffset));
         }
         return true;
       }
@@ -118,7 +124,9 @@ public final class LateCommitProbe implements AutoCloseable {
     var partition = new OffsetCommitRequestPartition().setCommittedOffset(++lastOffset);
     return new OffsetCommitRequestData()
         .setGroupId(group)
-        .setTopics(List.of(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(partition))));
+        .setTopics(
+            List.of(
+                new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(partition))));
   }
 
   private KafkaConnection getConnection() {

@@ -2,8 +2,8 @@ package io.tidelog.tools.workload;
 
 import static io.tidelog.tools.client.ClientLibrary.JAVA;
 
-import io.tidelog.common.Address;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.common.Address;
 import io.tidelog.tools.checker.Anomaly;
 import io.tidelog.tools.checker.ClientTrace;
 import io.tidelog.tools.checker.Event;
@@ -106,14 +106,24 @@ public final class Workload {
   /** Adds a producer, a group and transactions whose requests {@code bootstrap} forwards. */
   public void startForwardedClients(String route, String bootstrap) throws InterruptedException {
     Map<String, Object> config = Map.of("bootstrap.servers", bootstrap);
-    startWriter(context.createProducer(JAVA, route + "-java", config), FORWARDED_RECORDS_PER_SECOND);
-    startGroup(route + "-group", JAVA, Map.of("bootstrap.servers", bootstrap, "group.protocol", "consumer"));
+    startWriter(
+        context.createProducer(JAVA, route + "-java", config), FORWARDED_RECORDS_PER_SECOND);
+    startGroup(
+        route + "-group",
+        JAVA,
+        Map.of("bootstrap.servers", bootstrap, "group.protocol", "consumer"));
     String name = route + "-transactions";
     startOffsetFetches(name);
     writers.startActor(
         name,
         new TransactionWriter(
-            context, name, context.getTransactionalPartitions(), JAVA, RecordFormat.PLAIN, config, createRandom()));
+            context,
+            name,
+            context.getTransactionalPartitions(),
+            JAVA,
+            RecordFormat.PLAIN,
+            config,
+            createRandom()));
   }
 
   /** Adds a {@link LateCommitProbe} for each address. */
