@@ -30,3 +30,16 @@ With three copies of the write it has 20 million states, so CI uses two.
 - Produce has no permit, because a round trip would end its pipelining. A late batch is ordered by its sequence.
 
 **Availability.** A write that is in flight when a cut begins, or when its owner dies and has no successor, waits for the client's own timeout instead of 8 s.
+
+**Speed.** Three brokers and the client shared four cores of a busy machine, and the releases alternated three times. Steal time was 0.07 to 0.26 cores. The commits are sequential, so their times are closed-loop.
+
+| Measure | 0.4.0 | With the checks |
+|---|---|---|
+| Forwarded OffsetCommit, median of 1,000, ms | 3.5, 3.9, 4.5 | 4.0, 4.1, 5.7 |
+| Direct OffsetCommit, ms | 3.8, 4.2, 4.6 | 4.9, 3.5, 4.3 |
+| Brokers' CPU for a direct Produce of one record, µs | 14.0, 14.5, 10.7 | 9.8, 11.1, 13.7 |
+
+The permit costs a forwarded write one round trip, here 0.2 to 1.2 ms. The direct path gains three volatile reads for each request, which is below the noise.
+
+**The fault test** has a new profile, `forwarding`, so that the others keep their workload and their random choices. With nodes of 0.4.0 and only its abandoned commits, it found two rewound offsets in seven faults.
+Two runs of this code, with 42 and 16 faults, had no wrong answer. Each had a slow request of a direct client before the first fault, on four shared cores: librdkafka's fetches took 6.7 s, and a new Java producer's first send 8.2 s. Neither was traced.
