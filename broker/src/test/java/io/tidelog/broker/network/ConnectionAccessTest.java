@@ -94,6 +94,7 @@ class ConnectionAccessTest {
     channel.runPendingTasks();
     assertTrue(channel.isOpen());
     channel.advanceTimeBy(Connection.CLOSE_DELAY_MS, TimeUnit.MILLISECONDS);
+    channel.runScheduledPendingTasks();
     channel.runPendingTasks();
 
     ByteBuf response = channel.readOutbound();
