@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import static io.tidelog.common.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -79,6 +80,7 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<ByteBuf> unprocessedInput = new ArrayDeque<>(2);
   private @Nullable Channel channel;
   private @Nullable ByteBuf partialResponse;
+  private @Nullable TunnelCancellation cancellation;
   private int sizeField;
   private int sizeFieldByteCount;
   private boolean clientClosed;
@@ -115,8 +117,9 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean isClosed() {
-    return closed;
+  /** A request on another tunnel would overtake the calls that this one holds after its close. */
+  boolean canBeReplaced() {
+    return cancellation != null && !cancellation.holdsCalls();
   }
 
   /** Sends the queued requests on a channel that the peer has accepted. */
@@ -137,6 +140,16 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
    */
   CompletableFuture<ByteBuf> sendRequest(
       ByteBuf request, long timeoutMs, boolean outlivesClient, BooleanSupplier isObsolete) {
+    if (cancellation != null) {
+      checkState(cancellation.holdsCalls(), "The tunnel to brokerId=%d has ended", brokerId);
+      request.release();
+      var response = new CompletableFuture<ByteBuf>();
+      var error =
+          new ForwardingException(
+              "Forwarding to brokerId=%d failed: an earlier write had no response".formatted(brokerId), /* mayHaveExecuted= */ false);
+      cancellation.holdCall(ALWAYS_OBSOLETE, () -> response.completeExceptionally(error));
+      return response;
+    }
     Future<?> timer =
         eventLoop.schedule(
             () -> closeTunnel("no response within timeoutMs=" + timeoutMs),
@@ -192,7 +205,7 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
         new ForwardingException(
             "Forwarding to brokerId=%d failed: %s".formatted(brokerId, reason),
             /* mayHaveExecuted= */ channel != null);
-    var cancellation =
+    cancellation =
         new TunnelCancellation(
             loop.networkLoop().getScheduler(),
             () ->

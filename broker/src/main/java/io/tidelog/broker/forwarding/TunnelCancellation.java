@@ -29,9 +29,13 @@ final class TunnelCancellation {
     this.sendCancellation = sendCancellation;
   }
 
-  /** Precedes {@link #startCancellation}. */
+  /** Precedes {@link #startCancellation}, or adds to calls that are still held. */
   void holdCall(BooleanSupplier isObsolete, Runnable fail) {
     calls.add(new HeldCall(isObsolete, fail));
+  }
+
+  boolean holdsCalls() {
+    return !calls.isEmpty();
   }
 
   void startCancellation() {

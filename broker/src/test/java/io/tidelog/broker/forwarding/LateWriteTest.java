@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -251,6 +253,32 @@ class LateWriteTest {
     assertInstanceOf(
         ForwardingException.class,
         assertThrows(ExecutionException.class, response::get).getCause());
+  }
+
+  @Test
+  void failsNoBatchBeforeAnEarlierOneThatIsHeld() throws Exception {
+    ClientTunnels tunnels = forwarder.forwarder.getTunnels(ClientStates.createClient());
+    List<String> failures = new CopyOnWriteArrayList<>();
+    Function<String, CompletableFuture<?>> sendBatch =
+        name ->
+            CompletableFuture.completedFuture(Unpooled.copiedBuffer(name, StandardCharsets.UTF_8))
+                .thenComposeAsync(
+                    frame -> tunnels.sendWrite(1, frame, Integer.MAX_VALUE, () -> false),
+                    tunnels.getLoop().eventLoop())
+                .handle((_, _) -> failures.add(name));
+    proxy.holdNextRequest();
+    var first = sendBatch.apply(ForwardedWrites.KEY);
+    HeldRequest held = proxy.takeHeldRequest();
+    proxy.refusesConnections = true;
+    held.resetSender();
+    Thread.sleep(OBSERVATION_MS);
+    var second = sendBatch.apply("second");
+    Thread.sleep(OBSERVATION_MS);
+
+    proxy.refusesConnections = false;
+    CompletableFuture.allOf(first, second).join();
+
+    assertEquals(List.of(ForwardedWrites.KEY, "second"), failures);
   }
 
   private List<LateWrite> holdWrites(List<AbstractRequest> writes) throws Exception {
