@@ -142,7 +142,9 @@ final class ClientTunnels implements PeerTransport {
     if (tunnel != null && hasEpochEnded()) {
       loop.eventLoop().execute(() -> tunnel.closeTunnel(ENDED_EPOCH_REASON));
     }
-    return tunnel == null || tunnel.canBeReplaced() || hasEpochEnded() ? openTunnel(brokerId) : tunnel;
+    return tunnel == null || tunnel.canBeReplaced() || hasEpochEnded()
+        ? openTunnel(brokerId)
+        : tunnel;
   }
 
   private Tunnel openTunnel(int brokerId) {

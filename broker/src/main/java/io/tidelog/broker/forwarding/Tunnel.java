@@ -146,7 +146,9 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
       var response = new CompletableFuture<ByteBuf>();
       var error =
           new ForwardingException(
-              "Forwarding to brokerId=%d failed: an earlier write had no response".formatted(brokerId), /* mayHaveExecuted= */ false);
+              "Forwarding to brokerId=%d failed: an earlier write had no response"
+                  .formatted(brokerId),
+              /* mayHaveExecuted= */ false);
       cancellation.holdCall(ALWAYS_OBSOLETE, () -> response.completeExceptionally(error));
       return response;
     }
