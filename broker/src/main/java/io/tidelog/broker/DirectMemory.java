@@ -1,7 +1,7 @@
 package io.tidelog.broker;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.netty.buffer.ByteBuf;
-import io.netty.util.internal.PlatformDependent;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 
@@ -11,7 +11,7 @@ import java.lang.management.ManagementFactory;
  * cache stops growing. The rest is for allocations that cannot wait. Thread-safe.
  */
 public final class DirectMemory {
-  private static final long LIMIT_BYTES = PlatformDependent.maxDirectMemory();
+  private static final long LIMIT_BYTES = readLimitBytes();
   private static final long RESERVED_BYTES = LIMIT_BYTES / 16;
 
   private static final BufferPoolMXBean POOL =
@@ -40,6 +40,16 @@ public final class DirectMemory {
               .formatted(sizeBytes, RESERVED_BYTES, freeBytes));
     }
     return PageAlignedBuffer.allocateBuffer(sizeBytes);
+  }
+
+  /** The option's default of 0 means the size of the heap. */
+  private static long readLimitBytes() {
+    long limitBytes =
+        Long.parseLong(
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+    return limitBytes == 0 ? Runtime.getRuntime().maxMemory() : limitBytes;
   }
 
   private static long getFreeBytes() {
