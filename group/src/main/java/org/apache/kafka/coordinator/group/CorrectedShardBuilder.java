@@ -128,7 +128,7 @@ final class CorrectedShardBuilder
             .build();
     var offsets =
         new RetainingOffsetManager(
-            snapshots, logContext, time, groups, config, shardMetrics, offsetNames);
+            snapshots, logContext, time, groups, config, shardMetrics, offsetNames, timer);
     int partitionIndex = requireNonNull(partition).partition();
     var sizes = new GroupSizes(snapshots, groups, offsets, timer);
     return new CorrectedShard(

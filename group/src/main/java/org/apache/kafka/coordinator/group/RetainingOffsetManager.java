@@ -11,6 +11,8 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -22,6 +24,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
@@ -58,14 +61,24 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       GroupMetadataManager groups,
       GroupCoordinatorConfig config,
       GroupCoordinatorMetricsShard metrics,
-      OffsetNames names) {
+      OffsetNames names,
+      CoordinatorTimer<CoordinatorRecord> timer) {
     super(snapshots, logContext, time, groups, config, metrics);
     this.time = time;
     this.groups = groups;
     this.config = config;
     emptyGroupTimes = new EmptyGroupTimes(snapshots);
     this.names = names;
-    archive = new OffsetArchive(snapshots, this, names);
+    archive =
+        new OffsetArchive(
+            snapshots,
+            this,
+            names,
+            timer,
+            topic -> super.onTopicsDeleted(List.of(topic)),
+            key ->
+                !hasPendingTransactionalOffsets(key.group(), key.topic(), key.partition())
+                    || needsTombstone(key));
   }
 
   EmptyGroupTimes getEmptyGroupTimes() {
@@ -96,6 +109,11 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
             "The offsets of topic=%s with topicId=%s are not deleted yet"
                 .formatted(topic.name(), presumedId));
       }
+      archive.requireNoMove(
+          request.groupId(),
+          topic.name(),
+          topic.topicId(),
+          topic.partitions().stream().map(partition -> partition.partitionIndex()));
     }
     return super.commitTransactionalOffset(context, request);
   }
@@ -107,6 +125,13 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
   @Override
   public CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> commitOffset(
       AuthorizableRequestContext context, OffsetCommitRequestData request) {
+    for (var topic : request.topics()) {
+      archive.requireNoMove(
+          request.groupId(),
+          topic.name(),
+          topic.topicId(),
+          topic.partitions().stream().map(partition -> partition.partitionIndex()));
+    }
     if (request instanceof StartOffsetCommit commit) {
       return new CoordinatorResult<>(
           commit.createRecords(groups, this, time.milliseconds()), new OffsetCommitResponseData());
@@ -209,12 +234,20 @@ final class RetainingOffsetManager extends OffsetMetadataManager {
       transactionalTopicIdsByName.computeIfPresent(
           topic.name(), (_, ids) -> ids.remove(topic.id()) && ids.isEmpty() ? null : ids);
     }
-    return archive.reconcileOffsets(
-        deletedTopics,
-        topic -> super.onTopicsDeleted(List.of(topic)),
-        key ->
-            !hasPendingTransactionalOffsets(key.group(), key.topic(), key.partition())
-                || needsTombstone(key));
+    return archive.reconcileOffsets(deletedTopics);
+  }
+
+  @Override
+  public CoordinatorResult<OffsetDeleteResponseData, CoordinatorRecord> deleteOffsets(
+      OffsetDeleteRequestData request) {
+    for (var topic : request.topics()) {
+      archive.requireNoMove(
+          request.groupId(),
+          topic.name(),
+          groups.image().topicMetadata(topic.name()).map(TopicMetadata::id).orElse(Uuid.ZERO_UUID),
+          topic.partitions().stream().map(partition -> partition.partitionIndex()));
+    }
+    return super.deleteOffsets(request);
   }
 
   @Override

@@ -1,11 +1,13 @@
 package org.apache.kafka.coordinator.group;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,13 +46,73 @@ class OffsetArchiveTest implements OffsetNames {
   }
 
   @Test
-  void keepsACommitThatPrecedesTheMoveBack() {
+  void keepsACommitThatIsSentBeforeTheMoveBack() {
     namesByTopicId.put(OLD_ID, ShardFixture.TOPIC);
-    fixture.commitOffset(11, -1);
+    runWithRetry(() -> fixture.commitOffset(11, -1));
 
     reportDeletion(Uuid.ONE_UUID);
 
     assertEquals(11, fetchOffset(OLD_ID));
+  }
+
+  @Test
+  void keepsATransactionThatSpansTheMoveBack() {
+    namesByTopicId.put(OLD_ID, ShardFixture.TOPIC);
+    runWithRetry(() -> fixture.sendTransactionalOffset(12));
+
+    reportDeletion(Uuid.ONE_UUID);
+    fixture.endTransaction(TransactionResult.COMMIT);
+
+    assertEquals(12, fetchOffset(OLD_ID));
+  }
+
+  @Test
+  void keepsAnOffsetThatIsNotArchivedWhenItsNameIsReused() {
+    restoreFirstTopic();
+    namesByTopicId.putAll(Map.of(NEW_ID, ShardFixture.TOPIC, OLD_ID, findArchiveName(OLD_ID)));
+    fixture.topicId = NEW_ID;
+    fixture.loadShard(1);
+
+    runWithRetry(() -> fixture.commitOffset(3, -1));
+
+    assertEquals(3, fetchOffset(NEW_ID));
+    restoreFirstTopic();
+    assertEquals(10, fetchOffset(OLD_ID));
+  }
+
+  @Test
+  void keepsATransactionThatEndsAfterItsTopicsNameIsReused() {
+    restoreFirstTopic();
+    fixture.sendTransactionalOffset(50);
+    namesByTopicId.putAll(Map.of(NEW_ID, ShardFixture.TOPIC, OLD_ID, findArchiveName(OLD_ID)));
+    reportDeletion(OLD_ID);
+    fixture.topicId = NEW_ID;
+    assertThrows(CoordinatorLoadInProgressException.class, () -> fixture.commitOffset(3, -1));
+    fixture.runTimer(OffsetArchive.TIMER_KEY);
+
+    fixture.endTransaction(TransactionResult.COMMIT);
+    fixture.runTimer(OffsetArchive.TIMER_KEY);
+    fixture.commitOffset(3, -1);
+
+    assertEquals(3, fetchOffset(NEW_ID));
+    restoreFirstTopic();
+    assertEquals(50, fetchOffset(OLD_ID));
+  }
+
+  @Test
+  void theMoveBackWaitsForATransactionOfTheNamesOtherTopic() {
+    namesByTopicId.put(NEW_ID, ShardFixture.TOPIC);
+    fixture.topicId = NEW_ID;
+    fixture.sendTransactionalOffset(3);
+    restoreFirstTopic();
+
+    fixture.endTransaction(TransactionResult.COMMIT);
+    fixture.runTimer(OffsetArchive.TIMER_KEY);
+
+    assertEquals(10, fetchOffset(OLD_ID));
+    namesByTopicId.putAll(Map.of(NEW_ID, ShardFixture.TOPIC, OLD_ID, findArchiveName(OLD_ID)));
+    reportDeletion(OLD_ID);
+    assertEquals(3, fetchOffset(NEW_ID));
   }
 
   @Test
@@ -92,6 +154,21 @@ class OffsetArchiveTest implements OffsetNames {
   @Override
   public boolean keepsShareState(Uuid topicId) {
     return namesByTopicId.containsKey(topicId);
+  }
+
+  private void restoreFirstTopic() {
+    namesByTopicId.putAll(Map.of(OLD_ID, ShardFixture.TOPIC, NEW_ID, findArchiveName(NEW_ID)));
+    reportDeletion(Uuid.ONE_UUID);
+  }
+
+  /** Repeats {@code request} once after a retriable error, as a client does. */
+  private void runWithRetry(Runnable request) {
+    try {
+      request.run();
+    } catch (CoordinatorLoadInProgressException _) {
+      fixture.runTimer(OffsetArchive.TIMER_KEY);
+      request.run();
+    }
   }
 
   private long fetchOffset(Uuid topicId) {
