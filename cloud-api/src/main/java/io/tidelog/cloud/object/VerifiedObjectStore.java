@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ public final class VerifiedObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final CompletableFuture<BucketMarkers> markers;
   private final LongSupplier clockNs;
-  private final IntFunction<CompletableFuture<Void>> verifyPutEndpoint;
+  private final IntFunction<CompletableFuture<Void>> verifyWriteEndpoint;
   private final List<Endpoint> endpoints;
 
   /** Takes ownership of {@code store}. Verifications wait for {@code clusterId}. */
@@ -33,13 +32,16 @@ public final class VerifiedObjectStore implements ObjectStore {
     this(store, clusterId, clockNs, _ -> CompletableFuture.completedFuture(null));
   }
 
-  /** Each put also waits for {@code verifyPutEndpoint}, which receives the endpoint's index. */
+  /**
+   * Each put and deletion also waits for {@code verifyWriteEndpoint}, which receives the endpoint's
+   * index.
+   */
   public VerifiedObjectStore(
       ObjectStore store,
       CompletableFuture<String> clusterId,
       LongSupplier clockNs,
-      IntFunction<CompletableFuture<Void>> verifyPutEndpoint) {
-    this.verifyPutEndpoint = verifyPutEndpoint;
+      IntFunction<CompletableFuture<Void>> verifyWriteEndpoint) {
+    this.verifyWriteEndpoint = verifyWriteEndpoint;
     this.store = store;
     this.clockNs = clockNs;
     markers = clusterId.thenApply(id -> new BucketMarkers(store, id));
@@ -48,12 +50,12 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> putObject(String key, ObjectBody body) {
-    return verifyPut(key).thenCompose(_ -> store.putObject(key, body));
+    return verifyWrite(key).thenCompose(_ -> store.putObject(key, body));
   }
 
   @Override
   public CompletableFuture<Void> putObjectIfAbsent(String key, ObjectBody body) {
-    return verifyPut(key).thenCompose(_ -> store.putObjectIfAbsent(key, body));
+    return verifyWrite(key).thenCompose(_ -> store.putObjectIfAbsent(key, body));
   }
 
   @Override
@@ -63,7 +65,7 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> replaceObject(String key, ObjectBody body, String entityTag) {
-    return verifyPut(key).thenCompose(_ -> store.replaceObject(key, body, entityTag));
+    return verifyWrite(key).thenCompose(_ -> store.replaceObject(key, body, entityTag));
   }
 
   @Override
@@ -73,19 +75,20 @@ public final class VerifiedObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> deleteObjects(List<String> keys) {
-    return verifyEndpoints(keys.stream().map(this::getEndpoint).distinct())
+    return Completions.awaitAll(
+            keys.stream().map(this::getEndpoint).distinct().map(Endpoint::verifyWrite).toList())
         .thenCompose(_ -> store.deleteObjects(keys));
   }
 
   @Override
   public CompletableFuture<Void> deleteReplacedVersions(String key) {
-    return verifyEndpoint(key).thenCompose(_ -> store.deleteReplacedVersions(key));
+    return verifyWrite(key).thenCompose(_ -> store.deleteReplacedVersions(key));
   }
 
   @Override
   public CompletableFuture<ObjectPage> listObjects(
       String prefix, @Nullable String continuationToken) {
-    return verifyEndpoints(endpoints.stream())
+    return Completions.awaitAll(endpoints.stream().map(Endpoint::verifyMarker).toList())
         .thenCompose(_ -> store.listObjects(prefix, continuationToken));
   }
 
@@ -112,12 +115,8 @@ public final class VerifiedObjectStore implements ObjectStore {
     return getEndpoint(key).verifyMarker();
   }
 
-  private CompletableFuture<Void> verifyPut(String key) {
-    return verifyEndpoint(key).thenCompose(_ -> verifyPutEndpoint.apply(getEndpointIndex(key)));
-  }
-
-  private static CompletableFuture<Void> verifyEndpoints(Stream<Endpoint> selected) {
-    return Completions.awaitAll(selected.map(Endpoint::verifyMarker).toList());
+  private CompletableFuture<Void> verifyWrite(String key) {
+    return getEndpoint(key).verifyWrite();
   }
 
   private <T> CompletableFuture<T> verifyIfMissing(String key, CompletableFuture<T> read) {
@@ -136,6 +135,10 @@ public final class VerifiedObjectStore implements ObjectStore {
 
     Endpoint(int index) {
       this.index = index;
+    }
+
+    CompletableFuture<Void> verifyWrite() {
+      return verifyMarker().thenCompose(_ -> verifyWriteEndpoint.apply(index));
     }
 
     synchronized CompletableFuture<Void> verifyMarker() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.tidelog.cloud.object.BucketMarkers;
 import io.tidelog.cloud.object.BucketMismatchException;
+import io.tidelog.cloud.object.BucketProbes;
 import io.tidelog.cloud.object.ByteArrayBody;
 import io.tidelog.cloud.object.FakeObjectStore;
 import io.tidelog.cloud.object.ObjectStore;
@@ -69,6 +70,24 @@ final class BucketOwnershipTest {
 
     assertFailure(Kind.DENIED, backups.replaceBackup(CLUSTER_ID, 1, 0, SNAPSHOT));
     assertEquals(List.of(), scheduler.awaitResult(backups.listBackups()));
+  }
+
+  @Test
+  void aBrokerDeletesNothingFromACopyOfTheBucket() {
+    scheduler.awaitResult(writeMarkers(CLUSTER_ENDPOINTS, CLUSTER_ID));
+    ObjectStore copy = openStore(CLUSTER_ENDPOINTS);
+    scheduler.awaitResult(copy.putObject("key", BODY));
+    var probes = new BucketProbes(copy, _ -> CompletableFuture.completedFuture(true));
+    var store =
+        new VerifiedObjectStore(
+            copy,
+            CompletableFuture.completedFuture(CLUSTER_ID),
+            scheduler::getTimeNs,
+            probes::verifyEndpoint);
+
+    assertFailure(Kind.DENIED, store.deleteObjects(List.of("key")));
+    assertFailure(Kind.DENIED, store.deleteReplacedVersions("key"));
+    assertEquals(1, scheduler.awaitResult(copy.listObjects("key", null)).objects().size());
   }
 
   @Test
