@@ -45,10 +45,7 @@ public final class Leadership implements AutoCloseable {
   private final TrimFailures trimFailures;
   private final ReaderRegistry readers;
   private final DeletionClock deletionClock;
-
-  /** Of the policies in this term's FindJob queries, or 0. */
-  private long minEraseDelayMs;
-
+  private final EraseDelays eraseDelays;
   private boolean closed;
 
   public Leadership(
@@ -72,8 +69,7 @@ public final class Leadership implements AutoCloseable {
     clocks = new ClockAgreement(scheduler, hostId, followerIds, state, submit);
     jobTimes = new JobTimeCheck(clocks, state::getVersion);
     var dynamicSettings = DynamicSettings.forController(settings, state::getEntries);
-    // The grace period overlaps the erase delay, so it cannot be longer without missing the
-    // deadline.
+    eraseDelays = new EraseDelays(state.getDeletionClock().graceMs());
     deletionClock =
         new DeletionClock(
             scheduler,
@@ -82,7 +78,7 @@ public final class Leadership implements AutoCloseable {
             () ->
                 Math.min(
                     dynamicSettings.getValue(ClusterSettings.UNDELETE_GRACE_MS),
-                    minEraseDelayMs == 0 ? Long.MAX_VALUE : minEraseDelayMs));
+                    eraseDelays.getMaxGraceMs()));
     deletionClock.scheduleAdvance();
     this.supervisor = supervisor;
     supervisor.startSupervision(backups::mayRecoverLostWal);
@@ -161,7 +157,7 @@ public final class Leadership implements AutoCloseable {
       return query.getResultType().cast(backups.describeIndexes(request));
     }
     if (query instanceof HistoryQuery.ListJobProblems) {
-      var request = new HistoryQuery.ListJobProblems(minEraseDelayMs);
+      var request = new HistoryQuery.ListJobProblems(eraseDelays.getMinDelayMs());
       List<String> problems = new ArrayList<>(supervisor.runQuery(request).problems());
       problems.addAll(backups.listProblems());
       problems.addAll(trimFailures.listProblems());
@@ -171,8 +167,8 @@ public final class Leadership implements AutoCloseable {
   }
 
   private CompletableFuture<HistoryQuery.FoundJob> findJob(HistoryQuery.FindJob request) {
-    long eraseDelayMs = request.policy().eraseDelayMs();
-    minEraseDelayMs = minEraseDelayMs == 0 ? eraseDelayMs : Math.min(minEraseDelayMs, eraseDelayMs);
+    eraseDelays.recordDelay(
+        request.brokerEpoch(), request.policy().eraseDelayMs(), state.getFleet().getBrokers());
     deletionClock.scheduleAdvance();
     return backups
         .findJob(request, this::planJob)

@@ -204,6 +204,7 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
         }
       }
     }
+    validateGracePeriod(getOverrides(view, resourceName), overrides);
     if (values.containsKey(ClusterSettings.AUTOSCALE_MIN_BROKERS.key())
         && values.containsKey(ClusterSettings.AUTOSCALE_MAX_BROKERS.key())) {
       try {
@@ -218,6 +219,20 @@ final class BrokerConfigStore implements ReplicatedConfigStore {
         && resolveValue(values, ListenerSettings.MAX_CONNECTIONS_PER_ADDRESS_OVERRIDES).isEmpty()) {
       throw new InvalidRequestException(
           "max.connections.per.ip=0 would refuse every client, so it needs max.connections.per.ip.overrides");
+    }
+  }
+
+  /** A stored value stays valid after the deadline has been lowered, so other changes succeed. */
+  private void validateGracePeriod(Map<String, String> stored, Map<String, String> overrides) {
+    String key = ClusterSettings.UNDELETE_GRACE_MS.key();
+    String text = overrides.get(key);
+    long maxGraceMs = HistorySettings.readMaintenancePolicy(settings).eraseDelayMs();
+    if (text != null
+        && !text.equals(stored.get(key))
+        && resolveValue(overrides, ClusterSettings.UNDELETE_GRACE_MS) > maxGraceMs) {
+      throw new InvalidRequestException(
+          "%s=%s exceeds %d, a quarter of %s. Restart the brokers with a longer deadline first"
+              .formatted(key, text, maxGraceMs, HistorySettings.ERASE_DEADLINE_MS.key()));
     }
   }
 

@@ -1,0 +1,53 @@
+package io.tidelog.controller;
+
+import io.tidelog.metadata.model.Broker;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The erase delays that the running brokers have reported in one term, and the limit that they
+ * impose on the grace period of deletions. Confined to the state's scheduler.
+ */
+final class EraseDelays {
+  private final Map<Long, Long> delaysMsByBrokerEpoch = new HashMap<>();
+  private long maxGraceMs;
+
+  /** {@code storedGraceMs} is the limit until brokers report, unless it is 0. */
+  EraseDelays(long storedGraceMs) {
+    maxGraceMs = storedGraceMs > 0 ? storedGraceMs : Long.MAX_VALUE;
+  }
+
+  void recordDelay(long brokerEpoch, long delayMs, Collection<Broker> brokers) {
+    Set<Long> runningEpochs =
+        brokers.stream()
+            .filter(Broker::isRunning)
+            .map(Broker::brokerEpoch)
+            .collect(Collectors.toSet());
+    delaysMsByBrokerEpoch.put(brokerEpoch, delayMs);
+    delaysMsByBrokerEpoch.keySet().retainAll(runningEpochs);
+    if (!delaysMsByBrokerEpoch.isEmpty()) {
+      long maxDelayMs = Collections.max(delaysMsByBrokerEpoch.values());
+      maxGraceMs =
+          delaysMsByBrokerEpoch.size() == runningEpochs.size()
+              ? maxDelayMs
+              : Math.max(maxGraceMs, maxDelayMs);
+    }
+  }
+
+  /**
+   * The grace period overlaps the erase delay, so it cannot be longer without missing the deadline.
+   * A lower limit makes deletions final, so it applies only once every running broker has it.
+   */
+  long getMaxGraceMs() {
+    return maxGraceMs;
+  }
+
+  /** Returns 0 before the first report. */
+  long getMinDelayMs() {
+    return delaysMsByBrokerEpoch.values().stream().min(Long::compare).orElse(0L);
+  }
+}

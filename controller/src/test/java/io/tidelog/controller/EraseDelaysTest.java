@@ -1,0 +1,48 @@
+package io.tidelog.controller;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tidelog.common.Address;
+import io.tidelog.metadata.model.Broker;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class EraseDelaysTest {
+  private static final long SHORT_DELAY_MS = 30_000;
+  private static final long LONG_DELAY_MS = 21_600_000;
+
+  @Test
+  void theLimitRisesWhenABrokerRestartsWithALongerDeadline() {
+    var delays = new EraseDelays(0);
+    delays.recordDelay(1, SHORT_DELAY_MS, createBrokers(1));
+    assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
+
+    delays.recordDelay(2, LONG_DELAY_MS, createBrokers(2));
+
+    assertEquals(LONG_DELAY_MS, delays.getMaxGraceMs());
+    assertEquals(LONG_DELAY_MS, delays.getMinDelayMs());
+  }
+
+  @Test
+  void theLimitFallsOnlyOnceEveryRunningBrokerHasAShorterDeadline() {
+    var delays = new EraseDelays(LONG_DELAY_MS);
+    delays.recordDelay(1, SHORT_DELAY_MS, createBrokers(1, 2));
+    assertEquals(LONG_DELAY_MS, delays.getMaxGraceMs());
+    delays.recordDelay(2, LONG_DELAY_MS, createBrokers(1, 2));
+    delays.recordDelay(1, SHORT_DELAY_MS, createBrokers(1, 2));
+    assertEquals(LONG_DELAY_MS, delays.getMaxGraceMs());
+
+    delays.recordDelay(3, SHORT_DELAY_MS, createBrokers(1, 3));
+
+    assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
+  }
+
+  private static List<Broker> createBrokers(long... epochs) {
+    var address = new Address("localhost", 1);
+    return LongStream.of(epochs)
+        .mapToObj(
+            epoch -> new Broker((int) epoch, epoch, "host", address, address, Broker.Phase.ACTIVE))
+        .toList();
+  }
+}
