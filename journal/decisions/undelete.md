@@ -16,7 +16,8 @@ search finds what the current policy hides. Freezing the retained start was simp
 hidden records, its shard is updated every 5 minutes, because only the root page knows the first visible extent.
 
 Kafka Streams calls DeleteRecords every 30 s, so a topic keeps at most 16 deletions and merges the closest two. In a test of 24 hours at that rate, every record stayed for
-6 to 7 hours. The first version listed one call as one deletion for each owner; the independent tester found that confusing, and they are now merged.
+6 to 7 hours. The first version listed one call as one deletion for each owner; the independent tester found that confusing, so they were merged by time.
+That also merged separate calls ([undo-3](../bugs/undo-3-separate-calls-were-merged.md)), and was removed.
 
 ## Topics
 
@@ -25,7 +26,7 @@ Kafka Streams calls DeleteRecords every 30 s, so a topic keeps at most 16 deleti
 | Upload the tails, remove the partitions, and keep only the index | Rejected. It frees the brokers' memory, but loses producer state, and an open transaction's marker has no destination |
 | **Keep the partitions with their owners, closed to all but markers** | Chosen. The cost is that they count against capacity until they are purged |
 | Leave group offsets under the topic's name, hidden by their topic id | Rejected: a producer usually re-creates the topic at once, and its consumers' commits overwrite them |
-| **Move them to `deleted:NUMBER` in the same group** | Chosen. OffsetFetch also reads that name until they have moved back |
+| **Move them to `deleted:NUMBER` in the same group** | Chosen. OffsetFetch also reads that name until they have moved back. Commits [wait for the move](../bugs/engine-2-commits-raced-with-archived-offsets.md) |
 
 Wrong guesses, each found on a running cluster:
 

@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.control.LogAccess;
@@ -35,7 +37,7 @@ final class DeleteRecordsHandler implements ApiHandler {
   private final ControllerAccess controller;
 
   /** A checked deletion, whose {@code result} holds the new log start offset. */
-  private record Deletion(long partitionId, DeleteRecordsPartitionResult result) {}
+  private record Deletion(long partitionId, long offset, DeleteRecordsPartitionResult result) {}
 
   DeleteRecordsHandler(LogAccess logAccess, ControllerAccess controller) {
     this.logAccess = logAccess;
@@ -77,7 +79,8 @@ final class DeleteRecordsHandler implements ApiHandler {
   }
 
   /**
-   * Returns the deletion, or nothing if the log already starts at or after {@code requestedOffset}.
+   * Returns the deletion, or nothing if no record below {@code requestedOffset} is visible or can
+   * be restored.
    */
   private CompletableFuture<Optional<Deletion>> checkDeletion(
       String topicName,
@@ -100,6 +103,8 @@ final class DeleteRecordsHandler implements ApiHandler {
       throw new PolicyViolationException(
           "The cleanup.policy of " + topicName + " does not allow deleting records.");
     }
+    long retainedStartOffset =
+        requireNonNull(view.findPartition(partitionId)).getRetainedStartOffset();
     return logAccess.callWhenActive(
         partitionId,
         partition -> {
@@ -121,8 +126,8 @@ final class DeleteRecordsHandler implements ApiHandler {
                       throw Errors.OFFSET_OUT_OF_RANGE.exception();
                     }
                     result.setLowWatermark(Math.max(offset, logStartOffset));
-                    return offset > logStartOffset
-                        ? Optional.of(new Deletion(partitionId, result))
+                    return offset > Math.min(logStartOffset, retainedStartOffset)
+                        ? Optional.of(new Deletion(partitionId, offset, result))
                         : Optional.empty();
                   });
         });
@@ -135,8 +140,7 @@ final class DeleteRecordsHandler implements ApiHandler {
     }
     Map<Long, Long> offsets = new TreeMap<>();
     deletions.forEach(
-        deletion ->
-            offsets.merge(deletion.partitionId(), deletion.result().lowWatermark(), Math::max));
+        deletion -> offsets.merge(deletion.partitionId(), deletion.offset(), Math::max));
     return controller
         .submitAndAwaitView(
             new TopicCommand.AdvanceLogStartOffsets(offsets), request.getActor(), timeoutMs)

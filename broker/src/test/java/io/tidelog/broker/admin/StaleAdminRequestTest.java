@@ -10,6 +10,7 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
@@ -266,6 +267,10 @@ class StaleAdminRequestTest {
 
   @Test
   void readsNoHighWatermarkLateInALargeDeleteRecords() {
+    fixture.applyCommand(
+        new TopicCommand.AdvanceLogStartOffsets(
+            Map.of(PartitionIds.of(getTopic().topicNumber(), 0), 10L)));
+    fixture.updateLocalView();
     fixture.ownedPartition = createPartition(10);
     fixture.commit = new CompletableFuture<>();
     var request = (DeleteRecordsRequestData) deleteRecords(-1);

@@ -206,6 +206,9 @@ public final class UndeleteCommand implements Runnable {
       return "the topic, with %d partitions".formatted(deletion.partitionCount());
     }
     RestorableDeletion.Retention previous = deletion.previousRetention();
+    if (previous == null && deletion.offsetCount() == 0) {
+      return "offsets that are also deleted or expired otherwise, by DeleteRecords";
+    }
     return previous == null
         ? "%d offsets, by DeleteRecords".formatted(deletion.offsetCount())
         : "%d offsets, by a retention shortened from %s"

@@ -99,13 +99,7 @@ record ChangeDescriber(ClusterState state) {
                   topic ->
                       Stream.concat(alter.updates().keySet().stream(), alter.removedKeys().stream())
                           .distinct()
-                          .map(
-                              key ->
-                                  new Change(
-                                      "Set " + key,
-                                      "topic " + topic.name(),
-                                      formatConfig(topic, key, topic.configs().get(key)),
-                                      formatConfig(topic, key, alter.updates().get(key)))));
+                          .map(key -> describeConfig(topic, key, alter.updates().get(key))));
       case TopicCommand.ReassignPartitions reassign ->
           describePartitions(
               "Move partition",
@@ -117,7 +111,7 @@ record ChangeDescriber(ClusterState state) {
           describePartitions(
               "Delete records",
               advance.offsetByPartitionId(),
-              (_, partition) -> "start offset " + partition.logStartOffset(),
+              (_, partition) -> formatStartOffset(partition, advance),
               offset -> "start offset " + offset);
       case TopicCommand.SetReplicationFactors set ->
           describePartitions(
@@ -158,13 +152,19 @@ record ChangeDescriber(ClusterState state) {
       case OperatorCommand.SetVolumeServices set -> describeServices(set.services().members());
       case OperatorCommand.UndoDeletion undo ->
           Stream.ofNullable(state.findTopic(undo.topicNumber()))
-              .map(
+              .flatMap(
                   topic ->
-                      new Change(
-                          "Undo deletion",
-                          "topic " + topic.name(),
-                          "deletion " + undo.deletionId(),
-                          topic.deleted() ? "topic restored" : "records restored"));
+                      Stream.concat(
+                          Stream.of(
+                              new Change(
+                                  "Undo deletion",
+                                  "topic " + topic.name(),
+                                  "deletion " + undo.deletionId(),
+                                  topic.deleted() ? "topic restored" : "records restored")),
+                          state.listRestoredLimits(undo).entrySet().stream()
+                              .map(
+                                  limit ->
+                                      describeConfig(topic, limit.getKey(), limit.getValue()))));
       case OperatorCommand.PurgeDeletions purge ->
           purge.lastDeletionIdByTopicNumber().entrySet().stream()
               .flatMap(
@@ -334,6 +334,23 @@ record ChangeDescriber(ClusterState state) {
 
   private static String formatTopic(int partitionCount, Map<String, String> configs) {
     return "partitions=" + partitionCount + (configs.isEmpty() ? "" : " " + new TreeMap<>(configs));
+  }
+
+  /** A deletion of records that are only hidden changes what an undo restores. */
+  private static String formatStartOffset(
+      Partition partition, TopicCommand.AdvanceLogStartOffsets advance) {
+    long offset = advance.offsetByPartitionId().getOrDefault(partition.partitionId(), 0L);
+    return partition.getRetainedStartOffset() < offset && offset <= partition.logStartOffset()
+        ? "restorable from offset " + partition.getRetainedStartOffset()
+        : "start offset " + partition.logStartOffset();
+  }
+
+  private static Change describeConfig(Topic topic, String key, @Nullable String newValue) {
+    return new Change(
+        "Set " + key,
+        "topic " + topic.name(),
+        formatConfig(topic, key, topic.configs().get(key)),
+        formatConfig(topic, key, newValue));
   }
 
   private static String formatConfig(Topic topic, String key, @Nullable String override) {

@@ -18,6 +18,8 @@ import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.OperatorCommand;
+import io.tidelog.metadata.protocol.Precondition;
+import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.ClusterState;
 import io.tidelog.metadata.state.CommandMutator;
@@ -89,6 +91,39 @@ class CommandAuditorTest {
     assertEquals(
         List.of(new Change("Set feature level", "cluster", "0", "" + FeatureLevel.AUDIT_LOG)),
         listChanges(Category.CHANGE, ""));
+  }
+
+  @Test
+  void storesTheLimitsThatAnUndoWritesAndADeletionOfHiddenRecords() {
+    activateLevel();
+    var _ = fixture.submitCommand(new SupervisorCommand.AdvanceDeletionClock(0, 60_000));
+    long partitionId = PartitionIds.of(topic.topicNumber(), 0);
+    submitCommand(alterRetention("168"));
+    var _ =
+        fixture.submitCommand(new TopicCommand.AdvanceLogStartOffsets(Map.of(partitionId, 100L)));
+    submitCommand(new TopicCommand.AdvanceLogStartOffsets(Map.of(partitionId, 60L)));
+    ClusterQuery.Deletions listing = fixture.state.runQuery(new ClusterQuery.ListDeletions());
+
+    submitCommand(
+        new OperatorCommand.UndoDeletion(
+            topic.topicNumber(),
+            topic.topicId(),
+            listing.deletions().getFirst().deletionId(),
+            listing.version(),
+            topic.name(),
+            Precondition.NONE));
+
+    assertEquals(
+        new Change("Set retention.ms", "topic orders", "168", "604800000"),
+        listChanges(Category.CHANGE, "orders").getFirst());
+    assertEquals(
+        List.of(
+            new Change(
+                "Delete records",
+                "partition orders-0",
+                "restorable from offset 0",
+                "start offset 60")),
+        listChanges(Category.CHANGE, "orders-0"));
   }
 
   @Test

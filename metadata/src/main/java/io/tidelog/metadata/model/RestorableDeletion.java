@@ -3,8 +3,6 @@ package io.tidelog.metadata.model;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.codec.Since;
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,18 +30,12 @@ public record RestorableDeletion(
     int nextLeaderEpoch) {
   public static final long NO_TIME = -1;
 
-  /**
-   * The limits of a topic, each Long.MAX_VALUE if it is disabled.
-   *
-   * @param cleanupPolicy empty unless the policy has disabled both limits
-   */
-  public record Retention(long retentionMs, long retentionBytes, String cleanupPolicy) {
+  /** The limits of a topic, each Long.MAX_VALUE if it or the cleanup policy disables it. */
+  public record Retention(long retentionMs, long retentionBytes) {
     /** Returns limits that keep what these or {@code later} keep. */
     public Retention mergeLimits(Retention later) {
       return new Retention(
-          Math.max(retentionMs, later.retentionMs),
-          Math.max(retentionBytes, later.retentionBytes),
-          cleanupPolicy.isEmpty() ? later.cleanupPolicy : cleanupPolicy);
+          Math.max(retentionMs, later.retentionMs), Math.max(retentionBytes, later.retentionBytes));
     }
   }
 
@@ -56,14 +48,6 @@ public record RestorableDeletion(
 
   public boolean deletesTopic() {
     return nextLeaderEpoch > 0;
-  }
-
-  /** Returns whether this and {@code other} only delete records, and in different partitions. */
-  public boolean complementsRecords(RestorableDeletion other) {
-    return Stream.of(this, other)
-            .allMatch(deletion -> !deletion.deletesTopic() && deletion.previousRetention == null)
-        && IntStream.range(0, endOffsets.length)
-            .noneMatch(index -> endOffsets[index] > 0 && other.getEndOffset(index) > 0);
   }
 
   public long getEndOffset(int partitionIndex) {

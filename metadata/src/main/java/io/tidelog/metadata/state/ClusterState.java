@@ -119,6 +119,15 @@ public final class ClusterState {
     return !tables.deletions.isEmpty();
   }
 
+  Tables getTables() {
+    return tables;
+  }
+
+  /** Returns the topic configs that {@code command} would write. */
+  public Map<String, String> listRestoredLimits(OperatorCommand.UndoDeletion command) {
+    return new DeletionTransitions(tables).listRestoredLimits(command);
+  }
+
   /** Returns the topics whose partitions have the group and transaction coordinators. */
   public List<Topic> listInternalTopics() {
     return tables.topics.listInternalTopics();

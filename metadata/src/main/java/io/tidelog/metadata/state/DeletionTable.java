@@ -19,9 +19,6 @@ final class DeletionTable {
    */
   static final int MAX_COUNT_PER_TOPIC = 16;
 
-  /** One call of DeleteRecords reaches each owner separately, and counts as one deletion. */
-  private static final long CALL_WINDOW_MS = 5000;
-
   private final Map<Integer, List<RestorableDeletion>> deletionsByTopicNumber = new TreeMap<>();
   private long clockMs;
 
@@ -59,13 +56,6 @@ final class DeletionTable {
   /** Beyond the maximum count, merges the two earlier deletions that span the shortest time. */
   void addDeletion(int topicNumber, RestorableDeletion added) {
     List<RestorableDeletion> deletions = new ArrayList<>(getDeletions(topicNumber));
-    if (!deletions.isEmpty()
-        && getAgeMs(deletions.getLast().startTimeMs()) < CALL_WINDOW_MS
-        && deletions.getLast().complementsRecords(added)) {
-      deletions.add(deletions.removeLast().mergeWith(added));
-      setDeletions(topicNumber, deletions);
-      return;
-    }
     if (deletions.size() >= MAX_COUNT_PER_TOPIC) {
       int index =
           IntStream.range(0, deletions.size() - 1)

@@ -45,9 +45,12 @@ final class DeletionTransitions {
     deletions = tables.deletions;
   }
 
-  /** Returns the grace period of {@code topic}. A link's source decides what its copy keeps. */
+  /**
+   * Returns the grace period of {@code topic}. A link's source decides what its copy keeps. A
+   * removed topic, which is null, is assumed to have had one, so its erasure does not start late.
+   */
   static long selectGraceMs(@Nullable Topic topic, long graceMs) {
-    return topic == null || topic.isCopied() || topic.isInternal() ? 0 : graceMs;
+    return topic != null && (topic.isCopied() || topic.isInternal()) ? 0 : graceMs;
   }
 
   private boolean hasGracePeriod(Topic topic) {
@@ -90,7 +93,9 @@ final class DeletionTransitions {
         .forEach(
             (partitionId, offset) -> {
               Partition partition = partitions.findPartition(partitionId);
-              if (partition == null || offset <= partition.logStartOffset()) {
+              if (partition == null
+                  || offset <= partition.getRetainedStartOffset()
+                  || repeatsDeletion(partitionId, offset)) {
                 return;
               }
               // The recovery of a lost tail may depend on this deletion.
@@ -109,7 +114,34 @@ final class DeletionTransitions {
                   RestorableDeletion.of(tables.changes.getVersion(), null, 0)
                       .withEndOffsets(offsets));
             });
-    hiddenOffsets.forEach(partitions::setVisibleStartOffset);
+    hiddenOffsets.forEach(this::raiseVisibleStartOffset);
+  }
+
+  /** Returns whether the partition's latest deletion is a DeleteRecords below the same offset. */
+  private boolean repeatsDeletion(long partitionId, long offset) {
+    List<RestorableDeletion> pending =
+        deletions.getDeletions(PartitionIds.getTopicNumber(partitionId));
+    int causeIndex = findLatestDeletion(pending, partitionId);
+    return causeIndex >= 0
+        && pending.get(causeIndex).previousRetention() == null
+        && pending.get(causeIndex).getEndOffset(PartitionIds.getPartitionIndex(partitionId))
+            == offset;
+  }
+
+  /** Returns the index of the latest deletion that affects the partition's records, or -1. */
+  private static int findLatestDeletion(List<RestorableDeletion> pending, long partitionId) {
+    int index = pending.size() - 1;
+    while (index >= 0
+        && pending.get(index).previousRetention() == null
+        && pending.get(index).getEndOffset(PartitionIds.getPartitionIndex(partitionId)) == 0) {
+      index--;
+    }
+    return index;
+  }
+
+  private void raiseVisibleStartOffset(long partitionId, long offset) {
+    partitions.setVisibleStartOffset(
+        partitionId, Math.max(offset, partitions.getPartition(partitionId).logStartOffset()));
   }
 
   /** Records a deletion if {@code next} has lower retention limits. */
@@ -121,12 +153,7 @@ final class DeletionTransitions {
     RetentionPolicy after = RetentionPolicy.of(next);
     if (before.retentionMs() > after.retentionMs()
         || before.retentionBytes() > after.retentionBytes()) {
-      String cleanupPolicy = getCleanupPolicy(previous);
-      var retention =
-          new Retention(
-              before.retentionMs(),
-              before.retentionBytes(),
-              cleanupPolicy.contains("delete") ? "" : cleanupPolicy);
+      var retention = new Retention(before.retentionMs(), before.retentionBytes());
       if (next.deleted()) {
         // A default has changed. The topic's deletion stays the last one, and is undone with it.
         List<RestorableDeletion> pending =
@@ -141,31 +168,26 @@ final class DeletionTransitions {
   }
 
   /**
-   * Hides the records that have expired under a topic's current limits, as part of the latest
-   * deletion that shortened them. Without one, their expiry is final.
+   * Hides the records that have expired under a topic's current limits, as part of the partition's
+   * latest deletion: it has shortened those limits, or hidden the earlier records, behind which
+   * these would not have expired. Without one, their expiry is final.
    */
   void hideExpiredRecords(Map<Long, Long> offsetByPartitionId) {
-    groupByTopic(offsetByPartitionId)
-        .forEach(
-            (topicNumber, offsets) -> {
-              List<RestorableDeletion> pending =
-                  new ArrayList<>(deletions.getDeletions(topicNumber));
-              int causeIndex = pending.size() - 1;
-              while (causeIndex >= 0 && pending.get(causeIndex).previousRetention() == null) {
-                causeIndex--;
-              }
-              if (causeIndex < 0) {
-                discardRecords(topicNumber, offsets);
-              } else {
-                pending.set(causeIndex, pending.get(causeIndex).withEndOffsets(offsets));
-                deletions.setDeletions(topicNumber, pending);
-              }
-            });
     offsetByPartitionId.forEach(
-        (partitionId, offset) ->
-            partitions.setVisibleStartOffset(
-                partitionId,
-                Math.max(offset, partitions.getPartition(partitionId).logStartOffset())));
+        (partitionId, offset) -> {
+          int topicNumber = PartitionIds.getTopicNumber(partitionId);
+          List<RestorableDeletion> pending = new ArrayList<>(deletions.getDeletions(topicNumber));
+          int causeIndex = findLatestDeletion(pending, partitionId);
+          if (causeIndex < 0) {
+            partitions.raiseLogStartOffset(partitionId, offset);
+            return;
+          }
+          long[] offsets = new long[PartitionIds.getPartitionIndex(partitionId) + 1];
+          offsets[offsets.length - 1] = offset;
+          pending.set(causeIndex, pending.get(causeIndex).withEndOffsets(offsets));
+          deletions.setDeletions(topicNumber, pending);
+          raiseVisibleStartOffset(partitionId, offset);
+        });
   }
 
   /** Returns the number of topics removed. */
@@ -237,16 +259,17 @@ final class DeletionTransitions {
         Status.INVALID,
         "A link copies topic '%s' from another cluster",
         topic.name());
-    List<RestorableDeletion> undone = pending.subList(kept.size(), pending.size());
+    Map<String, String> limits = listRestoredLimits(command);
     if (topic.deleted()) {
       restoreTopic(topic, pending.getLast().nextLeaderEpoch());
     }
     deletions.setDeletions(command.topicNumber(), kept);
-    undone.stream()
-        .map(RestorableDeletion::previousRetention)
-        .filter(Objects::nonNull)
-        .reduce(Retention::mergeLimits)
-        .ifPresent(retention -> restoreRetention(getTopic(command.topicNumber()), retention));
+    if (!limits.isEmpty()) {
+      Topic restored = getTopic(command.topicNumber());
+      tables.replaceTopic(
+          restored,
+          restored.withConfigs(TopicTransitions.mergeMaps(restored.configs(), limits, List.of())));
+    }
     for (int index = 0; index < topic.partitionCount(); index++) {
       int partitionIndex = index;
       partitions.setVisibleStartOffset(
@@ -313,22 +336,26 @@ final class DeletionTransitions {
     new HandoffTransitions(tables).beginHandoffs(moves);
   }
 
-  /** Overrides the configs that would remove the restored records again. */
-  private void restoreRetention(Topic topic, Retention previous) {
-    RetentionPolicy current = RetentionPolicy.of(topic);
-    Map<String, String> updates = new TreeMap<>();
-    if (!previous.cleanupPolicy().isEmpty()) {
-      updates.put("cleanup.policy", previous.cleanupPolicy());
-    } else {
-      if (previous.retentionMs() > current.retentionMs()) {
-        updates.put("retention.ms", formatLimit(previous.retentionMs()));
-      }
-      if (previous.retentionBytes() > current.retentionBytes()) {
-        updates.put("retention.bytes", formatLimit(previous.retentionBytes()));
-      }
+  /**
+   * Returns the configs that {@code command} overrides, because they would remove the restored
+   * records again. It never changes the cleanup policy, since compaction cannot be undone.
+   */
+  Map<String, String> listRestoredLimits(OperatorCommand.UndoDeletion command) {
+    RetentionPolicy current = RetentionPolicy.of(topics.findTopic(command.topicNumber()));
+    Retention previous =
+        deletions.getDeletions(command.topicNumber()).stream()
+            .dropWhile(deletion -> deletion.deletionId() != command.deletionId())
+            .map(RestorableDeletion::previousRetention)
+            .filter(Objects::nonNull)
+            .reduce(new Retention(0, 0), Retention::mergeLimits);
+    Map<String, String> limits = new TreeMap<>();
+    if (previous.retentionMs() > current.retentionMs()) {
+      limits.put("retention.ms", formatLimit(previous.retentionMs()));
     }
-    tables.replaceTopic(
-        topic, topic.withConfigs(TopicTransitions.mergeMaps(topic.configs(), updates, List.of())));
+    if (previous.retentionBytes() > current.retentionBytes()) {
+      limits.put("retention.bytes", formatLimit(previous.retentionBytes()));
+    }
+    return limits;
   }
 
   ClusterQuery.Deletions listDeletions() {
@@ -380,10 +407,6 @@ final class DeletionTransitions {
 
   private Topic getTopic(int topicNumber) {
     return requireFound(topics.findTopic(topicNumber), "topicNumber", topicNumber);
-  }
-
-  private static String getCleanupPolicy(Topic topic) {
-    return topic.resolveConfigs().getOrDefault("cleanup.policy", "delete");
   }
 
   private static String formatLimit(long limit) {

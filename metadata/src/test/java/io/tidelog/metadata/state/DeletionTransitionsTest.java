@@ -101,16 +101,66 @@ class DeletionTransitionsTest {
   }
 
   @Test
-  void theCommandsOfOneCallAreOneDeletion() {
+  void undoingADeletionKeepsASimultaneousOneInAnotherPartition() {
     deleteRecords(10);
-    advanceClock(1000);
     fixture.applyCommand(
         new TopicCommand.AdvanceLogStartOffsets(
             Map.of(PartitionIds.of(topic.topicNumber(), 1), 5L)));
-    deleteRecords(11);
-
     assertEquals(
-        List.of(15L, 1L), listDeletions().stream().map(DeletionStatus::offsetCount).toList());
+        List.of(10L, 5L), listDeletions().stream().map(DeletionStatus::offsetCount).toList());
+
+    undoDeletion(listDeletions().getLast());
+
+    assertOffsets(0, 10);
+  }
+
+  @Test
+  void aDeletionOfHiddenRecordsIsListedOnceAndBecomesFinal() {
+    alterConfigs(Map.of("retention.ms", "168"));
+    hideExpiredRecords(100);
+
+    deleteRecords(60);
+    deleteRecords(60);
+
+    assertOffsets(0, 100);
+    assertEquals(2, listDeletions().size());
+    advanceClock(1);
+    advanceClock(GRACE_MS + 1);
+    assertOffsets(100, 100);
+  }
+
+  @Test
+  void recordsThatExpireBehindHiddenOnesAreRestoredWithThem() {
+    deleteRecords(400);
+
+    hideExpiredRecords(800);
+
+    assertOffsets(0, 800);
+    undoDeletion(listDeletions().getFirst());
+    assertOffsets(0, 0);
+  }
+
+  @Test
+  void recordsThatExpireBehindHiddenOnesDoNotJoinAnEarlierDeletion() {
+    alterConfigs(Map.of("retention.ms", "3600000"));
+    advanceClock(1);
+    deleteRecords(400);
+    advanceClock(GRACE_MS);
+
+    hideExpiredRecords(800);
+    advanceClock(GRACE_MS + 1);
+
+    assertOffsets(0, 800);
+  }
+
+  @Test
+  void theGracePeriodOfARemovedTopicCountsTowardsItsErasure() {
+    deleteTopic(topic);
+    advanceClock(1);
+    advanceClock(GRACE_MS + 1);
+
+    assertNull(state.findTopic(topic.topicNumber()));
+    assertEquals(GRACE_MS, state.getTables().getGraceMs(topic.topicNumber()));
   }
 
   @Test
@@ -180,14 +230,14 @@ class DeletionTransitionsTest {
   }
 
   @Test
-  void anUndoRestoresCompactionAndKeepsALongerRetention() {
+  void anUndoNeverEnablesCompactionAndKeepsALongerRetention() {
     alterConfigs(Map.of("cleanup.policy", "compact"));
     assertEquals(List.of(), listDeletions());
     alterConfigs(Map.of("cleanup.policy", "delete"));
     undoDeletion(listDeletions().getFirst());
-    assertEquals(Map.of("cleanup.policy", "compact"), getConfigs());
+    assertEquals(Map.of("cleanup.policy", "delete", "retention.ms", "-1"), getConfigs());
 
-    alterConfigs(Map.of("cleanup.policy", "delete"));
+    alterConfigs(Map.of("retention.ms", WEEK_MS));
     advanceClock(1);
     advanceClock(GRACE_MS + 1);
     alterConfigs(Map.of("retention.ms", "168"));
@@ -280,6 +330,10 @@ class DeletionTransitionsTest {
 
   private void deleteRecords(long offset) {
     fixture.applyCommand(new TopicCommand.AdvanceLogStartOffsets(Map.of(partitionId, offset)));
+  }
+
+  private void hideExpiredRecords(long offset) {
+    state.getTables().hideExpiredRecords(Map.of(partitionId, offset));
   }
 
   private void alterConfigs(Map<String, String> updates) {

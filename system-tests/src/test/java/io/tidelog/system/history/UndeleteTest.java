@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -168,6 +169,32 @@ final class UndeleteTest {
     assertEquals(
         List.of("committed after"),
         HISTORY.readRecords(orders, 0).stream().map(ConsumerRecord::value).toList());
+  }
+
+  @Test
+  void listsADeletionOfRecordsThatAreAlreadyHidden() {
+    TopicPartition partition = createFilledTopic("overlapping");
+    KafkaClients.deleteRecords(HISTORY.kafkaAdmin, partition, RECORD_COUNT);
+
+    KafkaClients.deleteRecords(HISTORY.kafkaAdmin, partition, DELETED_COUNT);
+
+    assertEquals(RECORD_COUNT, getStartOffset(partition));
+    runUndelete(1, "overlapping").assertErrorContains("has 2 deletions");
+  }
+
+  @Test
+  void refusesAGracePeriodThatTheEraseDeadlineWouldShorten() {
+    var update =
+        new AlterConfigOp(
+            new ConfigEntry("undelete.grace.ms", "21600001"), AlterConfigOp.OpType.SET);
+
+    var failure =
+        assertThrows(
+            ExecutionException.class,
+            HISTORY.kafkaAdmin.incrementalAlterConfigs(Map.of(CLUSTER, List.of(update))).all()
+                ::get);
+
+    assertTrue(failure.getMessage().contains("history.erase.deadline.ms"), failure::getMessage);
   }
 
   @Test

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
+import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import java.util.ArrayList;
@@ -515,6 +516,21 @@ class SequenceRestartTest {
     changeTopicSetting("compression.type", "gzip");
 
     assertAppended(0, produceBatch(client, topic, storedBatches.getFirst()));
+  }
+
+  /** franz-go's user purges a deleted topic from the client, which restarts its sequences. */
+  @Test
+  void refusesRestartInARestoredTopic() {
+    storeBatches("kgo", 20, "CreateTime");
+    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
+    var _ =
+        CommandRun.runCommand(
+            0, "undelete", "--dir", FIXTURE.failover.cluster.getDirectory(), topic);
+    FIXTURE.awaitOwner(topic, 1).close();
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 0, "new"));
+    assertAnswer(Errors.NOT_ENOUGH_REPLICAS, createIdempotentBatch(1, 0, 1, "new"));
+    assertAppended(20, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
   }
 
   private void deleteFirstBatch() {
