@@ -24,7 +24,7 @@ With three copies of the write it has 20 million states, so CI uses two.
 
 **Limits.**
 
-- A client that stops waiting is protected by time, not by order: a write may start up to 2 s after its permit, unless the receiver has seen the end of the forwarder's epoch. A direct connection has no bound.
+- A client that stops waiting is protected by time, not by order: a write may start up to 2 s after its permit, which [may follow the close by 1 s](../bugs/tunnels-1-commit-before-disconnect-is-dropped.md), unless the receiver has seen the end of the forwarder's epoch. A direct connection has no bound.
 - A pause is measured with the monotonic clock. A reader whose clock stops with it does not notice the pause.
 - The receiver checks the leader epoch when the handler starts. A handler that waits while its partition leaves and returns is not checked again.
 - Produce has no permit, because a round trip would end its pipelining. A late batch is ordered by its sequence.

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class ClientTunnels implements PeerTransport {
   private static final long OPEN_TIMEOUT_MS = 5000;
   private static final long PERMIT_TIMEOUT_MS = 5000;
+
+  /** The client of an older write may have closed after a timeout, and sent later ones since. */
+  private static final long MAX_AGE_AFTER_CLOSE_MS = 1000;
+
   private static final String ENDED_EPOCH_REASON = "the epoch of the client's connection has ended";
 
   /** Follows the size field, the API key and the version. */
@@ -89,22 +93,22 @@ final class ClientTunnels implements PeerTransport {
                 request.context().clientId(),
                 epochs == null ? 0 : epochs.computeSum()),
             new SaslHandshakeRequestData());
+    // A commit just before a disconnect must still run, as on a direct connection.
+    boolean outlivesClient = epochs != null && !AcceptedTunnel.awaitsRebalance(request.body().apiKey());
     return tunnel
-        .sendRequest(permitRequest, PERMIT_TIMEOUT_MS, false, Tunnel.ALWAYS_OBSOLETE)
+        .sendRequest(permitRequest, PERMIT_TIMEOUT_MS, outlivesClient, Tunnel.ALWAYS_OBSOLETE)
         .exceptionallyCompose(failure -> failAsUnsent(failure.getMessage()))
         .thenCompose(
             permit -> {
               permit.release();
-              if (clientClosed || hasEpochEnded()) {
+              long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalTimeNs());
+              if (hasEpochEnded() || (clientClosed && (!outlivesClient || ageMs > MAX_AGE_AFTER_CLOSE_MS))) {
                 return failAsUnsent("The client's connection has closed");
               }
-              long ageMs =
-                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalTimeNs());
               return tunnel.sendRequest(
                   frame.setInt(CORRELATION_ID_INDEX, Math.clamp(ageMs, 0, Integer.MAX_VALUE)),
                   timeoutMs,
-                  // The close of a tunnel would cancel a commit just before a disconnect.
-                  epochs != null && !AcceptedTunnel.awaitsRebalance(request.body().apiKey()),
+                  outlivesClient,
                   () ->
                       clientClosed
                           || (epochs == null

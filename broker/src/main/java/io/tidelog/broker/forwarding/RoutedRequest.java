@@ -162,8 +162,7 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
   private boolean mayHold() {
     long nowNs = environment.getTimeNs();
     return nowNs - holdStartNs.orElse(nowNs) < PartitionOutages.MAX_HOLD_NS
-        && nowNs - request.arrivalTimeNs() < TimeUnit.MILLISECONDS.toNanos(policy.maxAgeMs())
-        && !request.isCancelled().getAsBoolean();
+        && nowNs - request.arrivalTimeNs() < TimeUnit.MILLISECONDS.toNanos(policy.maxAgeMs());
   }
 
   /** Returns NO_BROKER if {@code entry} must wait. */

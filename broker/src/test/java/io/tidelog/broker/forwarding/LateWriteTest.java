@@ -109,6 +109,20 @@ class LateWriteTest {
   }
 
   @Test
+  void executesACommitThatPrecedesADisconnect() throws Exception {
+    // A loaded host may delay a commit beyond the age at which it is dropped.
+    int attemptCount = 0;
+    while (receiver.handledRequests.size() < 10) {
+      assertTrue(++attemptCount <= 20, "handledCount=" + receiver.handledRequests.size());
+      int handledCount = receiver.handledRequests.size();
+      sendRequest(ForwardedWrites.getWrite(ApiKeys.OFFSET_COMMIT)).close();
+      for (int pollIndex = 0; pollIndex < 200 && receiver.handledRequests.size() == handledCount; pollIndex++) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  @Test
   void refusesAWriteOfAnEndedLeaderEpochAtAnOwnerThatHasReturned() throws Exception {
     for (AbstractRequest write : ForwardedWrites.listRoutedWrites()) {
       receiver.setView(createView(1, 1, Broker.Phase.ACTIVE));
