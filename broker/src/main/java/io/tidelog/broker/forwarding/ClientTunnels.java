@@ -94,15 +94,18 @@ final class ClientTunnels implements PeerTransport {
                 epochs == null ? 0 : epochs.computeSum()),
             new SaslHandshakeRequestData());
     // A commit just before a disconnect must still run, as on a direct connection.
-    boolean outlivesClient = epochs != null && !AcceptedTunnel.awaitsRebalance(request.body().apiKey());
+    boolean outlivesClient =
+        epochs != null && !AcceptedTunnel.awaitsRebalance(request.body().apiKey());
     return tunnel
         .sendRequest(permitRequest, PERMIT_TIMEOUT_MS, outlivesClient, Tunnel.ALWAYS_OBSOLETE)
         .exceptionallyCompose(failure -> failAsUnsent(failure.getMessage()))
         .thenCompose(
             permit -> {
               permit.release();
-              long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalTimeNs());
-              if (hasEpochEnded() || (clientClosed && (!outlivesClient || ageMs > MAX_AGE_AFTER_CLOSE_MS))) {
+              long ageMs =
+                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalTimeNs());
+              if (hasEpochEnded()
+                  || (clientClosed && (!outlivesClient || ageMs > MAX_AGE_AFTER_CLOSE_MS))) {
                 return failAsUnsent("The client's connection has closed");
               }
               return tunnel.sendRequest(

@@ -116,7 +116,9 @@ class LateWriteTest {
       assertTrue(++attemptCount <= 20, "handledCount=" + receiver.handledRequests.size());
       int handledCount = receiver.handledRequests.size();
       sendRequest(ForwardedWrites.getWrite(ApiKeys.OFFSET_COMMIT)).close();
-      for (int pollIndex = 0; pollIndex < 200 && receiver.handledRequests.size() == handledCount; pollIndex++) {
+      for (int pollIndex = 0;
+          pollIndex < 200 && receiver.handledRequests.size() == handledCount;
+          pollIndex++) {
         Thread.sleep(10);
       }
     }
