@@ -11,4 +11,4 @@
 
 **Fix.** Metadata goes to the brokers in turn, and the copy keeps each partition's highest epoch. An end counts only if every advertised replica answers and none knows a later epoch. A partition without such an end raises the alert.
 
-**Script.** `linking/fenced-source-broker.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/fenced-source-broker.py` of the bug reports held in 3 of 3 runs.

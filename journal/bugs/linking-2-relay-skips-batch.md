@@ -11,4 +11,4 @@
 
 **Fix.** The copy's producer table checks each sequence first. A batch that follows one in flight is sent only once the source has stored that one.
 
-**Script.** `linking/relay-skips-batch.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/relay-skips-batch.py` of the bug reports held in 3 of 3 runs.

@@ -11,4 +11,4 @@
 
 **Fix.** The copy hashes the relayed batches of such clients, and stores 26 bits in the WAL entry's digest. The producer table compares before the relay, and again after the copy. The hash outlasts moves and the promotion.
 
-**Script.** `linking/relay-reused-sequence.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/relay-reused-sequence.py` of the bug reports held in 3 of 3 runs.

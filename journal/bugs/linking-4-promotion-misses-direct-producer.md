@@ -11,4 +11,4 @@
 
 **Fix.** The owner reports the last range of offsets that it has all relayed. It must cover the source's growth since the attempt's start. After a move or a timeout, the attempt is repeated.
 
-**Script.** `linking/direct-writer-behind-relay.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/direct-writer-behind-relay.py` of the bug reports held in 3 of 3 runs.

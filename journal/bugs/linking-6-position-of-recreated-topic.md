@@ -11,4 +11,4 @@
 
 **Fix.** Each reading of positions is followed by one of the topics' ids.
 
-**Script.** `linking/position-of-recreated-topic.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/position-of-recreated-topic.py` of the bug reports held in 3 of 3 runs.

@@ -11,4 +11,4 @@
 
 **Fix.** It waits 30 s, as before the promotion. A refused password also counts as a failure now; no test covers that case.
 
-**Script.** `linking/position-after-promotion.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/position-after-promotion.py` of the bug reports held in 3 of 3 runs.

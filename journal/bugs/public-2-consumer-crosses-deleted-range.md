@@ -11,4 +11,4 @@
 
 **Fix.** The gap's WAL entry has a flag. The high watermark stays before it until the log's start has passed it, which the owner requests and logs.
 
-**Script.** `public/consumer-crosses-deleted-range` of the bug reports held in 1 of 1 runs.
+**Script.** `public/consumer-crosses-deleted-range` of the bug reports held in 3 of 3 runs.

@@ -11,4 +11,4 @@
 
 **Fix.** It reads all of the source's, and also those of re-created and later topics.
 
-**Script.** `public/added-partition-raises-no-alert` of the bug reports held in 1 of 1 runs.
+**Script.** `public/added-partition-raises-no-alert` of the bug reports held in 3 of 3 runs.

@@ -11,4 +11,4 @@
 
 **Fix.** It reads the link afterwards. A promoted topic is never named as one to delete, also if the source has re-created it.
 
-**Script.** `public/repeated-promotion-advises-deletion` of the bug reports held in 1 of 1 runs.
+**Script.** `public/repeated-promotion-advises-deletion` of the bug reports held in 3 of 3 runs.

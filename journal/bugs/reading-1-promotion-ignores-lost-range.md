@@ -11,4 +11,4 @@
 
 **Fix.** A lost range fails the topic, and names this cluster as the cause. The owner repeats that command until it has an effect, and a promotion needs a running copy.
 
-**Script.** `linking/copy-lost-range.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/copy-lost-range.py` of the bug reports held in 3 of 3 runs.

@@ -11,4 +11,4 @@
 
 **Fix.** The drain reads them within its quiet second, and deletes before it promotes.
 
-**Script.** `linking/promotion-log-start.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/promotion-log-start.py` of the bug reports held in 3 of 3 runs.

@@ -11,4 +11,4 @@
 
 **Fix.** An earlier epoch fails the topic, unless the source's log starts at or after the copy's end. A promotion also waits until the owner has verified the leader epoch that reported the end.
 
-**Script.** `specs/link-divergence.py` of the bug reports held in 1 of 1 runs.
+**Script.** `specs/link-divergence.py` of the bug reports held in 3 of 3 runs.

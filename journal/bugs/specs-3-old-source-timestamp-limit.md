@@ -11,4 +11,4 @@
 
 **Fix.** `message.timestamp.difference.max.ms` replaces either limit that the source lacks or leaves unset.
 
-**Script.** `specs/link-old-source.py` of the bug reports held in 0 of 1 runs. The others were inconclusive.
+**Script.** `specs/link-old-source.py` of the bug reports held in 2 of 3 runs. The others were inconclusive.

@@ -9,6 +9,6 @@
 
 **Cause.** The link only added ACLs, and copied wildcards as they were.
 
-**Fix.** It stores a hash of each copied ACL, and removes those that the source lacks, also during a pause. Wildcards and prefixes become one ACL for each linked topic. It omits those that allow changes of the cluster. Wildcards and revoked ACLs that release 0.4.0 has copied have no hash, and stay.
+**Fix.** It stores a hash of each copied ACL, and removes those that the source lacks, also during a pause. Wildcards and prefixes become one ACL for each linked topic. It omits those that allow changes of the cluster. An ACL that the source revoked before the upgrade from 0.4.0 has no hash, and stays.
 
-**Script.** `linking/revoked-acl.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/revoked-acl.py` of the bug reports held in 2 of 2 runs.

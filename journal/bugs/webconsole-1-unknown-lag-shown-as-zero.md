@@ -11,4 +11,4 @@
 
 **Fix.** The partition's state stores that end. A 0 that is not current becomes `null`, NaN or "unknown".
 
-**Script.** `linking/lag-after-restart.py` of the bug reports held in 1 of 1 runs.
+**Script.** `linking/lag-after-restart.py` of the bug reports held in 3 of 3 runs.

@@ -2,7 +2,6 @@ package io.tidelog.link;
 
 import io.tidelog.common.CredentialCipher;
 import io.tidelog.common.codec.RecordCodec;
-import io.tidelog.link.control.LinkException;
 import io.tidelog.metadata.model.LinkCredentials;
 import java.util.Base64;
 import java.util.List;
@@ -58,12 +57,12 @@ public final class LinkCipher {
                 .toList()));
   }
 
-  /** Throws {@link LinkException} unless one of this broker's secrets has encrypted them. */
+  /** Throws IllegalArgumentException unless one of this broker's secrets has encrypted them. */
   public LinkCredentials decryptCredentials(LinkCredentials credentials) {
     return findPlaintext(credentials)
         .orElseThrow(
             () ->
-                LinkException.createRefusal(
+                new IllegalArgumentException(
                     "Neither cluster.secret nor cluster.previous.secret decrypts the link's credentials. Run `tidelog link update` with --source-config."));
   }
 

@@ -242,11 +242,9 @@ public final class AdminSourceCluster implements SourceCluster {
   private synchronized Admin getAdmin() {
     requireOpen();
     if (admin == null) {
-      Map<String, String> config =
-          new HashMap<>(cipher.decryptCredentials(credentials).properties());
-      config.putAll(properties);
-      try {
-        admin = BoundedAdminFactory.createAdmin(config, MAX_RESPONSE_BYTES);
+      try { Map<String, String> config = new HashMap<>(cipher.decryptCredentials(credentials).properties()); config.putAll(properties);
+
+  admin = BoundedAdminFactory.createAdmin(config, MAX_RESPONSE_BYTES);
       } catch (KafkaException | IllegalArgumentException e) {
         throw LinkException.createRefusal(
             "Cannot connect to the source " + bootstrapServers + ": " + describeCauses(e));

@@ -1,5 +1,11 @@
 package io.tidelog.link.control;
 
+import java.nio.charset.StandardCharsets;
+
+import java.util.TreeSet;
+
+import java.util.TreeMap;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.link.LinkCipher;
@@ -203,7 +209,7 @@ public final class LinkManager {
       if (link != null) {
         sourceIds.keySet().removeIf(LinkNames.compilePattern(link.options().topicPattern()));
       }
-      List<String> conflicts = TopicSynchronizer.listConflicts(view, linkName, sourceIds);
+      List<String> conflicts = TopicSynchronizer.listConflicts(view, linkName, clusterId, sourceIds);
       if (!conflicts.isEmpty()) {
         throw LinkException.createRefusal(
             "Topic %s already exists in this cluster. Delete it here, or leave it out with --topics."
@@ -237,7 +243,7 @@ public final class LinkManager {
     List<String> report = new ArrayList<>();
     Link link = LinkEntries.findLink(target.getView().entries(), name);
     if (link != null && link.linkId().equals(request.linkId())) {
-      report.addAll(getWorker(link.linkId()).copyLastPositions(createContext(link)));
+      report.addAll(getWorker(link.linkId()).copyLastPositions(createContext(link))); recordSource(link);
     }
     target.submitCommand(new LinkCommand.DeleteLink(request.linkId()));
     String aclsKey = LinkEntries.getAclsKey(request.linkId());
@@ -253,6 +259,26 @@ public final class LinkManager {
               .formatted(readOnlyCount == 1 ? "1 topic is" : readOnlyCount + " topics are", name));
     }
     return report;
+  }
+
+  /** Copies of one topic in other clusters have its id too, but may have diverged. */
+  private void recordSource(Link link) {
+    ClusterView view = target.getView();
+    Map<String, byte[]> updates = new TreeMap<>();
+    Set<String> obsoleteKeys = new TreeSet<>(view.entries().keySet());
+    obsoleteKeys.removeIf(key -> !key.startsWith(LinkEntries.SOURCE_KEY_PREFIX));
+    for (Topic topic : view.topicsByName().values()) {
+      if (topic.isUnpromoted()) {
+        String key = LinkEntries.SOURCE_KEY_PREFIX + topic.topicId();
+        obsoleteKeys.remove(key);
+        if (topic.isLinkedBy(link.name()) && topic.isCopied()) {
+          updates.put(key, link.sourceClusterId().getBytes(StandardCharsets.UTF_8));
+        }
+      }
+    }
+    if (!updates.isEmpty() || !obsoleteKeys.isEmpty()) {
+      target.submitCommand(new TopicCommand.UpdateEntries(updates, List.copyOf(obsoleteKeys)));
+    }
   }
 
   private LinkStatus describeLink(LinkRequest.Describe request) {

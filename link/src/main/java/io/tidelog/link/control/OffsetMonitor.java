@@ -1,5 +1,7 @@
 package io.tidelog.link.control;
 
+import java.util.function.LongUnaryOperator;
+
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.control.LinkStatus.TopicStatus;
 import io.tidelog.link.control.SourceCluster.OffsetKind;
@@ -58,6 +60,10 @@ final class OffsetMonitor {
   private final Map<Long, Long> sourceEnds = new ConcurrentHashMap<>();
   private final Map<Long, Long> localEnds = new ConcurrentHashMap<>();
 
+  private final Map<Long, Long> localStarts = new ConcurrentHashMap<>();
+
+  private volatile List<String> incompleteProblems = List.of();
+
   /** By topic number. A promoted topic does not follow them. */
   private final Map<Integer, Integer> sourcePartitionCounts = new ConcurrentHashMap<>();
 
@@ -82,7 +88,7 @@ final class OffsetMonitor {
     Map<Long, PartitionProgress> progress = readProgress(context, topics);
     Set<Integer> topicNumbers = topics.stream().map(Topic::topicNumber).collect(Collectors.toSet());
     sourcePartitionCounts.keySet().retainAll(topicNumbers);
-    Stream.of(sourceStarts, sourceEnds, localEnds)
+    Stream.of(sourceStarts, sourceEnds, localEnds, localStarts)
         .forEach(
             offsets ->
                 offsets
@@ -102,7 +108,9 @@ final class OffsetMonitor {
   /** Deletes what the source has deleted or the link has skipped, up to the copy's end. */
   void copyLogStarts(LinkContext context) {
     List<Topic> topics = selectCopied(context.listTopics());
-    var _ = readSourceOffsets(context, topics, OffsetKind.LOG_START, sourceStarts);
+    Map<Long, Long> copyStarts = Map.copyOf(localStarts);
+    Set<Long> answeredIds = readSourceOffsets(context, topics, OffsetKind.LOG_START, sourceStarts).answeredIds();
+    incompleteProblems = listIncompleteCopies(topics, id -> answeredIds.contains(id) ? copyStarts.getOrDefault(id, 0L) : 0, sourceStarts);
     Map<Long, Long> starts = new HashMap<>();
     for (Topic topic : topics) {
       for (int index = 0; index < topic.partitionCount(); index++) {
@@ -113,6 +121,27 @@ final class OffsetMonitor {
       }
     }
     submitLogStarts(context.target(), starts);
+  }
+
+  /** Returns the result of {@link #listIncompleteCopies} in the last {@link #copyLogStarts}. */
+  List<String> getIncompleteProblems() {
+    return incompleteProblems;
+  }
+
+  /** {@code getCopyStart} must be older than {@code sourceStarts}, which the copy follows. */
+  static List<String> listIncompleteCopies(List<Topic> topics, LongUnaryOperator getCopyStart, Map<Long, Long> sourceStarts) {
+    List<TopicPartition> incomplete = new ArrayList<>();
+    for (Topic topic : topics) {
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        long partitionId = PartitionIds.of(topic.topicNumber(), index);
+        if (getCopyStart.applyAsLong(partitionId) > Math.max(LinkContext.getTopicLink(topic).getStartOffset(index), sourceStarts.getOrDefault(partitionId, 0L))) {
+          incomplete.add(new TopicPartition(topic.name(), index));
+        }
+      }
+    }
+    return incomplete.isEmpty()
+        ? List.of()
+        : List.of("The copy of %s starts after the source's log. Delete the topic here to copy it anew, or delete those records on the source.".formatted(Phrases.abbreviateList(incomplete)));
   }
 
   /** No offset may exceed its partition's confirmed end. */
@@ -173,7 +202,7 @@ final class OffsetMonitor {
             : Map.of();
     progress.forEach(
         (partitionId, partition) -> {
-          localEnds.merge(partitionId, partition.endOffset(), Math::max);
+          localEnds.merge(partitionId, partition.endOffset(), Math::max); if (partition.evidence() != null) { localStarts.put(partitionId, partition.evidence().logStartOffset()); }
           // An owner's value may be newer than this broker's, and is only needed without the
           // source.
           sourceEnds.merge(partitionId, partition.sourceEndOffset(), Math::max);

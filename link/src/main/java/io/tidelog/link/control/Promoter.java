@@ -205,11 +205,7 @@ final class Promoter {
       LinkContext context, Observation observation, long drainVersion, long deadlineNs) {
     Supplier<Duration> remaining =
         () -> Duration.ofNanos(deadlineNs - context.time().nanoseconds());
-    awaitProgress(
-        context,
-        drainVersion,
-        remaining,
-        progress -> {
+    Map<Long, PartitionProgress> drained = awaitProgress(context, drainVersion, remaining, progress -> {
           List<TopicPartition> busy =
               selectPartitions(id -> requireNonNull(progress.get(id)).relayIdleMs() == 0);
           if (!busy.isEmpty()) {
@@ -224,6 +220,8 @@ final class Promoter {
     Map<Long, Long> starts =
         selectOffsets(readSourceOffsets(context, OffsetKind.LOG_START, remaining.get()));
     requireSameLayouts(context, remaining.get());
+    List<String> problems = OffsetMonitor.listIncompleteCopies(topics, id -> getEvidence(drained, id).logStartOffset(), starts);
+    if (!problems.isEmpty()) { throw LinkException.createRefusal(problems.getFirst()); }
     context
         .time()
         .sleep(
@@ -303,7 +301,6 @@ final class Promoter {
   }
 
   /** Polls until every owner answers and {@code check} throws nothing, or the time is over. */
-  @CanIgnoreReturnValue
   private Map<Long, PartitionProgress> awaitProgress(
       LinkContext context,
       long drainVersion,

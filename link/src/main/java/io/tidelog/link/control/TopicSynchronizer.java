@@ -1,5 +1,9 @@
 package io.tidelog.link.control;
 
+import java.nio.charset.StandardCharsets;
+
+import io.tidelog.metadata.model.LinkEntries;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.link.control.SourceCluster.EpochOffset;
@@ -75,13 +79,13 @@ final class TopicSynchronizer {
 
   /** Returns the source's topics of {@code pattern} whose name or id another topic has here. */
   static List<String> listConflicts(
-      ClusterView view, String linkName, Map<String, UUID> sourceIds) {
+      ClusterView view, String linkName, String clusterId, Map<String, UUID> sourceIds) {
     return sourceIds.entrySet().stream()
         .filter(
             entry -> {
               Topic topic = view.topicsByName().get(entry.getKey());
               return topic != null
-                  && !(topic.topicId().equals(entry.getValue()) && canCopyInto(topic, linkName));
+                  && !(topic.topicId().equals(entry.getValue()) && canCopyInto(view, topic, linkName, clusterId));
             })
         .map(Map.Entry::getKey)
         .toList();
@@ -160,9 +164,9 @@ final class TopicSynchronizer {
               problems.put(
                   name, "The source reports no topic id, which requires Kafka 2.8 or later.");
             } else if (topic == null
-                || (topic.topicId().equals(topicId) && canCopyInto(topic, link.name()))) {
+                || (topic.topicId().equals(topicId) && canCopyInto(view, topic, link.name(), link.sourceClusterId()))) {
               names.add(name);
-            } else if (!(topic.isLinkedBy(link.name()) && topic.isUnpromoted())) {
+            } else if (!(topic.isLinkedBy(link.name()) && LinkContext.getTopicLink(topic).state() == TopicLink.State.FAILED)) {
               problems.put(name, "This cluster has another topic of that name.");
             }
           }
@@ -283,11 +287,10 @@ final class TopicSynchronizer {
         .contains("compact");
   }
 
-  private static boolean canCopyInto(Topic topic, String linkName) {
+  private static boolean canCopyInto(ClusterView view, Topic topic, String linkName, String clusterId) { byte[] formerSource = view.entries().get(LinkEntries.SOURCE_KEY_PREFIX + topic.topicId());
     TopicLink link = topic.link();
     return link != null
-        && (link.state() == TopicLink.State.DETACHED
-            || (link.isCopied() && topic.isLinkedBy(linkName)));
+        && ((link.state() == TopicLink.State.DETACHED && (formerSource == null || clusterId.equals(new String(formerSource, StandardCharsets.UTF_8)))) || (link.isCopied() && topic.isLinkedBy(linkName)));
   }
 
   private static boolean isCurrent(@Nullable Topic topic, TopicLayout layout) {

@@ -148,12 +148,12 @@ final class RelayedWrites {
     return endOffsetsByStart.isEmpty() ? -1 : endOffsetsByStart.lastEntry().getValue();
   }
 
-  PartitionProgress.Evidence createEvidence(int verifiedEpoch, long nowNs) {
+  PartitionProgress.Evidence createEvidence(int verifiedEpoch, long logStartOffset, long nowNs) {
     return new PartitionProgress.Evidence(
         verifiedEpoch,
         endOffsetsByStart.isEmpty() ? -1 : endOffsetsByStart.lastKey(),
         getEndOffset(),
-        TimeUnit.NANOSECONDS.toMillis(nowNs - unknownTimeNs));
+        TimeUnit.NANOSECONDS.toMillis(nowNs - unknownTimeNs), logStartOffset);
   }
 
   private List<RelayedBatch> listBatches(ByteBuf buffer, int index) {

@@ -91,7 +91,7 @@ final class FakeTarget implements TargetCluster {
                         relayIdleMs.getOrDefault(partition, 60_000L),
                         "",
                         evidence.getOrDefault(
-                            partition, new PartitionProgress.Evidence(7, -1, -1, 60_000))));
+                            partition, new PartitionProgress.Evidence(7, -1, -1, 60_000, 0))));
               }
             });
     return progress;

@@ -88,7 +88,7 @@ class PromotionTest extends LinkFixture {
       long relayedStart, long knownMs, LinkResponse.Outcome expected, String expectedText) {
     target.relayIdleMs.put(ORDERS, 1L);
     time.onSleep = () -> setEnds(ORDERS, 110, 110);
-    target.evidence.put(ORDERS, new Evidence(7, relayedStart, 110, knownMs));
+    target.evidence.put(ORDERS, new Evidence(7, relayedStart, 110, knownMs, 0));
     assertOutcome(expected, expectedText, PROMOTE);
   }
 
@@ -101,7 +101,16 @@ class PromotionTest extends LinkFixture {
   }
 
   @Test
-  void equalEndsWaitUntilTheOwnerHasVerifiedTheCurrentLeader() {
+  void aCopyThatStartsAfterItsSourceRaisesTheAlertAndIsRefused() {
+    target.evidence.put(ORDERS, new Evidence(7, -1, -1, 60_000, 40));
+    runPeriodicSteps();
+    assertTrue(getStatus().alerts().getFirst().contains("orders-1 starts after the source's log"));
+    assertOutcome(REFUSED, "orders-1 starts after the source's log", PROMOTE);
+    source.starts.put(ORDERS, 40L);
+    assertOutcome(DONE, "Promoted", PROMOTE);
+  }
+
+  @Test void equalEndsWaitUntilTheOwnerHasVerifiedTheCurrentLeader() {
     source.leaderEpoch = 8;
     assertOutcome(RETRY, "not verified against the source's current leader", PROMOTE);
   }
@@ -166,7 +175,7 @@ class PromotionTest extends LinkFixture {
             case 30 -> {
               source.ends.put(ORDERS, 101L);
               target.relayIdleMs.put(ORDERS, 1L);
-              target.evidence.put(ORDERS, new Evidence(7, 100, 101, 60_000));
+              target.evidence.put(ORDERS, new Evidence(7, 100, 101, 60_000, 0));
             }
             case 35 -> target.ends.put(ORDERS, 101L);
             default -> {}

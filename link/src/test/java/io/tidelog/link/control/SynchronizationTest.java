@@ -245,6 +245,9 @@ class SynchronizationTest extends LinkFixture {
     var deletion = new LinkRequest.Delete(NAME, getLink().linkId());
     assertOutcome(DONE, "2 topics are not promoted", deletion);
     assertEquals(State.DETACHED, getState(ORDERS));
+    source.clusterId = "another copy";
+    assertOutcome(REFUSED, "orders, payments already exists", createRequest(createOptions(".*", false)));
+    source.clusterId = "source";
 
     createLink();
     assertOutcome(DONE, "Deleted", deletion);
@@ -352,8 +355,7 @@ class SynchronizationTest extends LinkFixture {
                       credentials,
                       new LinkCipher(secret, "").decryptCredentials(getCredentials())));
     }
-    assertThrows(
-        LinkException.class, () -> new LinkCipher("old", "").decryptCredentials(getCredentials()));
+    assertThrows(IllegalArgumentException.class, () -> new LinkCipher("old", "").decryptCredentials(getCredentials()));
   }
 
   @Test
