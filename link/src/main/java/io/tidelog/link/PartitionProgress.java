@@ -35,7 +35,11 @@ public record PartitionProgress(
    * @param relaysKnownMs for how long this owner has known the offsets of every relayed write
    */
   public record Evidence(
-      int verifiedEpoch, long relayedStartOffset, long relayedEndOffset, long relaysKnownMs, long logStartOffset) {
+      int verifiedEpoch,
+      long relayedStartOffset,
+      long relayedEndOffset,
+      long relaysKnownMs,
+      long logStartOffset) {
     /** Differs from the -1 of a source without leader epochs. */
     public static final int UNVERIFIED = -2;
   }

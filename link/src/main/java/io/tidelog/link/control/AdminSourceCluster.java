@@ -242,9 +242,12 @@ public final class AdminSourceCluster implements SourceCluster {
   private synchronized Admin getAdmin() {
     requireOpen();
     if (admin == null) {
-      try { Map<String, String> config = new HashMap<>(cipher.decryptCredentials(credentials).properties()); config.putAll(properties);
+      try {
+        Map<String, String> config =
+            new HashMap<>(cipher.decryptCredentials(credentials).properties());
+        config.putAll(properties);
 
-  admin = BoundedAdminFactory.createAdmin(config, MAX_RESPONSE_BYTES);
+        admin = BoundedAdminFactory.createAdmin(config, MAX_RESPONSE_BYTES);
       } catch (KafkaException | IllegalArgumentException e) {
         throw LinkException.createRefusal(
             "Cannot connect to the source " + bootstrapServers + ": " + describeCauses(e));

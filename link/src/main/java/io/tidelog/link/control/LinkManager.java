@@ -1,11 +1,5 @@
 package io.tidelog.link.control;
 
-import java.nio.charset.StandardCharsets;
-
-import java.util.TreeSet;
-
-import java.util.TreeMap;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.link.LinkCipher;
@@ -18,6 +12,7 @@ import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -209,7 +206,8 @@ public final class LinkManager {
       if (link != null) {
         sourceIds.keySet().removeIf(LinkNames.compilePattern(link.options().topicPattern()));
       }
-      List<String> conflicts = TopicSynchronizer.listConflicts(view, linkName, clusterId, sourceIds);
+      List<String> conflicts =
+          TopicSynchronizer.listConflicts(view, linkName, clusterId, sourceIds);
       if (!conflicts.isEmpty()) {
         throw LinkException.createRefusal(
             "Topic %s already exists in this cluster. Delete it here, or leave it out with --topics."
@@ -243,7 +241,8 @@ public final class LinkManager {
     List<String> report = new ArrayList<>();
     Link link = LinkEntries.findLink(target.getView().entries(), name);
     if (link != null && link.linkId().equals(request.linkId())) {
-      report.addAll(getWorker(link.linkId()).copyLastPositions(createContext(link))); recordSource(link);
+      report.addAll(getWorker(link.linkId()).copyLastPositions(createContext(link)));
+      recordSource(link);
     }
     target.submitCommand(new LinkCommand.DeleteLink(request.linkId()));
     String aclsKey = LinkEntries.getAclsKey(request.linkId());

@@ -397,7 +397,8 @@ final class LinkWorker {
       if (!error.isEmpty()) {
         alerts.add(error);
       }
-      alerts.addAll(offsets.getIncompleteProblems()); if (!sample.unansweredPartitions().isEmpty()) {
+      alerts.addAll(offsets.getIncompleteProblems());
+      if (!sample.unansweredPartitions().isEmpty()) {
         alerts.add(
             "The source's current leader has not reported the end of %s."
                 .formatted(Phrases.abbreviateList(sample.unansweredPartitions())));

@@ -1,7 +1,5 @@
 package io.tidelog.link.control;
 
-import java.util.function.LongUnaryOperator;
-
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.control.LinkStatus.TopicStatus;
 import io.tidelog.link.control.SourceCluster.OffsetKind;
@@ -23,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -109,8 +108,13 @@ final class OffsetMonitor {
   void copyLogStarts(LinkContext context) {
     List<Topic> topics = selectCopied(context.listTopics());
     Map<Long, Long> copyStarts = Map.copyOf(localStarts);
-    Set<Long> answeredIds = readSourceOffsets(context, topics, OffsetKind.LOG_START, sourceStarts).answeredIds();
-    incompleteProblems = listIncompleteCopies(topics, id -> answeredIds.contains(id) ? copyStarts.getOrDefault(id, 0L) : 0, sourceStarts);
+    Set<Long> answeredIds =
+        readSourceOffsets(context, topics, OffsetKind.LOG_START, sourceStarts).answeredIds();
+    incompleteProblems =
+        listIncompleteCopies(
+            topics,
+            id -> answeredIds.contains(id) ? copyStarts.getOrDefault(id, 0L) : 0,
+            sourceStarts);
     Map<Long, Long> starts = new HashMap<>();
     for (Topic topic : topics) {
       for (int index = 0; index < topic.partitionCount(); index++) {
@@ -129,19 +133,25 @@ final class OffsetMonitor {
   }
 
   /** {@code getCopyStart} must be older than {@code sourceStarts}, which the copy follows. */
-  static List<String> listIncompleteCopies(List<Topic> topics, LongUnaryOperator getCopyStart, Map<Long, Long> sourceStarts) {
+  static List<String> listIncompleteCopies(
+      List<Topic> topics, LongUnaryOperator getCopyStart, Map<Long, Long> sourceStarts) {
     List<TopicPartition> incomplete = new ArrayList<>();
     for (Topic topic : topics) {
       for (int index = 0; index < topic.partitionCount(); index++) {
         long partitionId = PartitionIds.of(topic.topicNumber(), index);
-        if (getCopyStart.applyAsLong(partitionId) > Math.max(LinkContext.getTopicLink(topic).getStartOffset(index), sourceStarts.getOrDefault(partitionId, 0L))) {
+        if (getCopyStart.applyAsLong(partitionId)
+            > Math.max(
+                LinkContext.getTopicLink(topic).getStartOffset(index),
+                sourceStarts.getOrDefault(partitionId, 0L))) {
           incomplete.add(new TopicPartition(topic.name(), index));
         }
       }
     }
     return incomplete.isEmpty()
         ? List.of()
-        : List.of("The copy of %s starts after the source's log. Delete the topic here to copy it anew, or delete those records on the source.".formatted(Phrases.abbreviateList(incomplete)));
+        : List.of(
+            "The copy of %s starts after the source's log. Delete the topic here to copy it anew, or delete those records on the source."
+                .formatted(Phrases.abbreviateList(incomplete)));
   }
 
   /** No offset may exceed its partition's confirmed end. */
@@ -202,7 +212,10 @@ final class OffsetMonitor {
             : Map.of();
     progress.forEach(
         (partitionId, partition) -> {
-          localEnds.merge(partitionId, partition.endOffset(), Math::max); if (partition.evidence() != null) { localStarts.put(partitionId, partition.evidence().logStartOffset()); }
+          localEnds.merge(partitionId, partition.endOffset(), Math::max);
+          if (partition.evidence() != null) {
+            localStarts.put(partitionId, partition.evidence().logStartOffset());
+          }
           // An owner's value may be newer than this broker's, and is only needed without the
           // source.
           sourceEnds.merge(partitionId, partition.sourceEndOffset(), Math::max);

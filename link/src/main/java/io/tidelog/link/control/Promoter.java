@@ -2,7 +2,6 @@ package io.tidelog.link.control;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.link.PartitionProgress.Evidence;
 import io.tidelog.link.control.SourceCluster.EpochOffset;
@@ -205,23 +204,32 @@ final class Promoter {
       LinkContext context, Observation observation, long drainVersion, long deadlineNs) {
     Supplier<Duration> remaining =
         () -> Duration.ofNanos(deadlineNs - context.time().nanoseconds());
-    Map<Long, PartitionProgress> drained = awaitProgress(context, drainVersion, remaining, progress -> {
-          List<TopicPartition> busy =
-              selectPartitions(id -> requireNonNull(progress.get(id)).relayIdleMs() == 0);
-          if (!busy.isEmpty()) {
-            throw LinkException.createRetriable(
-                "The source has not answered the relayed writes to "
-                    + Phrases.abbreviateList(busy)
-                    + ".");
-          }
-        });
+    Map<Long, PartitionProgress> drained =
+        awaitProgress(
+            context,
+            drainVersion,
+            remaining,
+            progress -> {
+              List<TopicPartition> busy =
+                  selectPartitions(id -> requireNonNull(progress.get(id)).relayIdleMs() == 0);
+              if (!busy.isEmpty()) {
+                throw LinkException.createRetriable(
+                    "The source has not answered the relayed writes to "
+                        + Phrases.abbreviateList(busy)
+                        + ".");
+              }
+            });
     long quietEndNs = context.time().nanoseconds() + QUIET_TIME.toNanos();
     Map<Long, Long> firstEnds = readSourceEnds(context, remaining.get());
     Map<Long, Long> starts =
         selectOffsets(readSourceOffsets(context, OffsetKind.LOG_START, remaining.get()));
     requireSameLayouts(context, remaining.get());
-    List<String> problems = OffsetMonitor.listIncompleteCopies(topics, id -> getEvidence(drained, id).logStartOffset(), starts);
-    if (!problems.isEmpty()) { throw LinkException.createRefusal(problems.getFirst()); }
+    List<String> problems =
+        OffsetMonitor.listIncompleteCopies(
+            topics, id -> getEvidence(drained, id).logStartOffset(), starts);
+    if (!problems.isEmpty()) {
+      throw LinkException.createRefusal(problems.getFirst());
+    }
     context
         .time()
         .sleep(

@@ -1,9 +1,5 @@
 package io.tidelog.link.control;
 
-import java.nio.charset.StandardCharsets;
-
-import io.tidelog.metadata.model.LinkEntries;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.link.control.SourceCluster.EpochOffset;
@@ -12,11 +8,13 @@ import io.tidelog.link.control.SourceCluster.Results;
 import io.tidelog.link.control.SourceCluster.TopicLayout;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkEntries;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.LinkCommand;
 import io.tidelog.metadata.protocol.LinkCommand.SourceTopic;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,7 +83,8 @@ final class TopicSynchronizer {
             entry -> {
               Topic topic = view.topicsByName().get(entry.getKey());
               return topic != null
-                  && !(topic.topicId().equals(entry.getValue()) && canCopyInto(view, topic, linkName, clusterId));
+                  && !(topic.topicId().equals(entry.getValue())
+                      && canCopyInto(view, topic, linkName, clusterId));
             })
         .map(Map.Entry::getKey)
         .toList();
@@ -164,9 +163,11 @@ final class TopicSynchronizer {
               problems.put(
                   name, "The source reports no topic id, which requires Kafka 2.8 or later.");
             } else if (topic == null
-                || (topic.topicId().equals(topicId) && canCopyInto(view, topic, link.name(), link.sourceClusterId()))) {
+                || (topic.topicId().equals(topicId)
+                    && canCopyInto(view, topic, link.name(), link.sourceClusterId()))) {
               names.add(name);
-            } else if (!(topic.isLinkedBy(link.name()) && LinkContext.getTopicLink(topic).state() == TopicLink.State.FAILED)) {
+            } else if (!(topic.isLinkedBy(link.name())
+                && LinkContext.getTopicLink(topic).state() == TopicLink.State.FAILED)) {
               problems.put(name, "This cluster has another topic of that name.");
             }
           }
@@ -287,10 +288,15 @@ final class TopicSynchronizer {
         .contains("compact");
   }
 
-  private static boolean canCopyInto(ClusterView view, Topic topic, String linkName, String clusterId) { byte[] formerSource = view.entries().get(LinkEntries.SOURCE_KEY_PREFIX + topic.topicId());
+  private static boolean canCopyInto(
+      ClusterView view, Topic topic, String linkName, String clusterId) {
+    byte[] formerSource = view.entries().get(LinkEntries.SOURCE_KEY_PREFIX + topic.topicId());
     TopicLink link = topic.link();
     return link != null
-        && ((link.state() == TopicLink.State.DETACHED && (formerSource == null || clusterId.equals(new String(formerSource, StandardCharsets.UTF_8)))) || (link.isCopied() && topic.isLinkedBy(linkName)));
+        && ((link.state() == TopicLink.State.DETACHED
+                && (formerSource == null
+                    || clusterId.equals(new String(formerSource, StandardCharsets.UTF_8))))
+            || (link.isCopied() && topic.isLinkedBy(linkName)));
   }
 
   private static boolean isCurrent(@Nullable Topic topic, TopicLayout layout) {

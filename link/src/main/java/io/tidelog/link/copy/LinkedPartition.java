@@ -218,6 +218,8 @@ final class LinkedPartition {
         relayCount > 0 ? 0 : Math.max(1, TimeUnit.NANOSECONDS.toMillis(nowNs - relayEndTimeNs)),
         reason.isEmpty() ? sessionError : reason,
         relayed.createEvidence(
-            task == null ? PartitionProgress.Evidence.UNVERIFIED : task.verifiedEpoch, partition.getLogStartOffset(), nowNs));
+            task == null ? PartitionProgress.Evidence.UNVERIFIED : task.verifiedEpoch,
+            partition.getLogStartOffset(),
+            nowNs));
   }
 }

@@ -153,7 +153,8 @@ final class RelayedWrites {
         verifiedEpoch,
         endOffsetsByStart.isEmpty() ? -1 : endOffsetsByStart.lastKey(),
         getEndOffset(),
-        TimeUnit.NANOSECONDS.toMillis(nowNs - unknownTimeNs), logStartOffset);
+        TimeUnit.NANOSECONDS.toMillis(nowNs - unknownTimeNs),
+        logStartOffset);
   }
 
   private List<RelayedBatch> listBatches(ByteBuf buffer, int index) {

@@ -110,7 +110,8 @@ class PromotionTest extends LinkFixture {
     assertOutcome(DONE, "Promoted", PROMOTE);
   }
 
-  @Test void equalEndsWaitUntilTheOwnerHasVerifiedTheCurrentLeader() {
+  @Test
+  void equalEndsWaitUntilTheOwnerHasVerifiedTheCurrentLeader() {
     source.leaderEpoch = 8;
     assertOutcome(RETRY, "not verified against the source's current leader", PROMOTE);
   }

@@ -246,7 +246,8 @@ class SynchronizationTest extends LinkFixture {
     assertOutcome(DONE, "2 topics are not promoted", deletion);
     assertEquals(State.DETACHED, getState(ORDERS));
     source.clusterId = "another copy";
-    assertOutcome(REFUSED, "orders, payments already exists", createRequest(createOptions(".*", false)));
+    assertOutcome(
+        REFUSED, "orders, payments already exists", createRequest(createOptions(".*", false)));
     source.clusterId = "source";
 
     createLink();
@@ -355,7 +356,9 @@ class SynchronizationTest extends LinkFixture {
                       credentials,
                       new LinkCipher(secret, "").decryptCredentials(getCredentials())));
     }
-    assertThrows(IllegalArgumentException.class, () -> new LinkCipher("old", "").decryptCredentials(getCredentials()));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> new LinkCipher("old", "").decryptCredentials(getCredentials()));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinkEntries {
   public static final String CREDENTIALS_KEY_PREFIX = "link-credentials.v1/";
   public static final String ACLS_KEY_PREFIX = "link-acls.v1/";
+
   /** A topic id follows. The value is the id of the cluster from which a deleted link copied it. */
   public static final String SOURCE_KEY_PREFIX = "link-source.v1/";
 
