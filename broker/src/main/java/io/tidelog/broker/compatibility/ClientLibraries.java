@@ -183,7 +183,7 @@ final class ClientLibraries {
   static boolean hasSessionlessFetchTrait(
       ClientFingerprint client, ClientTrait trait, short version, boolean hasLogStartOffset) {
     return switch (trait) {
-      case ADVANCES_ONLY_BY_RECORDS, DETECTS_MARKERS_BY_KEY ->
+      case ADVANCES_ONLY_BY_RECORDS, DETECTS_MARKERS_BY_KEY, DISCARDS_RESPONSE_WITH_ERROR ->
           version == KAFKAJS_FETCH_VERSION && !hasHandshake(client);
       case REWINDS_AFTER_EMPTY_BATCHES ->
           version == KAFKA_GO_FETCH_VERSION

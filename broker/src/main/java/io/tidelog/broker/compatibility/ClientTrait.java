@@ -65,6 +65,11 @@ public enum ClientTrait {
   /** Takes a record with a marker's key for a marker. Depends on the Fetch request. */
   DETECTS_MARKERS_BY_KEY,
   /**
+   * Discards all records of a response in which one partition has an error, but accepts one that
+   * omits the partition. Depends on the Fetch request.
+   */
+  DISCARDS_RESPONSE_WITH_ERROR,
+  /**
    * Continues at offset 1 after a response with only empty batches. Depends on the Fetch request.
    */
   REWINDS_AFTER_EMPTY_BATCHES,

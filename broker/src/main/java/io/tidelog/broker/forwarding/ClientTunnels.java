@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
@@ -36,6 +37,7 @@ final class ClientTunnels implements PeerTransport {
   private final Map<Integer, Tunnel> tunnelsByBrokerId = new HashMap<>();
 
   private boolean clientClosed;
+  private volatile ReadSpeed readSpeed = ReadSpeed.UNLIMITED;
 
   ClientTunnels(RequestForwarder forwarder, ForwardingLoop loop, ClientState client) {
     this.forwarder = forwarder;
@@ -128,6 +130,11 @@ final class ClientTunnels implements PeerTransport {
     }
   }
 
+  /** Precedes each Fetch, whose responses hold memory until the client has read them. Thread-safe. */
+  void setReadSpeed(ReadSpeed speed) {
+    readSpeed = speed;
+  }
+
   void onClientClosed() {
     clientClosed = true;
     for (Tunnel tunnel : List.copyOf(tunnelsByBrokerId.values())) {
@@ -188,6 +195,6 @@ final class ClientTunnels implements PeerTransport {
   }
 
   private @Nullable ByteBuf tryAllocateResponse(int sizeBytes) {
-    return forwarder.getResponseMemory().tryAllocateBuffer(client, loop.allocator(), sizeBytes);
+    return forwarder.getResponseMemory().tryAllocateBuffer(client, readSpeed, loop.allocator(), sizeBytes);
   }
 }

@@ -335,7 +335,6 @@ final class FetchForwarder {
   }
 
   private void answerRequest(ForwardedFetch current) {
-    failedPartitionIds.clear();
     if (results.getResultCount() < current.positions.size()) {
       listMissingPartitionIds(current).forEach(failedPartitionIds::add);
     }

@@ -183,7 +183,8 @@ final class ForwardedFetch {
 
   /**
    * Returns the response with its size field. It lists every partition, because Sarama fails one
-   * that is missing. A partition without a result gets NOT_LEADER_OR_FOLLOWER.
+   * that is missing. A partition without a result gets NOT_LEADER_OR_FOLLOWER, unless the client
+   * would then discard the results of the others.
    */
   ByteBuf encodeResponse(OwnerResults ownerResults) {
     FrameBuilder builder = FrameBuilder.beginResponse(header);
@@ -195,7 +196,14 @@ final class ForwardedFetch {
           .writeInt(FetchMetadata.INVALID_SESSION_ID);
     }
     builder.writeTopics(
-        positions,
+        ownerResults.getResultCount() == 0 || ownerResults.getResultCount() == positions.size()
+            ? positions
+            : positions.stream()
+                .filter(
+                    position ->
+                        ownerResults.findResult(position) != null
+                            || !hasTrait(ClientTrait.DISCARDS_RESPONSE_WITH_ERROR, position))
+                .toList(),
         Position::topic,
         position -> {
           Result result = requireNonNullElse(ownerResults.findResult(position), Result.UNANSWERED);
@@ -261,6 +269,12 @@ final class ForwardedFetch {
         error, offsets, recordBytes, reader.getBuffer(), startIndex, endIndex - startIndex);
   }
 
+  private boolean hasTrait(ClientTrait trait, Position position) {
+    return sessionEpoch == FetchMetadata.FINAL_EPOCH
+        && position.leaderEpoch() < 0
+        && profile.hasSessionlessFetchTrait(trait, version, position.logStartOffset() >= 0);
+  }
+
   private boolean isReadCommitted() {
     return isolationLevel == IsolationLevel.READ_COMMITTED.id();
   }
@@ -270,12 +284,7 @@ final class ForwardedFetch {
     Errors error = result.error();
     if (error == Errors.NONE
         && hasUnreadRecords(position, offsets)
-        && sessionEpoch == FetchMetadata.FINAL_EPOCH
-        && position.leaderEpoch() < 0
-        && profile.hasSessionlessFetchTrait(
-            ClientTrait.SKIPS_OFFSET_AFTER_EMPTY_RESPONSE,
-            version,
-            position.logStartOffset() >= 0)) {
+        && hasTrait(ClientTrait.SKIPS_OFFSET_AFTER_EMPTY_RESPONSE, position)) {
       error = Errors.REQUEST_TIMED_OUT;
     }
     builder

@@ -22,6 +22,7 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
   private final DataRequestAuthorizer quota;
   private final HomeTraffic traffic;
   private final ForwardingContext context;
+  private final ClientTunnels tunnels;
   private final SharedLimits limits;
   private final FetchForwarder forwarder;
   private int reservedBlockCount;
@@ -31,11 +32,13 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
       DataRequestAuthorizer quota,
       HomeTraffic traffic,
       ForwardingContext context,
+      ClientTunnels tunnels,
       SharedLimits limits) {
     this.connection = connection;
     this.quota = quota;
     this.traffic = traffic;
     this.context = context;
+    this.tunnels = tunnels;
     this.limits = limits;
     forwarder =
         new FetchForwarder(
@@ -51,6 +54,7 @@ final class HomeFetchProcessor implements RoutingProcessor.HomeProcessor {
     quota.beginRequest(header.apiVersion(), reader);
     int throttleMs = quota.checkThrottleTimeMs();
     ResponseWindow window = connection.getResponseWindow();
+    tunnels.setReadSpeed(window.getReadSpeed());
     ResponseMemory memory = limits.responseMemory();
     int windowBytes =
         Math.min(

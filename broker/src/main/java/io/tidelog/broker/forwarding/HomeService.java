@@ -147,7 +147,7 @@ public final class HomeService {
     DataRequestAuthorizer quota = security.createDataAuthorizer(connection, apiKey);
     return apiKey == ApiKeys.PRODUCE
         ? new HomeProduceProcessor(connection, quota, traffic, context)
-        : new HomeFetchProcessor(connection, quota, traffic, context, fetchLimits);
+        : new HomeFetchProcessor(connection, quota, traffic, context, tunnels, fetchLimits);
   }
 
   /** Saves two changes of thread for each request, and the network loops' pacing. */

@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory for the responses of peers, charged from a buffer's allocation to its release. A Fetch
  * may hold one owner's response while it needs those of the others, so one client connection at a
- * time may exceed the limit. Thread-safe.
+ * time may exceed the limit. The last sixteenths are for clients that read quickly. Thread-safe.
  */
 final class ResponseMemory {
   /** A response up to this size is read even if memory is exhausted. */
@@ -45,8 +46,8 @@ final class ResponseMemory {
   }
 
   /** As {@link Tunnel.ResponseAllocator#tryAllocateBuffer}, for a tunnel of {@code client}. */
-  @Nullable ByteBuf tryAllocateBuffer(Object client, ByteBufAllocator allocator, int sizeBytes) {
-    boolean overcommitted = !tryCharge(sizeBytes);
+  @Nullable ByteBuf tryAllocateBuffer(Object client, ReadSpeed speed, ByteBufAllocator allocator, int sizeBytes) {
+    boolean overcommitted = !tryCharge(sizeBytes, speed.computeLimitBytes(limitBytes, sizeBytes));
     if (overcommitted && !tryOvercommit(client, sizeBytes)) {
       return null;
     }
@@ -66,14 +67,14 @@ final class ResponseMemory {
     }.clear();
   }
 
-  private boolean tryCharge(int sizeBytes) {
+  private boolean tryCharge(int sizeBytes, long maxBytes) {
     long previousBytes =
-        usedBytes.getAndUpdate(bytes -> isAllowed(bytes, sizeBytes) ? bytes + sizeBytes : bytes);
-    return isAllowed(previousBytes, sizeBytes);
+        usedBytes.getAndUpdate(bytes -> isAllowed(bytes, sizeBytes, maxBytes) ? bytes + sizeBytes : bytes);
+    return isAllowed(previousBytes, sizeBytes, maxBytes);
   }
 
-  private boolean isAllowed(long previousBytes, int sizeBytes) {
-    return sizeBytes <= SMALL_RESPONSE_BYTES || previousBytes + sizeBytes <= limitBytes;
+  private static boolean isAllowed(long previousBytes, int sizeBytes, long maxBytes) {
+    return sizeBytes <= SMALL_RESPONSE_BYTES || previousBytes + sizeBytes <= maxBytes;
   }
 
   private synchronized boolean tryOvercommit(Object client, int sizeBytes) {

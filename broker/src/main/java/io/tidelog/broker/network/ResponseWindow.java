@@ -17,6 +17,18 @@ public final class ResponseWindow {
   private static final long SLOW_TRANSFER_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int RESERVE_DIVISOR = 16;
 
+  /** What a client's transfers have shown, which decides on its access to the reserves. */
+  public record ReadSpeed(long windowBytes, boolean slow) {
+    /** For responses that are released without a transfer to a client. */
+    public static final ReadSpeed UNLIMITED = new ReadSpeed(Long.MAX_VALUE, false);
+
+    /** Returns the usage of a budget up to which this client may add {@code sizeBytes}. */
+    public long computeLimitBytes(long budgetBytes, int sizeBytes) {
+      int reserveCount = sizeBytes <= windowBytes ? 0 : slow ? 2 : 1;
+      return budgetBytes - budgetBytes / RESERVE_DIVISOR * reserveCount;
+    }
+  }
+
   private final MemoryBudget memory;
   private final MemoryBudget exemptMemory;
   private long windowBytes = 2 * MIN_BYTES;
@@ -67,8 +79,11 @@ public final class ResponseWindow {
 
   /** Returns the usage of {@code budget} up to which this client may add {@code sizeBytes}. */
   public long computeLimitBytes(MemoryBudget budget, int sizeBytes) {
-    int reserveCount = sizeBytes <= windowBytes ? 0 : slow ? 2 : 1;
-    return budget.getLimitBytes() - budget.getLimitBytes() / RESERVE_DIVISOR * reserveCount;
+    return getReadSpeed().computeLimitBytes(budget.getLimitBytes(), sizeBytes);
+  }
+
+  public ReadSpeed getReadSpeed() {
+    return new ReadSpeed(windowBytes, slow);
   }
 
   /**

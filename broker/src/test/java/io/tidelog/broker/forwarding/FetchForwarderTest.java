@@ -30,6 +30,7 @@ class FetchForwarderTest {
   private final FakePeers peers = new FakePeers();
   private boolean memoryExhausted;
   private boolean clientClosed;
+  private int clientLeaderEpoch = 3;
   private final FetchForwarder forwarder =
       new FetchForwarder(peers.context, () -> memoryExhausted, () -> clientClosed);
 
@@ -166,6 +167,31 @@ class FetchForwarderTest {
   }
 
   @Test
+  void omitsAFailedPartitionForKafkaJsWhichWouldDiscardTheOthers() {
+    clientLeaderEpoch = -1;
+    ForwardedFetch request = startRequest(0, 0);
+    answerRequest(1, 100, 10);
+    peers.scheduler.runFor(8001);
+    assertResponse(request, "NONE 100 records");
+  }
+
+  @Test
+  void remembersAFailedPartitionWhileTheClientBacksOff() {
+    ForwardedFetch first = startRequest(0, 0);
+    answerRequest(1, 100, 10);
+    peers.scheduler.runFor(8001);
+    assertResponse(first, "NONE 100 records", "NOT_LEADER_OR_FOLLOWER -1");
+    ForwardedFetch second = startRequest(1);
+    answerRequest(1, 100, 10);
+    assertResponse(second, "NONE 100 records");
+
+    ForwardedFetch third = startRequest(2, 0);
+    answerRequest(1, 100, 10);
+
+    assertResponse(third, "NONE 100 records", "NOT_LEADER_OR_FOLLOWER -1");
+  }
+
+  @Test
   void keepsOneResponseWhileMemoryIsExhausted() {
     memoryExhausted = true;
     ForwardedFetch request = startRequest(0, 0);
@@ -254,7 +280,7 @@ class FetchForwarderTest {
           .add(
               new FetchRequestData.FetchPartition()
                   .setPartition(index)
-                  .setCurrentLeaderEpoch(3)
+                  .setCurrentLeaderEpoch(clientLeaderEpoch)
                   .setFetchOffset(offsets[index]));
     }
     var body =

@@ -1,5 +1,8 @@
 package io.tidelog.broker.forwarding;
 
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import io.netty.util.ReferenceCountUtil;
+import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -46,7 +49,26 @@ class ResponseMemoryTest {
     assertEquals(0, memory.getUsedBytes());
   }
 
+  @Test
+  void keepsMemoryForAFastClientWhileSlowOnesWait() {
+    int sizeBytes = 200_000;
+    List<ByteBuf> buffers = new ArrayList<>();
+    for (int clientIndex = 0; clientIndex < 50; clientIndex++) {
+      buffers.add(allocateBuffer(clientIndex, new ReadSpeed(16 << 10, true), sizeBytes));
+    }
+    assertNull(buffers.getLast());
+
+    buffers.add(allocateBuffer(50, new ReadSpeed(MIB, false), sizeBytes));
+
+    assertNotNull(buffers.getLast());
+    buffers.forEach(ReferenceCountUtil::release);
+  }
+
   private ByteBuf allocateBuffer(int clientIndex, int sizeBytes) {
-    return memory.tryAllocateBuffer(clientIndex, UnpooledByteBufAllocator.DEFAULT, sizeBytes);
+    return allocateBuffer(clientIndex, ReadSpeed.UNLIMITED, sizeBytes);
+  }
+
+  private ByteBuf allocateBuffer(int clientIndex, ReadSpeed speed, int sizeBytes) {
+    return memory.tryAllocateBuffer(clientIndex, speed, UnpooledByteBufAllocator.DEFAULT, sizeBytes);
   }
 }
