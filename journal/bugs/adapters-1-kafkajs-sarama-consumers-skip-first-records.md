@@ -3,6 +3,24 @@
 **State:** open, because KafkaJS skips more at a join than on Kafka: 41 to 44 of 200 records against 7 to 12. Fixed for moves, resizes and the failures of other brokers than the home.
 **Test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`, `HomeBrokerTest`
 
+## The longer gap at a join
+
+KafkaJS runs one fetcher for each broker in Metadata. A fetcher without partitions sleeps for `maxWaitTimeInMs` without a request, and a rejoin waits for it.
+That also happens on Kafka, without a move, whenever one broker leads none of the member's partitions. A model ran the join of a second member on three brokers, three times each:
+
+| Cluster | Skipped, of 200 |
+|---|---|
+| Kafka 4.4.0, leaders on all three brokers | 19, 2, 5 |
+| Kafka 4.4.0, leaders on two of the three | 39, 38, 39 |
+| Tidelog, with a home | 42, 41, 42 |
+
+No response can end a sleep that has no request. Only Metadata can prevent it, in two ways, neither of which was built:
+
+- Every listed broker leads a partition of every member. That is impossible for a member with fewer partitions than brokers, and gives up the home, which prevents the skips at moves and resizes.
+- Only the home is listed. KafkaJS then knows no other broker when its home fails, and its Admin client lists only that broker's groups. It sends Metadata to a random broker, so the consumer's requests cannot be told from the Admin client's.
+
+## Moves
+
 A consumer with a [home](../decisions/home-brokers.md) sees no move, and so does not rejoin. It can when its home exits, and does when another member joins.
 [Kafka has the same loss](../reports/client-defects-on-kafka.md) at a join. In rolling restarts KafkaJS skipped records on Kafka, and none here.
 [No default of start offsets is right](../decisions/start-offsets.md#a-default). The rest of this page describes 0.3.0.

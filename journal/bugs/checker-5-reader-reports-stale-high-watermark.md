@@ -10,4 +10,4 @@ of a partition whose poll took over 250 ms, or whose client was throttled.
 
 **Fix.** Every listed partition follows its own poll. [The design](../decisions/fresh-fetch-offsets.md) has the options.
 
-**Script.** `checker/reader-reports-stale-high-watermark.py` and `public/reader-reports-stale-end` of the bug reports has not been rerun yet.
+**Script.** `checker/reader-reports-stale-high-watermark.py` and `public/reader-reports-stale-end` of the bug reports held in 2 of 2 runs.

@@ -1,6 +1,6 @@
 # homes-1: KafkaJS loses records in the rolling upgrade from 0.3.0
 
-**State:** open.
+**State:** open for the step from 0.3.0 to 0.4.0, which no later code can fix.
 
 **Found by** the [independent test of homes](../reports/homes-and-sequences.md). Three brokers and the other nodes were restarted one at a time with `7de8522a`.
 KafkaJS 2.2.4 sent 12 records per call to six partitions, one call at a time.
@@ -26,3 +26,11 @@ The machine was shared, at a load average of 30 to 50.
 
 The ranges overlap, but the upgrade's overall rates are 17% and 19% higher. So the runs show losses of the same order, and do not prove that it is no worse.
 Each broker that drains still runs 0.3.0, which accepts no tunnel and refuses the moved partitions itself, so no change of this release can hide those moves.
+
+## Why no release can fix it
+
+The first broker to restart drains while all brokers run 0.3.0. Its partitions must move, and KafkaJS is connected to it, so the old process alone decides what KafkaJS
+sees. The controllers could only let it exit without a move, which is a disconnection too. This release therefore has no rolling upgrade from 0.3.0: all nodes stop first.
+
+Homes are active throughout the upgrade from 0.4.0. In one such run of the same script, no idempotent record of 185,724 was lost, and 60 of 263,244 with `acks: 0`.
+The cause of those 60 was not traced; that run includes the exit of a home of 0.4.0.

@@ -9,4 +9,4 @@
 
 **Fix.** A response waits for each owner's answer to a request that was sent after the client's. [The design](../decisions/fresh-fetch-offsets.md) has the options.
 
-**Script.** `replication/home-reports-stale-watermark.py` of the bug reports has not been rerun yet.
+**Script.** `replication/home-reports-stale-watermark.py` of the bug reports held in 2 of 2 runs.

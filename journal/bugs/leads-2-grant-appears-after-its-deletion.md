@@ -12,4 +12,4 @@ One key for all deletions was rejected: tools that create and delete ACLs concur
 
 Deletions of configs and quotas already submitted a command. That of an absent topic, or the cancellation of an absent reassignment, reports an error and still submits none.
 
-**Script.** `leads/delayed-acl-survives-deletion.py` of the bug reports has not been rerun yet.
+**Script.** `leads/delayed-acl-survives-deletion.py` of the bug reports held in 2 of 2 runs.

@@ -10,4 +10,4 @@
 **Fix.** A broker that has neither a recent view nor a fence read answers all group requests with `NOT_COORDINATOR`. That takes 5 s and up to two heartbeats, or 18 s while it reaches a controller that does not lead.
 A group with a shorter session timeout can overlap until then. Confirming each heartbeat was rejected, because a stall of all volumes would then expire every member.
 
-**Script.** `leads/cut-coordinator-keeps-member.py` of the bug reports has not been rerun yet.
+**Script.** `leads/cut-coordinator-keeps-member.py` of the bug reports held in one run.

@@ -10,4 +10,4 @@
 **Fix.** The record of loaded timers also stores the replacement, until the rebalance has ended. Earlier releases ignore that entry. It covers the member of the last stored generation,
 and not an instance that both joined and was replaced within that rebalance.
 
-**Script.** `leads/replaced-member-fences-successor.py` of the bug reports has not been rerun yet.
+**Script.** `leads/replaced-member-fences-successor.py` of the bug reports held in 2 of 2 runs.

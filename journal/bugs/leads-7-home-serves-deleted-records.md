@@ -9,4 +9,4 @@
 
 **Fix.** It keeps nothing between requests. [The design](../decisions/fresh-fetch-offsets.md) has the options.
 
-**Script.** `leads/home-serves-deleted-records.py` of the bug reports has not been rerun yet.
+**Script.** `leads/home-serves-deleted-records.py` of the bug reports held in 2 of 2 runs.

@@ -9,4 +9,4 @@
 
 **Fix.** Produce clears the flag, which changes no record's timestamp. Refusing it would break tools that copy compacted batches unchanged.
 
-**Script.** `leads/client-sets-delete-horizon.py` of the bug reports has not been rerun yet.
+**Script.** `leads/client-sets-delete-horizon.py` of the bug reports held in one run.

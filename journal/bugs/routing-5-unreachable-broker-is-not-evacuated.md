@@ -10,4 +10,4 @@
 **Fix.** A broker is also evacuated if at least two more of its probing peers cannot reach it than can. A peer that reaches nobody counts as if it could.
 In a fleet of two, the faulty end is unknown, so `status` only warns.
 
-**Script.** `routing/unreachable-rpc-port.py` of the bug reports has not been rerun yet.
+**Script.** `routing/unreachable-rpc-port.py` of the bug reports held in one run, with an evacuation after 4.4 s and no loss.

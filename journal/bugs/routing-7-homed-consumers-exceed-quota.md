@@ -9,4 +9,4 @@
 
 **Fix.** It checks the quota again before the response, and withholds the records.
 
-**Script.** `routing/home-consumer-quota.py` of the bug reports has not been rerun yet.
+**Script.** `routing/home-consumer-quota.py` of the bug reports held in one run, with 1.3 times the quota.

@@ -9,4 +9,4 @@
 
 **Fix.** It adds the configured id, and a sum above 65,535 is a configuration error.
 
-**Script.** `routing/reader-listener-port.py` of the bug reports has not been rerun yet.
+**Script.** `routing/reader-listener-port.py` of the bug reports held in 2 of 2 runs.

@@ -21,6 +21,8 @@ Only the chosen options were built. The others were rejected from the clients' b
 | A retriable error | KafkaJS discards the response and rejoins its group, which homes exist to avoid |
 | **Hold the response, for up to 8 s** | The consumer's other partitions wait through a takeover. After the 8 s, later responses no longer wait for the failed partitions |
 
+**Wrong guess:** that the error after those 8 s harms only its partition. KafkaJS discarded every such response, so [it alone gets the omission](../bugs/tunnels-3-failed-owner-stops-kafkajs.md).
+
 Records that exceed `max.bytes` are now fetched again, and the owner that was served least recently goes first.
 
 ## Memory
