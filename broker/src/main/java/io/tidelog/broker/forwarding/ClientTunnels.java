@@ -1,10 +1,10 @@
 package io.tidelog.broker.forwarding;
 
-import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.RequestOrigin;
+import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import io.tidelog.common.Completions;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
@@ -130,7 +130,9 @@ final class ClientTunnels implements PeerTransport {
     }
   }
 
-  /** Precedes each Fetch, whose responses hold memory until the client has read them. Thread-safe. */
+  /**
+   * Precedes each Fetch, whose responses hold memory until the client has read them. Thread-safe.
+   */
   void setReadSpeed(ReadSpeed speed) {
     readSpeed = speed;
   }
@@ -195,6 +197,8 @@ final class ClientTunnels implements PeerTransport {
   }
 
   private @Nullable ByteBuf tryAllocateResponse(int sizeBytes) {
-    return forwarder.getResponseMemory().tryAllocateBuffer(client, readSpeed, loop.allocator(), sizeBytes);
+    return forwarder
+        .getResponseMemory()
+        .tryAllocateBuffer(client, readSpeed, loop.allocator(), sizeBytes);
   }
 }

@@ -1,10 +1,10 @@
 package io.tidelog.broker.forwarding;
 
-import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
+import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,8 @@ final class ResponseMemory {
   }
 
   /** As {@link Tunnel.ResponseAllocator#tryAllocateBuffer}, for a tunnel of {@code client}. */
-  @Nullable ByteBuf tryAllocateBuffer(Object client, ReadSpeed speed, ByteBufAllocator allocator, int sizeBytes) {
+  @Nullable ByteBuf tryAllocateBuffer(
+      Object client, ReadSpeed speed, ByteBufAllocator allocator, int sizeBytes) {
     boolean overcommitted = !tryCharge(sizeBytes, speed.computeLimitBytes(limitBytes, sizeBytes));
     if (overcommitted && !tryOvercommit(client, sizeBytes)) {
       return null;
@@ -69,7 +70,8 @@ final class ResponseMemory {
 
   private boolean tryCharge(int sizeBytes, long maxBytes) {
     long previousBytes =
-        usedBytes.getAndUpdate(bytes -> isAllowed(bytes, sizeBytes, maxBytes) ? bytes + sizeBytes : bytes);
+        usedBytes.getAndUpdate(
+            bytes -> isAllowed(bytes, sizeBytes, maxBytes) ? bytes + sizeBytes : bytes);
     return isAllowed(previousBytes, sizeBytes, maxBytes);
   }
 

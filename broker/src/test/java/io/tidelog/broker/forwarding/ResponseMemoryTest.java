@@ -1,15 +1,15 @@
 package io.tidelog.broker.forwarding;
 
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import io.netty.util.ReferenceCountUtil;
-import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
+import io.tidelog.broker.network.ResponseWindow.ReadSpeed;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +69,7 @@ class ResponseMemoryTest {
   }
 
   private ByteBuf allocateBuffer(int clientIndex, ReadSpeed speed, int sizeBytes) {
-    return memory.tryAllocateBuffer(clientIndex, speed, UnpooledByteBufAllocator.DEFAULT, sizeBytes);
+    return memory.tryAllocateBuffer(
+        clientIndex, speed, UnpooledByteBufAllocator.DEFAULT, sizeBytes);
   }
 }
