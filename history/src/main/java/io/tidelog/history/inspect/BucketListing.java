@@ -1,5 +1,6 @@
 package io.tidelog.history.inspect;
 
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Completions;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** Lists the objects of one cluster's log. */
 public final class BucketListing {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private BucketListing() {}
 
   /** Returns the size of each object, in id order. It lists the shards in parallel. */
@@ -25,13 +28,13 @@ public final class BucketListing {
                 .mapToObj(
                     shard ->
                         listPrefix(
-                            store, ObjectKeys.formatPrefix(clusterId, shard), executor, sizes))
+                            store, ObjectKeys.formatPrefix(clusterId, shard), executor, sizes, 1))
                 .toList())
         .thenApply(_ -> sizes);
   }
 
   private static CompletableFuture<Void> listPrefix(
-      ObjectStore store, String prefix, Executor executor, Map<ObjectId, Long> sizes) {
+      ObjectStore store, String prefix, Executor executor, Map<ObjectId, Long> sizes, int attemptCount) {
     return ObjectListings.visitObjects(
         store,
         prefix,
@@ -41,6 +44,12 @@ public final class BucketListing {
           if (objectId != null) {
             sizes.put(objectId, object.sizeBytes());
           }
-        });
+        })
+        .exceptionallyCompose(
+            failure ->
+                // A store may close any connection, and the client repeats no request.
+                (attemptCount < MAX_ATTEMPT_COUNT && ObjectStoreException.classifyFailure(failure) == ObjectStoreException.Kind.UNAVAILABLE)
+                    ? listPrefix(store, prefix, executor, sizes, attemptCount + 1)
+                    : CompletableFuture.failedFuture(failure));
   }
 }
