@@ -1,8 +1,8 @@
 package io.tidelog.history.inspect;
 
-import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Completions;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.metadata.history.ObjectId;
@@ -34,21 +34,27 @@ public final class BucketListing {
   }
 
   private static CompletableFuture<Void> listPrefix(
-      ObjectStore store, String prefix, Executor executor, Map<ObjectId, Long> sizes, int attemptCount) {
+      ObjectStore store,
+      String prefix,
+      Executor executor,
+      Map<ObjectId, Long> sizes,
+      int attemptCount) {
     return ObjectListings.visitObjects(
-        store,
-        prefix,
-        executor,
-        object -> {
-          ObjectId objectId = ObjectKeys.parseKey(object.key());
-          if (objectId != null) {
-            sizes.put(objectId, object.sizeBytes());
-          }
-        })
+            store,
+            prefix,
+            executor,
+            object -> {
+              ObjectId objectId = ObjectKeys.parseKey(object.key());
+              if (objectId != null) {
+                sizes.put(objectId, object.sizeBytes());
+              }
+            })
         .exceptionallyCompose(
             failure ->
                 // A store may close any connection, and the client repeats no request.
-                (attemptCount < MAX_ATTEMPT_COUNT && ObjectStoreException.classifyFailure(failure) == ObjectStoreException.Kind.UNAVAILABLE)
+                (attemptCount < MAX_ATTEMPT_COUNT
+                        && ObjectStoreException.classifyFailure(failure)
+                            == ObjectStoreException.Kind.UNAVAILABLE)
                     ? listPrefix(store, prefix, executor, sizes, attemptCount + 1)
                     : CompletableFuture.failedFuture(failure));
   }

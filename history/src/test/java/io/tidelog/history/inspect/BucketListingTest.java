@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BucketListingTest {
   @ParameterizedTest
   @CsvSource({"UNAVAILABLE, 2, false", "UNAVAILABLE, 3, true", "DENIED, 1, true"})
-  void repeatsOnlyAListingWithoutAResponse(ObjectStoreException.Kind kind, int failureCount, boolean expectedFailure) {
+  void repeatsOnlyAListingWithoutAResponse(
+      ObjectStoreException.Kind kind, int failureCount, boolean expectedFailure) {
     Map<Object, Integer> attemptCountsByPrefix = new HashMap<>();
     var store =
         (ObjectStore)
@@ -24,8 +25,10 @@ class BucketListingTest {
                 new Class<?>[] {ObjectStore.class},
                 (_, _, arguments) ->
                     attemptCountsByPrefix.merge(arguments[0], 1, Integer::sum) <= failureCount
-                        ? CompletableFuture.failedFuture(new ObjectStoreException(kind, "failed", null))
-                        : CompletableFuture.completedFuture(new ObjectStore.ObjectPage(List.of(), null)));
+                        ? CompletableFuture.failedFuture(
+                            new ObjectStoreException(kind, "failed", null))
+                        : CompletableFuture.completedFuture(
+                            new ObjectStore.ObjectPage(List.of(), null)));
 
     var listing = BucketListing.listObjectSizes(store, "cluster", Runnable::run);
 
