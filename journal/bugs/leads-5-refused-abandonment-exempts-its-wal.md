@@ -11,3 +11,5 @@
 **Fix.** The exemption ends 3 s after the last request. Two unreachable WALs now need two commands that run at the same time.
 
 The test replaces `abandonsUnreachableWalsOfCoordinatorsOnceEachWasRequested`, which expected the exemption to last after the first command had given up.
+
+**Script.** `leads/refused-abandon-exempts-wal.py` held in 1 of 1 runs.

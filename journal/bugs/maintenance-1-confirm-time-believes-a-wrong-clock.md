@@ -12,3 +12,5 @@
 
 **Fix.** A forward step needs a report from every controller and every listed broker that is not drained, and none may be over an hour behind.
 There is no `--force`: the operator corrects the clock or starts the node, and data is only kept longer meanwhile. A fenced broker leaves the list after five minutes.
+
+**Script.** `maintenance/confirm-time-accepts-half-of-clocks.py` held in 3 of 3 runs.

@@ -9,3 +9,5 @@
 **Cause.** Each read repeated the attachment of the missing volume, which takes the emulator 1 to 4 s.
 
 **Fix.** The command remembers `NOT_FOUND`.
+
+**Script.** `maintenance/inspect-wal-hangs.py` held in 1 of 1 runs.

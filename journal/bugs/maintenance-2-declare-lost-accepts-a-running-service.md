@@ -14,3 +14,5 @@
 and refuses one that answers. It also refuses a declaration that leaves a WAL below its read quorum, unless `--force` is given.
 
 **Remainder.** If two services are down and the operator declares the intact one, that still cannot be withdrawn. The second declaration is then refused.
+
+**Script.** `maintenance/declare-lost-accepts-running-service.py` held in 3 of 3 runs.

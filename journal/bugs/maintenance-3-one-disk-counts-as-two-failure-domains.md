@@ -14,3 +14,5 @@
 `status` names the duplicate, and `volumes add` refuses one. See [the decision](../decisions/disk-identity.md).
 
 **Remainder.** A service of 0.4.0 reports no id, so only an equal address reveals it until its upgrade.
+
+**Script.** `maintenance/duplicate-service-address.py` and `public/volume-service-added-twice` each held in 3 of 3 runs.

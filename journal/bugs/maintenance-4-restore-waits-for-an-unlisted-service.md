@@ -10,3 +10,5 @@
 
 **Fix.** It also compares them with the indexes in the ids of the state's volumes, and fails at once. Counting an unlisted service as lost was rejected,
 because a shortened setting would then discard intact WALs.
+
+**Script.** `maintenance/second-site-restore-hangs.py` held in 1 of 1 runs.

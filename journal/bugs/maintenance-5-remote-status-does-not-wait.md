@@ -9,3 +9,5 @@
 **Cause.** The remote collector throws without a leader, and the loop did not catch that.
 
 **Fix.** `StatusCommand.waitForHealthyReport` repeats it until the timeout.
+
+**Script.** `maintenance/remote-status-does-not-wait.py` and `newcomer/status-wait.py` each held in 1 of 1 runs.

@@ -15,3 +15,5 @@ which aborts its thread's transaction, and later commits the other tasks' input 
 They have applied no lost record, so the error only made them rebuild the same state. See [the decision](../decisions/lost-ranges-and-streams.md).
 
 **Remainder.** A checkpoint inside a range has lost records in its store, and gets the error once, as after a truncation on Kafka. That can trigger the same reaction.
+
+**Script.** `newcomer/streams-after-restore.py` held in 2 of 2 runs.

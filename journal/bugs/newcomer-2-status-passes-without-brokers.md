@@ -12,3 +12,5 @@
 Without probes of its own, it also reports the volume services that do not answer the leader. See [the decision](../decisions/expected-brokers.md).
 
 **Remainder.** In a fleet above both bounds, a broker that does not return looks like a retired one.
+
+**Script.** `newcomer/rolling-restart-check.py` held in 2 of 2 runs.

@@ -9,3 +9,5 @@
 **Cause.** Only the last broker's drain was refused. The others kept waiting for it as their target.
 
 **Fix.** A stopping broker exits once no broker is active, the condition under which a new drain is refused.
+
+**Script.** `newcomer/stop-all-machines.py` held in 1 of 1 runs.

@@ -10,3 +10,5 @@
 
 **Fix.** The leader refuses a registration while the current one is responsive, and `status` names both addresses. With an equal address it allows two replacements first:
 one may be a fast restart, and if it came from a clone, the second returns the id to the machine that has the address.
+
+**Script.** `newcomer/duplicate-broker-id.py` held in 1 of 1 runs.

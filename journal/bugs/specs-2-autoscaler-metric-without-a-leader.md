@@ -10,3 +10,5 @@
 
 **Fix.** Those gauges have no samples then. The chart's own autoscaler, `scale-kubernetes`, asks the leader, and holds the size without one.
 It also has no tolerance, which removes specs-9.
+
+**Script.** `specs/autoscaler-metric-without-leader.py` held in 1 of 1 runs.

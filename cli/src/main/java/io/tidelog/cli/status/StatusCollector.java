@@ -112,7 +112,7 @@ public final class StatusCollector {
   public static StatusReport collectRemoteStatus(Settings settings, boolean includeUsage) {
     var collector = new StatusCollector();
     var usageFuture = collector.fetchUsage(includeUsage, settings);
-    var controllersFuture = startRequest(() -> describeRemoteControllers(settings));
+    var controllersFuture = startRequest(() -> describeMembers(settings));
     var readersFuture = startRequest(() -> listReaders(settings, REMOTE_TIMEOUT));
     HealthSample sample = collector.takeSample(settings, REMOTE_TIMEOUT);
     List<Problem> problems = new ArrayList<>(ProblemFinder.findProblems(sample, false));
@@ -122,11 +122,8 @@ public final class StatusCollector {
           problems.stream().map(Problem::formatText).collect(Collectors.joining("\n")));
     }
     problems.addAll(findRemoteNodeProblems(status));
-    if (status.brokers().stream().filter(broker -> broker.broker().isRunning()).count()
-        > sample.metricsByBrokerId().size()) {
-      collector.warnings.add(
-          "Some brokers do not answer this machine, so their WALs and uploads were not checked.");
-    }
+    List<QuorumClient.Member> controllers = controllersFuture.join();
+    problems.addAll(findUncheckedNodes(controllers, status, sample.metricsByBrokerId().keySet()));
     List<NodeStatus> nodes =
         status.brokers().stream()
             .map(
@@ -161,7 +158,9 @@ public final class StatusCollector {
         readerNodes.isEmpty() ? null : formatBootstrap(readerNodes),
         readers.desiredCount(),
         null,
-        Stream.of(controllersFuture.join(), nodes, readerNodes).flatMap(List::stream).toList(),
+        Stream.of(describeRemoteControllers(controllers), nodes, readerNodes)
+            .flatMap(List::stream)
+            .toList(),
         StatusReport.Totals.of(status),
         StatusReport.WalSummary.listWals(status),
         VolumeServiceSummary.listServices(status.volumeServices()),
@@ -203,6 +202,34 @@ public final class StatusCollector {
     return problems;
   }
 
+  /** A node that this machine did not ask, or cannot reach, must not count as healthy. */
+  static List<Problem> findUncheckedNodes(
+      List<QuorumClient.Member> controllers, ClusterStatus status, Set<Integer> answeredBrokerIds) {
+    List<Problem> problems = new ArrayList<>();
+    try {
+      QuorumClient.requireAllMembers(controllers);
+    } catch (OperationException e) {
+      problems.add(
+          Problem.of(Problem.Kind.CONTROLLER_UNAVAILABLE, "Some controllers were not checked")
+              .withAction(String.valueOf(e.getMessage())));
+    }
+    List<Integer> brokerIds =
+        status.brokers().stream()
+            .map(BrokerStatus::broker)
+            .filter(broker -> broker.isRunning() && !answeredBrokerIds.contains(broker.brokerId()))
+            .map(broker -> broker.brokerId())
+            .toList();
+    if (!brokerIds.isEmpty()) {
+      problems.add(
+          Problem.of(
+                  Problem.Kind.BROKER_UNRESPONSIVE,
+                  "Brokers %s do not answer this machine, so their WALs and uploads were not checked"
+                      .formatted(brokerIds))
+              .withAction("Run `tidelog status` on a machine that reaches their RPC ports."));
+    }
+    return problems;
+  }
+
   private static String describeBrokers(ClusterStatus status, Set<State> states) {
     return status.brokers().stream()
         .filter(broker -> states.contains(getState(broker)))
@@ -237,27 +264,31 @@ public final class StatusCollector {
     }
   }
 
-  private static List<NodeStatus> describeRemoteControllers(Settings settings) {
+  private static List<QuorumClient.Member> describeMembers(Settings settings) {
     try (var quorum = new QuorumClient(settings)) {
-      return quorum.describeMembers().stream()
-          .map(
-              member -> {
-                State state =
-                    Optional.ofNullable(member.status())
-                        .map(status -> status.caughtUp() ? State.RUNNING : State.STARTING)
-                        .orElse(State.UNRESPONSIVE);
-                return new NodeStatus(
-                    Role.CONTROLLER.toString(),
-                    member.nodeId(),
-                    null,
-                    state,
-                    member.address().toString(),
-                    null,
-                    null,
-                    null);
-              })
-          .toList();
+      return quorum.describeMembers();
     }
+  }
+
+  private static List<NodeStatus> describeRemoteControllers(List<QuorumClient.Member> members) {
+    return members.stream()
+        .map(
+            member -> {
+              State state =
+                  Optional.ofNullable(member.status())
+                      .map(status -> status.caughtUp() ? State.RUNNING : State.STARTING)
+                      .orElse(State.UNRESPONSIVE);
+              return new NodeStatus(
+                  Role.CONTROLLER.toString(),
+                  member.nodeId(),
+                  null,
+                  state,
+                  member.address().toString(),
+                  null,
+                  null,
+                  null);
+            })
+        .toList();
   }
 
   private static NodeStatus describeLocalNode(
