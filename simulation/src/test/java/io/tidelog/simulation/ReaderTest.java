@@ -1,5 +1,9 @@
 package io.tidelog.simulation;
 
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import java.util.Comparator;
+import io.tidelog.broker.network.ClientState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -91,6 +95,35 @@ class ReaderTest {
     appendRecords(2);
     assertEquals(2, getPartition().tails().size());
     assertEquals(listOffsets(0, 7), readOffsets(0, 7));
+  }
+
+  @Test
+  void deliversANoticeToRefreshMetadataInAResponseThatWaitsForAnotherOwner() {
+    cluster.getScheduler().awaitResult(cluster.createTopic("spread", 2, Map.of(), List.of(1, 2)));
+    cluster.getScheduler().runFor(2_000);
+    UUID topicId = cluster.listTopics().stream().filter(created -> created.name().equals("spread")).findFirst().orElseThrow().topicId();
+    var fetchTopic = new FetchRequestData.FetchTopic().setTopicId(new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
+    for (int index = 0; index < 2; index++) {
+      fetchTopic.partitions().add(new FetchRequestData.FetchPartition().setPartition(index));
+    }
+    var request =
+        new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(fetchTopic));
+    var response = new CompletableFuture<FetchResponseData>();
+
+    reader
+        .openConnection(ClientState::requestMetadataRefresh)
+        .sendRequest(
+            request,
+            16,
+            Long.MAX_VALUE,
+            data -> response.complete((FetchResponseData) data.orElseThrow()));
+
+    assertEquals(
+        List.of(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER),
+        cluster.getScheduler().awaitResult(response).responses().getFirst().partitions().stream()
+            .map(partition -> Errors.forCode(partition.errorCode()))
+            .sorted(Comparator.comparing(Errors::code))
+            .toList());
   }
 
   @Test

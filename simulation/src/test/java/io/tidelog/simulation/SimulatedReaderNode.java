@@ -1,5 +1,8 @@
 package io.tidelog.simulation;
 
+import java.util.function.Consumer;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.Connection;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -135,16 +138,22 @@ final class SimulatedReaderNode {
   }
 
   SimulatedConnection openConnection() {
+    return openConnection(_ -> {});
+  }
+
+  SimulatedConnection openConnection(Consumer<ClientState> initializeClient) {
     return new SimulatedConnection(
         cluster,
         process,
-        channel ->
+        channel -> {
             EmbeddedConnections.addConnection(
                 channel,
                 Map.of(ApiKeys.FETCH, fetchEndpoint),
                 resources,
                 loop,
-                "apache-kafka-java"));
+                "apache-kafka-java");
+            initializeClient.accept(channel.pipeline().get(Connection.class).getClient());
+        });
   }
 
   private CompletableFuture<Void> applyUpdate(ClusterUpdate update) {

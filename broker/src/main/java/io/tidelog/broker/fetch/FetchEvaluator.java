@@ -50,8 +50,11 @@ final class FetchEvaluator {
         && !verifyPartition(session, request, entry)) {
       return false;
     }
-    if (request.version >= FetchRequest.FIRST_HINT_VERSION
-        && request.connection.getClient().consumeRefreshRequest()) {
+    // The response may wait for other partitions, and each evaluation resets the error.
+    if (entry.equals(request.noticeEntry)
+        || (request.version >= FetchRequest.FIRST_HINT_VERSION
+            && request.connection.getClient().consumeRefreshRequest())) {
+      request.noticeEntry = entry;
       entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
       return false;
     }

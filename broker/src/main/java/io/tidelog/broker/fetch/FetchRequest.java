@@ -1,5 +1,6 @@
 package io.tidelog.broker.fetch;
 
+import org.jspecify.annotations.Nullable;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.protocol.WireReader;
@@ -44,6 +45,9 @@ final class FetchRequest {
   /** Whether the latest evaluation waits for a reader's poll of an owner. */
   boolean awaitsRefresh;
 
+  /** The entry whose error carries the client's notice to refresh its metadata, until it is sent. */
+  @Nullable FetchEntry noticeEntry;
+
   int sessionId;
   int sessionEpoch;
 
@@ -54,6 +58,7 @@ final class FetchRequest {
 
   void parseFields(short version, int correlationId, WireReader reader, int brokerMaxBytes) {
     this.version = version;
+    noticeEntry = null;
     this.correlationId = correlationId;
     reader.skipNullableString();
     reader.setFlexible(version >= FIRST_FLEXIBLE_VERSION);
