@@ -9,4 +9,4 @@
 
 **Fix.** [One plan](../decisions/direct-memory-plan.md) derives the budgets and is checked at the start. The caches yield to the measured usage. An append reserves its segment before it changes any state, and waits if there is none.
 
-**Script.** `saturation/outage-beside-replay-ends-broker.py` of the bug reports: held in 1 of 1 runs on 8 cores, with a peak of 655 of 744 MiB.
+**Script.** `saturation/outage-beside-replay-ends-broker.py` of the bug reports: held in 2 of 2 runs on 8 cores, with peaks of 655 and 653 of 744 MiB.

@@ -9,4 +9,4 @@
 
 **Fix.** A request that comes over 1 s after the previous response waits for its cold reads, for a quarter of that interval and at most `max.wait.ms`. This needs no record of what expired.
 
-**Script.** `saturation/cold-partition-starvation.py` of the bug reports: held in 1 of 1 runs.
+**Script.** `saturation/cold-partition-starvation.py` of the bug reports: held in 3 of 3 runs.

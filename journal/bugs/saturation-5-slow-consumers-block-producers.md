@@ -9,4 +9,4 @@
 
 **Fix.** The unsent rest of a batch is copied once its segment is in the older half of the cache. Connections are no longer closed for retaining segments.
 
-**Script.** `saturation/slow-consumers-block-producers.py` of the bug reports: held in 1 of 1 runs on 8 cores. The slowest acknowledgement took 94 ms.
+**Script.** `saturation/slow-consumers-block-producers.py` of the bug reports: held in 2 of 2 runs on 8 cores. The slowest acknowledgements took 94 and 163 ms.

@@ -9,4 +9,4 @@
 
 **Fix.** Each connection has [a window](../decisions/direct-memory-plan.md#unsent-responses) that follows its own reading rate.
 
-**Script.** `saturation/slow-consumers-delay-tail.py` of the bug reports: held in 1 of 1 runs on 8 cores, with a lag of at most 0.8 s.
+**Script.** `saturation/slow-consumers-delay-tail.py` of the bug reports: held in 2 of 2 runs on 8 cores, with a lag of at most 0.8 s.

@@ -46,3 +46,12 @@ so the estimate needed 30 s. It reached 183 of the 300 MB/s that the consumers n
 so consumers that are slow by themselves cannot unlock the rate for others. The floor is the minimum plus twice that.
 
 Comparing the producers' latency only with its baseline, without the cap of 10 ms, was not adopted. The floor already guarantees that lags shrink, and a broker whose p99 is over 10 ms has the least room below 20.
+
+## Cost on the hot path
+
+`tidelog bench compare` ran three alternating rounds with light clients and a broker on 4 cores. Nine of the twelve runs had over 0.25 cores of steal time, so they show nothing about latency.
+
+| Server CPU, s/GB | Before | After | Ratio, and its 95% interval |
+|---|---|---|---|
+| *bulk*, 200 MB/s | 7.17, 7.84, 7.22 | 7.08, 7.65, 7.33 | 0.99 (0.94 to 1.05) |
+| *fanout*, 25 MB/s | 60.2, 54.7, 61.0 | 63.2, 55.0, 59.9 | 1.01 (0.93 to 1.10) |
