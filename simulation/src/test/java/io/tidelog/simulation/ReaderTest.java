@@ -1,15 +1,12 @@
 package io.tidelog.simulation;
 
-import java.util.UUID;
-import org.apache.kafka.common.Uuid;
-import java.util.Comparator;
-import io.tidelog.broker.network.ClientState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.broker.network.ClientState;
 import io.tidelog.log.api.AppendResult;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.ReadablePartition;
@@ -21,14 +18,17 @@ import io.tidelog.metadata.protocol.HistoryCommand;
 import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -101,8 +101,16 @@ class ReaderTest {
   void deliversANoticeToRefreshMetadataInAResponseThatWaitsForAnotherOwner() {
     cluster.getScheduler().awaitResult(cluster.createTopic("spread", 2, Map.of(), List.of(1, 2)));
     cluster.getScheduler().runFor(2_000);
-    UUID topicId = cluster.listTopics().stream().filter(created -> created.name().equals("spread")).findFirst().orElseThrow().topicId();
-    var fetchTopic = new FetchRequestData.FetchTopic().setTopicId(new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
+    UUID topicId =
+        cluster.listTopics().stream()
+            .filter(created -> created.name().equals("spread"))
+            .findFirst()
+            .orElseThrow()
+            .topicId();
+    var fetchTopic =
+        new FetchRequestData.FetchTopic()
+            .setTopicId(
+                new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()));
     for (int index = 0; index < 2; index++) {
       fetchTopic.partitions().add(new FetchRequestData.FetchPartition().setPartition(index));
     }

@@ -1,14 +1,13 @@
 package io.tidelog.simulation;
 
-import java.util.function.Consumer;
-import io.tidelog.broker.network.ClientState;
-import io.tidelog.broker.network.Connection;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.fetch.FetchService;
 import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.network.ApiEndpoint;
+import io.tidelog.broker.network.ClientState;
+import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.EmbeddedConnections;
 import io.tidelog.broker.network.ListenerResources;
 import io.tidelog.broker.network.ListenerSettings;
@@ -40,6 +39,7 @@ import io.tidelog.metadata.model.Reader;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** One reader process: its real session, remote log, history and Fetch. Needs an aged cluster. */
@@ -146,13 +146,9 @@ final class SimulatedReaderNode {
         cluster,
         process,
         channel -> {
-            EmbeddedConnections.addConnection(
-                channel,
-                Map.of(ApiKeys.FETCH, fetchEndpoint),
-                resources,
-                loop,
-                "apache-kafka-java");
-            initializeClient.accept(channel.pipeline().get(Connection.class).getClient());
+          EmbeddedConnections.addConnection(
+              channel, Map.of(ApiKeys.FETCH, fetchEndpoint), resources, loop, "apache-kafka-java");
+          initializeClient.accept(channel.pipeline().get(Connection.class).getClient());
         });
   }
 

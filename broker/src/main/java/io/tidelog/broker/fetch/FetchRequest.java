@@ -1,10 +1,10 @@
 package io.tidelog.broker.fetch;
 
-import org.jspecify.annotations.Nullable;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.broker.security.DataRequestAuthorizer;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of a Fetch request that precede its topics. Reused by one connection. */
 final class FetchRequest {
@@ -45,7 +45,9 @@ final class FetchRequest {
   /** Whether the latest evaluation waits for a reader's poll of an owner. */
   boolean awaitsRefresh;
 
-  /** The entry whose error carries the client's notice to refresh its metadata, until it is sent. */
+  /**
+   * The entry whose error carries the client's notice to refresh its metadata, until it is sent.
+   */
   @Nullable FetchEntry noticeEntry;
 
   int sessionId;
