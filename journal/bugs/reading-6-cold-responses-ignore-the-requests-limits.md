@@ -10,4 +10,4 @@ against 37.5 inside the hot cache.
 
 **Fix.** The request's own limits apply. Its cold partitions divide them, with at least 2 MiB each. Any missing extent widens the read-ahead.
 
-**Script.** `saturation/lagging-hot-partition.py` of the bug reports: held in 2 of 2 runs on 8 cores, at 36.6 and 37.4 MB/s.
+**Script.** `saturation/lagging-hot-partition.py` of the bug reports: held in 3 of 3 runs on 8 cores, at 36.6 to 37.4 MB/s.

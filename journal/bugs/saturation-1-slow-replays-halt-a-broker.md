@@ -10,4 +10,4 @@
 **Fix.** Every unsent byte is charged, and a batch above the connection's window waits for memory. One batch at a time may exceed the budget. See [the plan](../decisions/direct-memory-plan.md).
 ShareFetch had [the same exemption](connectors-4-share-fetch-responses-exhaust-direct-memory.md).
 
-**Script.** `saturation/slow-replay-ends-broker.py` of the bug reports: held in 1 of 1 runs on 8 cores, and in another with homed consumers. Unsent responses peaked at 243 and 252 MiB, and direct memory at 2,743 and 3,231 of 3,744 MiB.
+**Script.** `saturation/slow-replay-ends-broker.py` of the bug reports: held in 2 of 2 runs on 8 cores, and in another with homed consumers. Unsent responses peaked at 252 MiB, and direct memory at 3,231 of 3,744 MiB.

@@ -11,4 +11,4 @@
 
 **Limit.** The budget holds about 270 such batches, so more consumers share the rate of that many.
 
-**Script.** `saturation/slow-replay-makes-no-progress.py` of the bug reports: held in 2 of 2 runs on 8 cores, with 28 and 26 KB/s for each consumer, and 11 and 8 closes.
+**Script.** `saturation/slow-replay-makes-no-progress.py` of the bug reports: held in 3 of 3 runs on 8 cores, with 26 to 29 KB/s for each consumer, and at most 11 closes.

@@ -130,7 +130,7 @@ class ReaderTest {
         List.of(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER),
         cluster.getScheduler().awaitResult(response).responses().getFirst().partitions().stream()
             .map(partition -> Errors.forCode(partition.errorCode()))
-            .sorted(Comparator.comparing(Errors::code))
+            .sorted(Comparator.comparingInt(Errors::code))
             .toList());
   }
 
