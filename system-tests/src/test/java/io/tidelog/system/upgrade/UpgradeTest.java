@@ -306,16 +306,25 @@ class UpgradeTest {
 
   private void verifyUpgrade(String expectedContent) {
     Path directory = cluster.getDirectory();
-    runCommand(
-        0,
-        "up",
-        "--detach",
-        "--dir",
-        directory,
-        "--set",
-        "flush.interval.ms=200",
-        "--set",
-        "transactional.id.expiration.ms=36500d");
+    try (var start =
+        CommandRun.startCommand(
+            Map.of(),
+            "up",
+            "--detach",
+            "--dir",
+            directory,
+            "--set",
+            "flush.interval.ms=200",
+            "--set",
+            "transactional.id.expiration.ms=36500d")) {
+      // From feature level 2, a fixture has the controllers' addresses of its recording.
+      while (start.getProcess().isAlive()) {
+        if (hasMovedControllers()) {
+          runCommand(0, "quorum", "open-gate", "--confirm", "--dir", directory);
+        }
+      }
+      start.assertExitCode(0);
+    }
     try (var workload = new UpgradeWorkload(cluster.getBootstrap());
         var admin = cluster.createClusterAdmin()) {
       waitUntilAvailable();
@@ -338,6 +347,14 @@ class UpgradeTest {
       waitUntilAvailable();
       assertEquals(mixedContent, workload.describeContent());
       runCommand(0, "history", "verify", "--read-data", "--dir", directory);
+    }
+  }
+
+  private boolean hasMovedControllers() {
+    try (var status =
+        CommandRun.startCommand(Map.of(), "quorum", "status", "--dir", cluster.getDirectory())) {
+      status.getProcess().onExit().join();
+      return status.getOutput().contains("belongs to the controllers at");
     }
   }
 
