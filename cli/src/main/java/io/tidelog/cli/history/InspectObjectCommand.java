@@ -1,5 +1,6 @@
 package io.tidelog.cli.history;
 
+import io.tidelog.cloud.object.ObjectListings;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.TextFormats;
@@ -57,7 +58,7 @@ final class InspectObjectCommand implements Runnable {
 
   private ByteBuf readObject(ObjectStore store) {
     long sizeBytes =
-        HistoryCommands.awaitResult(store.listObjects(key, null)).objects().stream()
+        HistoryCommands.awaitResult(ObjectListings.listPage(store, key, null)).objects().stream()
             .filter(object -> object.key().equals(key))
             .findFirst()
             .orElseThrow(

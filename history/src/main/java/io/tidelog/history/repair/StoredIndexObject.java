@@ -1,5 +1,6 @@
 package io.tidelog.history.repair;
 
+import io.tidelog.cloud.object.ObjectListings;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.cloud.object.ObjectStore;
@@ -37,8 +38,7 @@ final class StoredIndexObject {
    */
   static CompletableFuture<Optional<StoredIndexObject>> loadObject(
       ObjectStore store, String key, ObjectId objectId) {
-    return store
-        .listObjects(key, null)
+    return ObjectListings.listPage(store, key, null)
         .thenCompose(
             page -> {
               if (page.objects().isEmpty() || !page.objects().getFirst().key().equals(key)) {
