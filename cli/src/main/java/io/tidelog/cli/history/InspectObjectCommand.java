@@ -1,10 +1,10 @@
 package io.tidelog.cli.history;
 
-import io.tidelog.cloud.object.ObjectListings;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.command.TargetOptions;
+import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.ConfigurationException;

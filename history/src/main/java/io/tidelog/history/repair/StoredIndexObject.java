@@ -1,8 +1,8 @@
 package io.tidelog.history.repair;
 
-import io.tidelog.cloud.object.ObjectListings;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.history.format.Blocks;
 import io.tidelog.history.format.ObjectBuilder;
