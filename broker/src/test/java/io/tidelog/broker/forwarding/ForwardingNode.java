@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.tidelog.metadata.model.Reader;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -73,7 +74,7 @@ final class ForwardingNode implements ConnectionAdmission, AutoCloseable {
             nodeId,
             forwarder,
             new PartitionOutages(),
-            /* reader= */ false,
+            /* reader= */ nodeId >= Reader.FIRST_NODE_ID,
             new FenceCheck(() -> freshness, () -> CompletableFuture.completedFuture(true)));
     Map<ApiKeys, ApiEndpoint> endpoints = new EnumMap<>(ApiKeys.class);
     for (ApiKeys apiKey : ApiKeys.values()) {

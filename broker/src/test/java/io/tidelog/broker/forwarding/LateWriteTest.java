@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.Reader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -295,6 +296,20 @@ class LateWriteTest {
     CompletableFuture.allOf(first, second).join();
 
     assertEquals(List.of(ForwardedWrites.KEY, "second"), failures);
+  }
+
+  @Test
+  void refusesACommitAtAReaderThatFindsNoCoordinator() throws IOException {
+    AbstractRequest commit = ForwardedWrites.getWrite(ApiKeys.OFFSET_COMMIT);
+    try (var reader = new ForwardingNode(Reader.FIRST_NODE_ID, 1);
+        var client = new Socket(InetAddress.getLoopbackAddress(), reader.server.getPort())) {
+      var entries = ActiveFeatureLevel.createEntry(FeatureLevel.REQUEST_FORWARDING);
+      reader.setView(new ClusterView(1, "cluster", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), entries));
+
+      writeRequest(client, commit);
+
+      assertEquals(Set.of(Errors.NOT_COORDINATOR), readErrors(client, commit));
+    }
   }
 
   private List<LateWrite> holdWrites(List<AbstractRequest> writes) throws Exception {
