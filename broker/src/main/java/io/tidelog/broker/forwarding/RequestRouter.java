@@ -137,14 +137,19 @@ public final class RequestRouter implements RoutedRequest.Environment {
             ? CoordinatorLayouts.SINGLE_GROUP_OFFSET_FETCH
             : layout;
     return new RoutedRequest<>(
-            this, versionLayout, reader ? refuseCoordinatorKeys(versionLayout, handler) : handler, request)
+            this,
+            versionLayout,
+            reader ? refuseCoordinatorKeys(versionLayout, handler) : handler,
+            request)
         .routeRequest();
   }
 
   /** A reader starts no coordinator, so its handlers would wait for one forever. */
-  private static ApiHandler refuseCoordinatorKeys(RequestLayout<?, ?, ?, ?> layout, ApiHandler handler) {
+  private static ApiHandler refuseCoordinatorKeys(
+      RequestLayout<?, ?, ?, ?> layout, ApiHandler handler) {
     return request ->
-        layout.listKeys(request.body().data()).stream().anyMatch(RequestLayout.CoordinatorKey.class::isInstance)
+        layout.listKeys(request.body().data()).stream()
+                .anyMatch(RequestLayout.CoordinatorKey.class::isInstance)
             ? CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception())
             : handler.handleRequest(request);
   }

@@ -1,6 +1,5 @@
 package io.tidelog.broker.forwarding;
 
-import io.tidelog.metadata.model.Reader;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -21,6 +20,7 @@ import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.client.ViewFreshness;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.util.EnumMap;

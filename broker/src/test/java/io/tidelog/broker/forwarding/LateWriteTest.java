@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.metadata.model.Reader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,6 +21,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicView;
 import io.tidelog.metadata.model.Wal;
@@ -304,7 +304,8 @@ class LateWriteTest {
     try (var reader = new ForwardingNode(Reader.FIRST_NODE_ID, 1);
         var client = new Socket(InetAddress.getLoopbackAddress(), reader.server.getPort())) {
       var entries = ActiveFeatureLevel.createEntry(FeatureLevel.REQUEST_FORWARDING);
-      reader.setView(new ClusterView(1, "cluster", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), entries));
+      reader.setView(
+          new ClusterView(1, "cluster", Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), entries));
 
       writeRequest(client, commit);
 
