@@ -11,4 +11,4 @@
 
 **Fix.** Each group has its own. Only a failure of the whole source counts for all.
 
-**Script.** `linking/unavailable-source-coordinator.py` of the bug reports held in 2 of 2 runs.
+**Script.** `linking/unavailable-source-coordinator.py` of the bug reports held in 3 of 3 runs.

@@ -10,3 +10,5 @@
 **Cause.** The link compared high watermarks.
 
 **Fix.** It asks for the leader's log end, with the replica id -2. Uncommitted records count as lag or as stranded.
+
+**Script.** The tester's script held in its one rerun.

@@ -10,3 +10,5 @@
 **Cause.** The fix of `unlisted-11` removed only ACLs whose hashes it had stored.
 
 **Fix.** A new link gets its entry of hashes before its creation. The first pass of a link without one replaces the source's wildcards and prefixes here, also for its promoted topics, and removes those that allow changes of the cluster.
+
+**Script.** The tester's script held in its one rerun.

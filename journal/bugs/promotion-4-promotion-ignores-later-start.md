@@ -10,3 +10,5 @@
 **Cause.** The promotion only raised the copy's start.
 
 **Fix.** The owners report their starts. One above both the source's and that of `--start-at-end` raises the alert, and the promotion refuses.
+
+**Script.** The tester's script held in its one rerun.

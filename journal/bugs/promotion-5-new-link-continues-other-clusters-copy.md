@@ -10,3 +10,5 @@
 **Cause.** A detached topic was adopted by its id alone.
 
 **Fix.** `link delete` stores the source's cluster id for each unpromoted topic, and only a link to that cluster continues it. A topic that release 0.4.0 has detached has no such entry, and is adopted as before.
+
+**Script.** The tester's script held in its one rerun.

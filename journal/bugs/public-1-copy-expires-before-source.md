@@ -11,4 +11,4 @@
 
 **Fix.** An unpromoted topic has no retention limits. It is compacted only while its link runs. While the source is unreachable, compaction still uses the last copied settings.
 
-**Script.** `public/copy-expires-before-source` of the bug reports held in 0 of 3 runs. The others were inconclusive. `public/paused-copy-keeps-old-retention` of the bug reports held in 3 of 3 runs.
+**Script.** `public/paused-copy-keeps-old-retention` of the bug reports held in 3 of 3 runs. `public/copy-expires-before-source` ended three times at Kafka's `NOT_COORDINATOR`, before it created a link. A copy that retries that call held in its one run.

@@ -11,4 +11,4 @@
 
 **Fix.** A mark selects UTF-8 or UTF-16. A store's type `pem` may have any case.
 
-**Script.** `public/source-config-with-bom` of the bug reports held in 2 of 2 runs.
+**Script.** `public/source-config-with-bom` of the bug reports held in 3 of 3 runs.

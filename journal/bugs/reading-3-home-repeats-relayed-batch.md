@@ -11,4 +11,4 @@
 
 **Fix.** A batch that may be stored keeps its sequence. Nothing is relayed during a backlog.
 
-**Script.** `linking/home-relay-duplicate.py` of the bug reports now holds without any acknowledged write, so it proves little. With `--control`, which kills the owner without a backlog, it held in 2 of 2 runs.
+**Script.** `linking/home-relay-duplicate.py` of the bug reports now holds without any acknowledged write, so it proves little. Its `--control`, which kills the owner without a backlog, revealed [linking-10](linking-10-hashed-copy-corrupts-descriptors.md).

@@ -11,4 +11,4 @@
 
 **Fix.** Only those of topics that the source describes do.
 
-**Script.** `specs/link-denied-topic.py` of the bug reports held in 2 of 2 runs.
+**Script.** `specs/link-denied-topic.py` of the bug reports held in 3 of 3 runs.

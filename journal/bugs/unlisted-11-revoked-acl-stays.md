@@ -11,4 +11,4 @@
 
 **Fix.** It stores a hash of each copied ACL, and removes those that the source lacks, also during a pause. Wildcards and prefixes become one ACL for each linked topic. It omits those that allow changes of the cluster. An ACL that the source revoked before the upgrade from 0.4.0 has no hash, and stays.
 
-**Script.** `linking/revoked-acl.py` of the bug reports held in 2 of 2 runs.
+**Script.** `linking/revoked-acl.py` of the bug reports held in 3 of 3 runs.

@@ -40,6 +40,7 @@ Each cell is one run of 10 to 13 s, so it shows only that nothing became much sl
 | **Hash the copied batch if its producer's relayed batches have digests** | Chosen. It runs on the log's thread, and only for clients such as KafkaJS and Sarama |
 
 The entry's digest had 28 unused bits, which release 0.4.0 ignores. The hash has 26 of them, as many as the checksum of sequence 0, so this needs no feature level.
+That they were free was a wrong guess for packed descriptors, which [broke recovery](../bugs/linking-10-hashed-copy-corrupts-descriptors.md).
 
 ## Records that the source deleted before their copy
 

@@ -16,7 +16,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 ///
 /// An *unpacked* descriptor is a 4-byte size and a [DataEntries] entry, cut after the batch header
 /// unless the state needs the records. From feature level 2, the descriptor of a batch that has
-/// neither such records nor sequence 0 is *packed*: the highest bit of its first byte is set, and it
+/// no such records, large digest or sequence 0 is *packed*: the highest bit of its first byte is set, and it
 /// has these words as [PackedEntries], relative to the record's previous packed descriptor:
 ///
 ///     word  high 32 bits   low 32 bits
@@ -34,8 +34,11 @@ final class Descriptors {
   static final int UNPACKED_SIZE_BYTES =
       Integer.BYTES + DataEntries.HEADER_SIZE_BYTES + RecordBatches.HEADER_SIZE_BYTES;
 
-  /** The highest bit of the size of word 1, which has at most 5 bytes. */
+  /** The highest bit of the size of word 1, which has at most 7 bytes. */
   private static final int PACKED_FLAG = 0x80;
+
+  /** A mirror digest with a hash is larger. */
+  private static final long MAX_PACKED_DIGEST = (1L << 56) - 1;
 
   private final long[] words = new long[PackedEntries.WORDS_PER_ENTRY];
   private final long[] previousWords = new long[PackedEntries.WORDS_PER_ENTRY];
@@ -52,7 +55,7 @@ final class Descriptors {
             + (needsRecords
                 ? RecordBatches.getSizeBytes(segment, batchIndex)
                 : RecordBatches.HEADER_SIZE_BYTES);
-    if (mayPack && !needsRecords && RecordBatches.getBaseSequence(segment, batchIndex) != 0) {
+    if (mayPack && !needsRecords && (digest & Long.MAX_VALUE) <= MAX_PACKED_DIGEST && RecordBatches.getBaseSequence(segment, batchIndex) != 0) {
       addPackedDescriptor(
           segment.getLong(batchIndex - DataEntries.HEADER_SIZE_BYTES),
           digest,
