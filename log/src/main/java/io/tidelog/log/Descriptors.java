@@ -55,7 +55,10 @@ final class Descriptors {
             + (needsRecords
                 ? RecordBatches.getSizeBytes(segment, batchIndex)
                 : RecordBatches.HEADER_SIZE_BYTES);
-    if (mayPack && !needsRecords && (digest & Long.MAX_VALUE) <= MAX_PACKED_DIGEST && RecordBatches.getBaseSequence(segment, batchIndex) != 0) {
+    if (mayPack
+        && !needsRecords
+        && (digest & Long.MAX_VALUE) <= MAX_PACKED_DIGEST
+        && RecordBatches.getBaseSequence(segment, batchIndex) != 0) {
       addPackedDescriptor(
           segment.getLong(batchIndex - DataEntries.HEADER_SIZE_BYTES),
           digest,

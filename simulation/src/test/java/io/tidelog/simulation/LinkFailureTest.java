@@ -183,10 +183,18 @@ class LinkFailureTest {
     startLink(Map.of("flush.interval.ms", "600000"), Map.of(), 0);
     BiFunction<Integer, Integer, Errors> send =
         (sequence, sizeBytes) ->
-            getError(sendBatch(
-                new SimulatedConnection(cluster, cluster.findHolder(partitionId).getBrokerId(), "other-client").withTimeout(60_000),
-                MemoryRecords.withIdempotentRecords(Compression.NONE, OWN_PRODUCER_ID, EPOCH, sequence,
-                    new SimpleRecord(cluster.getScheduler().getWallTimeMs(), new byte[sizeBytes]))));
+            getError(
+                sendBatch(
+                    new SimulatedConnection(
+                            cluster, cluster.findHolder(partitionId).getBrokerId(), "other-client")
+                        .withTimeout(60_000),
+                    MemoryRecords.withIdempotentRecords(
+                        Compression.NONE,
+                        OWN_PRODUCER_ID,
+                        EPOCH,
+                        sequence,
+                        new SimpleRecord(
+                            cluster.getScheduler().getWallTimeMs(), new byte[sizeBytes]))));
     for (int sequence = 0; sequence < 3; sequence++) {
       assertEquals(Errors.NONE, send.apply(sequence, 1));
     }
@@ -194,11 +202,16 @@ class LinkFailureTest {
     cluster.getScheduler().runFor(2000);
     SimulatedBroker owner = cluster.findHolder(partitionId);
     owner.killProcess(false);
-    cluster.runUntil("another broker has taken over", () -> findPartition() != null && cluster.findHolder(partitionId) != owner);
-    assertEquals(List.of(Errors.NONE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER), List.of(send.apply(2, 1), send.apply(2, 2)));
+    cluster.runUntil(
+        "another broker has taken over",
+        () -> findPartition() != null && cluster.findHolder(partitionId) != owner);
+    assertEquals(
+        List.of(Errors.NONE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
+        List.of(send.apply(2, 1), send.apply(2, 2)));
   }
 
-  @Test void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
+  @Test
+  void aBatchNeverOvertakesOneThatHasTimedOutEvenIfTheSourceForgetsItsProducer() {
     startLink(Map.of(), Map.of(), 0);
     assertEquals(Errors.NONE, getError(sendBatch(createIdempotentBatch(OWN_PRODUCER_ID, 0))));
     source.electLeader(-1);
