@@ -2,7 +2,6 @@ package io.tidelog.history.inspect;
 
 import io.tidelog.cloud.object.ObjectListings;
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.cloud.object.ObjectStoreException;
 import io.tidelog.common.Completions;
 import io.tidelog.history.format.ObjectKeys;
 import io.tidelog.metadata.history.ObjectId;
@@ -15,8 +14,6 @@ import java.util.stream.IntStream;
 
 /** Lists the objects of one cluster's log. */
 public final class BucketListing {
-  private static final int MAX_ATTEMPT_COUNT = 3;
-
   private BucketListing() {}
 
   /** Returns the size of each object, in id order. It lists the shards in parallel. */
@@ -28,34 +25,22 @@ public final class BucketListing {
                 .mapToObj(
                     shard ->
                         listPrefix(
-                            store, ObjectKeys.formatPrefix(clusterId, shard), executor, sizes, 1))
+                            store, ObjectKeys.formatPrefix(clusterId, shard), executor, sizes))
                 .toList())
         .thenApply(_ -> sizes);
   }
 
   private static CompletableFuture<Void> listPrefix(
-      ObjectStore store,
-      String prefix,
-      Executor executor,
-      Map<ObjectId, Long> sizes,
-      int attemptCount) {
+      ObjectStore store, String prefix, Executor executor, Map<ObjectId, Long> sizes) {
     return ObjectListings.visitObjects(
-            store,
-            prefix,
-            executor,
-            object -> {
-              ObjectId objectId = ObjectKeys.parseKey(object.key());
-              if (objectId != null) {
-                sizes.put(objectId, object.sizeBytes());
-              }
-            })
-        .exceptionallyCompose(
-            failure ->
-                // A store may close any connection, and the client repeats no request.
-                (attemptCount < MAX_ATTEMPT_COUNT
-                        && ObjectStoreException.classifyFailure(failure)
-                            == ObjectStoreException.Kind.UNAVAILABLE)
-                    ? listPrefix(store, prefix, executor, sizes, attemptCount + 1)
-                    : CompletableFuture.failedFuture(failure));
+        store,
+        prefix,
+        executor,
+        object -> {
+          ObjectId objectId = ObjectKeys.parseKey(object.key());
+          if (objectId != null) {
+            sizes.put(objectId, object.sizeBytes());
+          }
+        });
   }
 }
