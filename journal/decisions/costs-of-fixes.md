@@ -1,0 +1,20 @@
+# What the fixes of 0.5.0 cost
+
+All timings are from a shared machine with steal time, so none shows a p99. "Not measured" means that nobody has timed it. The bugs' files have the methods.
+
+| Fix | Speed | Availability | Format or protocol |
+|---|---|---|---|
+| [Late forwarded writes](late-forwarded-writes.md) | One more round trip for each forwarded write but Produce: median commit 3.5, 3.9, 4.5 ms before, and 4.0, 4.1, 5.7 after. The direct path's three volatile reads are below the noise | A write in flight at the start of a cut waits for the client's timeout instead of 8 s. A fenced home or a paused reader drops the `acks=0` batches that it holds | An appended field and the RPC `broker.cancelTunnel.v1` |
+| Held batches (unlisted-3, unlisted-8) | | A full WAL blocks a homed `acks=0` connection. A home's exit takes 0.25 to 1 s longer | |
+| checker-6 | | A KafkaJS admin that has named a topic sees only homes and coordinators | |
+| Fresh offsets (homes-6, leads-7, checker-5, engine-1) | One more round trip for each homed response, and three messages for each idle owner. A reader's polls list all partitions. **Not measured** | A silent owner delays a homed consumer's other partitions for up to 8 s. A Fetch without a session waits up to 2 s for a handoff | |
+| routing-1, reading-4 | Beyond the budget, one connection at a time reads large responses | Clients get 7/8 of the open files, less their tunnels | |
+| leads-2, leads-3, leads-6 | A deletion without a match is a command | A broker with neither controllers nor WAL answers no heartbeat | An entry that 0.4.0 ignores |
+| [Direct memory and catch-up](direct-memory-plan.md) | CPU per GB after and before: bulk 0.99, fanout 1.01, both within 0.94 to 1.09. **During a catch-up at 510 to 700 MB/s on 8 shared cores, the producers' p99 rose from 22-26 ms to 23-55 ms** | Smaller caches below 6 GiB: 143 instead of 256 MiB at 1.5 GiB | |
+| [Relayed writes and promotions](link-proofs.md) | Not slower in one run | No writes during a backlog. A dead source replica delays a promotion until Kafka fences it. A paused or failed copy grows without retention | Appended fields |
+| Linked positions and ACLs | | After a promotion, a group without a commit waits 30 s for a lost source | An entry of 8 bytes for each ACL. Encrypted credentials need level 3 |
+| maintenance-1, -2, -3 | `declare-lost` takes 0.5 to 9 s longer | Data is kept longer while a node is down. Cloned data directories count as one disk | Appended fields, and the file `disk-id` |
+| newcomer-1, -4, -6, specs-5 | | Streams' state consumers get no error at a lost range. A stopping broker may exit undrained. A replacement broker waits 3 s. Pods stay Pending if a zone has no room | |
+| [Disk space in outages](disk-space-in-outages.md) | A link and a rename more for each update of a volume's state. Not measured | On a tight disk, a WAL keeps two replicas until the store returns | A spare file for each volume, which 0.4.0 deletes |
+| Positions of deleted topics | Two or three hash look-ups for each committed topic. Not measured | While a transaction has a position in a deleted topic, its group cannot commit in that topic's successor | |
+| [undelete-3](../bugs/undelete-3-restoration-under-another-name-loses-records.md) | | `undelete --as` is gone | |
