@@ -104,7 +104,7 @@ class UpgradeTest {
             .withSettings(SETTINGS)
             .withSettings(Map.of("kafka.admin.password", UpgradeWorkload.PASSWORD)));
     ClusterArchive.extractArchive(fixture.resolve(DATA_FILE_NAME), cluster.getDirectory());
-    verifyUpgrade(Files.readString(fixture.resolve(CONTENT_FILE_NAME)));
+    verifyUpgrade(Files.readString(fixture.resolve(CONTENT_FILE_NAME)), replicated);
     // Only the upgrade from 0.1.0 has no rollback, and so needs no finish-upgrade.
     try (var admin = cluster.createClusterAdmin()) {
       assertEquals(
@@ -305,6 +305,10 @@ class UpgradeTest {
   }
 
   private void verifyUpgrade(String expectedContent) {
+    verifyUpgrade(expectedContent, /* mayHaveMoved= */ false);
+  }
+
+  private void verifyUpgrade(String expectedContent, boolean mayHaveMoved) {
     Path directory = cluster.getDirectory();
     try (var start =
         CommandRun.startCommand(
@@ -318,7 +322,7 @@ class UpgradeTest {
             "--set",
             "transactional.id.expiration.ms=36500d")) {
       // From feature level 2, a fixture has the controllers' addresses of its recording.
-      while (start.getProcess().isAlive()) {
+      while (mayHaveMoved && start.getProcess().isAlive()) {
         if (hasMovedControllers()) {
           runCommand(0, "quorum", "open-gate", "--confirm", "--dir", directory);
         }

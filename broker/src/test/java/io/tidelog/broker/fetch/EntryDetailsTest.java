@@ -1,0 +1,19 @@
+package io.tidelog.broker.fetch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EntryDetailsTest {
+  /** Each response has 100 offsets in 1,000 bytes. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "40, 400", "100, 1000", "5000, 1000"})
+  void measuresThePartitionsGrowthUpToTheSizeOfTheResponse(long grownCount, long expectedBytes) {
+    var details = new EntryDetails();
+
+    assertEquals(0, details.measureGrowthBytes(10_000, 1_000, 100));
+    assertEquals(expectedBytes, details.measureGrowthBytes(10_000 + grownCount, 1_000, 100));
+    assertEquals(0, details.measureGrowthBytes(10_000 + grownCount, 1_000, 100));
+  }
+}
