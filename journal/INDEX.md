@@ -27,18 +27,24 @@ Generated by `journal/generate-index`.
 - [What an idle controller costs](decisions/controller-idle-cost.md)
 - [The mirror of the controllers' log](decisions/controller-mirror.md)
 - [Images of the controller's state](decisions/controller-state-images.md)
+- [What the fixes of 0.5.0 cost](decisions/costs-of-fixes.md)
 - [The remaining CPU of the data path](decisions/cpu-roofline.md)
 - [Tuning the new core](decisions/data-path-tuning.md)
 - [The cost of the data path](decisions/data-path.md)
 - [Finding brokers that run but fail their clients](decisions/degraded-brokers.md)
 - [Finding causes from the outside](decisions/diagnosis.md)
+- [One plan for direct memory, and a window for each consumer](decisions/direct-memory-plan.md)
+- [One disk under two addresses](decisions/disk-identity.md)
+- [Disk space in an outage of the object store](decisions/disk-space-in-outages.md)
 - [Erasure and index repair](decisions/erasure.md)
+- [Which brokers a remote check expects](decisions/expected-brokers.md)
 - [Confirming by reading a fence block](decisions/fence-block.md)
 - [The rebuilt Fetch path](decisions/fetch-path.md)
 - [The first design](decisions/first-design.md)
 - [The first complete version](decisions/first-version.md)
 - [Appends on flat rows, and packed descriptors](decisions/flat-append.md)
 - [From a takeover of one second toward 300 ms](decisions/following-standby.md)
+- [A Fetch response has only what the owner said after the request](decisions/fresh-fetch-offsets.md)
 - [Getting Java producers away from a frozen broker](decisions/frozen-broker-clients.md)
 - [Limits on groups and offsets](decisions/group-state-limits.md)
 - [One plan for the broker's heap](decisions/heap-plan.md)
@@ -49,11 +55,14 @@ Generated by `journal/generate-index`.
 - [KafkaJS drops records when a partition moves](decisions/kafkajs.md)
 - [The Helm chart's autoscaler](decisions/kubernetes-autoscaler.md)
 - [The chart's defaults](decisions/kubernetes.md)
+- [A forwarded write never runs late](decisions/late-forwarded-writes.md)
 - [Java consumers get no leader epochs](decisions/leader-epochs-of-consumers.md)
 - [A broker manages each link, and a promotion drains the relay](decisions/link-control.md)
 - [A link's records: the copy, the relay and producer ids](decisions/link-data.md)
+- [A link acknowledges and promotes only with proof](decisions/link-proofs.md)
 - [Authentication, ACLs and quotas in the listener](decisions/listener-security.md)
 - [Verifying every record at millions per second](decisions/load-generator.md)
+- [Lost ranges and Kafka Streams](decisions/lost-ranges-and-streams.md)
 - [Consumers at a lost range](decisions/lost-ranges.md)
 - [Maintenance jobs as recorded state](decisions/maintenance-jobs.md)
 - [One cycle for each network thread](decisions/network-cycle.md)
@@ -130,10 +139,12 @@ Generated by `journal/generate-index`.
 - [Findings of `bucket` at f30abf4d](reports/bucket-object-store-data.md)
 - [Check of the capacity and memory fixes](reports/capacity-state-and-memory-limits.md)
 - [Independent check of the tests that changed for 0.4.0](reports/changed-tests-0.4.0.md)
+- [Review of the tests that changed for 0.5.0](reports/changed-tests-0.5.0.md)
 - [The remaining defects of homed clients, on Apache Kafka](reports/client-defects-on-kafka.md)
 - [Findings of `clients` at 8f42828f](reports/clients-client-libraries.md)
 - [Recorded clients, and the Fetch with min_bytes of 0 (commit 45bfb16f)](reports/closing-fetch-without-min-bytes.md)
 - [The comparison of duplicates and the recognition of brod at a99152f3](reports/comparison-duplicates-and-brod.md)
+- [Independent test of clients, connectors and recorded histories](reports/connectors-and-recorded-histories.md)
 - [Clients and connectors at 8f42828f, second test](reports/connectors-clients-and-kafka-connect.md)
 - [The console at 8f42828f](reports/console-first-test.md)
 - [Test of the cluster's time, conditional commands and topic defaults](reports/control-cluster-time-and-topic-defaults.md)
@@ -146,6 +157,7 @@ Generated by `journal/generate-index`.
 - [Full controller disks, and other recent changes](reports/diskfull-full-controller-disks.md)
 - [Documents that contradicted each other](reports/document-conflicts.md)
 - [Client releases and connectors at 21e24a55](reports/drivers-client-releases-and-connectors.md)
+- [Independent test of the core, before the fixes of 0.5.0](reports/engine-core.md)
 - [Independent test of the new epoch in librdkafka's aborts](reports/epochs-librdkafka-aborts.md)
 - [Check of the fixes of J26, J7, core-7, tools-2 to -6, recheck-3, recheck-5, ordering-1 and ordering-2](reports/evidence-restores-clocks-and-zone-loss.md)
 - [Check of the fixes for expired members, old librdkafka aborts and the migration scripts](reports/expiries-members-and-librdkafka-aborts.md)
@@ -185,6 +197,7 @@ Generated by `journal/generate-index`.
 - [Clients and connectors at 5a5df216](reports/pipelines-clients-and-connectors.md)
 - [Check of the fixes for acceptance-1, acceptance-4 and acceptance-5 (commit 96392b3d)](reports/positions-committed-offsets.md)
 - [The operator's procedures under load](reports/procedures-operations-under-load.md)
+- [Independent test of the fixes to links and the operator's commands](reports/promotion-and-procedures-after-their-fixes.md)
 - [Compacted reads, full controller disks, and commits after a loss](reports/quorum-compacted-reads-and-full-disks.md)
 - [Check of the fixes of control-2, owners-1, owners-2 and listener-1, -4 and -5 (commit 569c5832)](reports/recheck-drains-and-conditional-commands.md)
 - [Findings of `record` at 8f42828f](reports/record-requests-under-faults.md)
@@ -209,6 +222,8 @@ Generated by `journal/generate-index`.
 - [Delete horizons, the mirror's polls, deleted users, client workarounds and `status`](reports/tombstones-delete-horizons-and-deleted-users.md)
 - [Findings of `tools` at 5a5df216](reports/tools-command-line.md)
 - [Findings in Produce, Fetch, groups and transactions (commit 8f42828f)](reports/trace-produce-fetch-and-coordinators.md)
+- [Independent test of the fixes to forwarding](reports/tunnels-after-the-forwarding-fixes.md)
+- [Independent test of undelete, share groups and the upgrade from 0.4.0](reports/undo-share-groups-and-upgrade.md)
 - [Recorded clients under faults, and the leads of three reports (commit bce3e774)](reports/witness-recorded-clients-under-faults.md)
 
 ## Open bugs
@@ -259,11 +274,12 @@ Generated by `journal/generate-index`.
 - [guards-3: Accepted topics kept every broker from starting](bugs/guards-3-accepted-topics-kept-every-broker-starting.md)
 - [homes-1: KafkaJS loses records in the rolling upgrade from 0.3.0](bugs/homes-1-kafkajs-loses-records-before-finish-upgrade.md)
 - [homes-3: librdkafka's abort was fatal after its coordinator was paused](bugs/homes-3-librdkafka-abort-fatal-after-coordinator-pause.md)
-- [homes-6: a home's empty Fetch response repeats an earlier high watermark](bugs/homes-6-empty-fetch-repeats-high-watermark.md)
 - [interop-6: a kafka-go consumer skips records when its coordinator moves](bugs/interop-6-kafka-go-consumer-skips-records-when.md)
 - [lastrun-1: an outage fences the only instance of a static librdkafka member](bugs/lastrun-1-outage-fences-only-instance-static-librdkafka.md)
 - [ledger-5: a transaction coordinator's power loss was fatal for a librdkafka producer](bugs/ledger-5-transaction-coordinator-power-loss-fatal-librdkafka.md)
+- [linking-5: a Tidelog source's lost range makes its topic uncopyable](bugs/linking-5-source-lost-range-fails-topic.md)
 - [Slow machines paused stock producers for up to 18.5 s](bugs/machines-4-slow-machines-pause-writes.md)
+- [newcomer-3: KafkaJS stops for minutes when its home loses power](bugs/newcomer-3-kafkajs-waits-for-silent-home.md)
 - [outages-4: a commit that was refused after `abandon-wal` was fatal for kafka-python and Java 2.8](bugs/outages-4-commit-refused-after-abandon-wal-fatal.md)
 - [positions-2: a librdkafka consumer never starts its partitions after its coordinator is killed](bugs/positions-2-librdkafka-consumer-never-starts-partitions-after.md)
 - [record-2: `REBOOTSTRAP_REQUIRED` stops a Java producer whose bootstrap address no longer answers](bugs/record-2-rebootstrap-required-stops-java-producer-whose.md)
@@ -273,6 +289,12 @@ Generated by `journal/generate-index`.
 - [soak-1: A broker ran out of direct memory after 37 minutes of faults](bugs/soak-1-idle-allocator-chunks-exhaust-direct-memory.md)
 - [storage-6: batches after the wrap of a sequence were acknowledged and not stored](bugs/storage-6-batches-after-wrap-sequence-acknowledged-not.md)
 - [successors-3: librdkafka 2.3 and 2.6 consumers stall after 50 quick moves and a kill](bugs/successors-3-librdkafka-2-3-2-6-consumers.md)
+- [undo-8: a producer that restarts its sequences in a topic's successor can lose batches in the restored topic](bugs/undo-8-sequence-restart-across-restoration.md)
+- [unlisted-19: a compacted topic fails once its copy lags beyond `delete.retention.ms`](bugs/unlisted-19-compacted-copy-fails-after-long-lag.md)
+- [unlisted-2: a promotion misses a source producer that is silent for 4 s](bugs/unlisted-2-promotion-misses-silent-producer.md)
+- [unlisted-23: a source response over 80 MiB blocks its leader's backlog](bugs/unlisted-23-oversized-response-blocks-backlog.md)
+- [unlisted-29: a promotion once delayed a librdkafka write by 5.3 s](bugs/unlisted-29-promotion-delays-librdkafka.md)
+- [unlisted-6: a forced promotion can leave a committed transaction in only some partitions](bugs/unlisted-6-forced-promotion-splits-transaction.md)
 - [uploads-1: A backlog outside the hot cache is uploaded more slowly than a fast writer fills it](bugs/uploads-1-reread-backlog-slower-than-writer.md)
 
 ## Defects of clients
@@ -372,6 +394,12 @@ Generated by `journal/generate-index`.
 - [capacity-3: creating an idle topic stops the transactions of known producers](bugs/capacity-3-creating-idle-topic-stops-transactions-known.md)
 - [capacity-4: a broker accepts more offsets than it can recover](bugs/capacity-4-broker-accepts-more-offsets-than-recover.md)
 - [capacity-5: one stalled volume blocks the reloads of healthy WALs](bugs/capacity-5-one-stalled-volume-blocks-reloads-healthy.md)
+- [checker-1, leads-1: a forwarded request runs long after its retry succeeded](bugs/checker-1-forwarded-request-runs-late.md)
+- [checker-2, routing-2: a resumed broker keeps its connections, and deletes later records](bugs/checker-2-fenced-broker-keeps-connections.md)
+- [checker-3, routing-3: a resumed reader deletes a re-created topic](bugs/checker-3-resumed-reader-deletes-topic.md)
+- [checker-4: a consumer's close makes its home drop batches in a later takeover](bugs/checker-4-old-failure-ends-hold.md)
+- [checker-5, public-4: a reader reports a stale high watermark](bugs/checker-5-reader-reports-stale-high-watermark.md)
+- [checker-6: a scale-in stalls and fails KafkaJS transactions](bugs/checker-6-scale-in-stalls-kafkajs.md)
 - [clients-1: new records were acknowledged as old duplicates](bugs/clients-1-new-records-acknowledged-old-duplicates.md)
 - [clients-2: a move made a librdkafka consumer of a re-created topic skip records](bugs/clients-2-move-made-librdkafka-consumer-re-created.md)
 - [clients-3: a Java consumer that polls on a schedule never bootstraps](bugs/clients-3-java-consumer-polls-schedule-never-bootstraps.md)
@@ -385,10 +413,14 @@ Generated by `journal/generate-index`.
 - [comparison-3: a true retry to 3,000 partitions never succeeded](bugs/comparison-3-true-retry-3-000-partitions-never.md)
 - [comparison-4: a true retry failed during an outage of the object store](bugs/comparison-4-true-retry-failed-during-outage-object.md)
 - [connectors-1: the migration guide omits or renames some topics](bugs/connectors-1-migration-guide-omits-renames-some-topics.md)
+- [connectors-1: one share group's config halts every broker](bugs/connectors-1-share-reset-duration-halts-brokers.md)
 - [connectors-2: a future timestamp stops the migration unnoticed](bugs/connectors-2-future-timestamp-stops-migration-unnoticed.md)
 - [connectors-3: a record above 1 MiB stops the migration unnoticed](bugs/connectors-3-record-above-1-mib-stops-migration.md)
 - [connectors-4: listings omitted groups and transactions during a scale-in](bugs/connectors-4-listings-omitted-groups-transactions-during-scale.md)
+- [connectors-4: ShareFetch responses exhaust direct memory](bugs/connectors-4-share-fetch-responses-exhaust-direct-memory.md)
 - [connectors-5: the lookup of the highest timestamp returned -1 beside a producer](bugs/connectors-5-lookup-highest-timestamp-returned-1-beside.md)
+- [connectors-5: a SASL session's end takes a share worker's locks](bugs/connectors-5-session-end-releases-share-locks.md)
+- [connectors-6: an expired token writes records](bugs/connectors-6-expired-token-writes.md)
 - [console-1: old throughput and latency looked current when no broker answered](bugs/console-1-old-throughput-latency-looked-current-when.md)
 - [console-10: the console showed deleted records](bugs/console-10-deleted-records-were-shown.md)
 - [console-11 to console-17: misleading advice and faults of the page](bugs/console-11-to-17-misleading-advice-and-page-faults.md)
@@ -445,6 +477,10 @@ Generated by `journal/generate-index`.
 - [drivers-2: a coordinator's move undid an acknowledged LeaveGroup](bugs/drivers-2-coordinator-move-undid-acknowledged-leavegroup.md)
 - [drivers-3: librdkafka's lookups and admin calls keep failing after a move](bugs/drivers-3-librdkafka-lookups-admin-calls-keep-failing.md)
 - [drivers-4: a librdkafka 2.1 consumer stops reading after a kill or quick moves](bugs/drivers-4-librdkafka-2-1-consumer-stops-reading.md)
+- [engine-1: a paused partition reports a high watermark below an acknowledged offset](bugs/engine-1-paused-partition-reports-stale-high-watermark.md)
+- [engine-2, engine-3, undo-2, connectors-3: commits raced with the move of a deleted topic's offsets](bugs/engine-2-commits-raced-with-archived-offsets.md)
+- [engine-4: later records with old timestamps made a DeleteRecords final at once](bugs/engine-4-late-timestamps-made-a-deletion-final.md)
+- [engine-5: a broker that points at a copy of the bucket deleted from the copy](bugs/engine-5-broker-deleted-from-a-copy-of-the-bucket.md)
 - [epochs-1: an abort was fatal after `transaction.max.timeout.ms` had been lowered](bugs/epochs-1-abort-fatal-after-transaction-max-timeout.md)
 - [evidence-2: `abandon-wal` discarded records that a recoverer would upload](bugs/evidence-2-abandon-wal-discarded-records-recoverer-would.md)
 - [evidence-3: a large DeleteRecords deleted records that followed its timeout](bugs/evidence-3-large-deleterecords-deleted-records-followed-timeout.md)
@@ -516,6 +552,8 @@ Generated by `journal/generate-index`.
 - [history-8: merges kept a quiet partition from key compaction](bugs/history-8-merges-kept-quiet-partition-key-compaction.md)
 - [history-9: partitions that waited for an object blocked another of their Fetch](bugs/history-9-partitions-waited-object-blocked-another-fetch.md)
 - [homes-4: after a refused batch, an owner's failure loses or reorders valid batches without idempotence](bugs/homes-4-refused-batch-disables-assigned-sequences.md)
+- [homes-6, replication-6: a home's empty Fetch response repeats an earlier high watermark](bugs/homes-6-empty-fetch-repeats-high-watermark.md)
+- [hop-1: a batch overtakes an earlier one that a closed tunnel holds](bugs/hop-1-batch-overtakes-held-batch.md)
 - [inheritance-1: an upgrade and a rollback deleted an offset with a long retention time](bugs/inheritance-1-upgrade-rollback-deleted-offset-long-retention.md)
 - [inheritance-2: the rewrite of stored offsets stalled or ended an upgraded broker](bugs/inheritance-2-rewrite-stored-offsets-stalled-ended-upgraded.md)
 - [inheritance-3: an offset that was pending during the load was still inherited](bugs/inheritance-3-offset-pending-during-load-still-inherited.md)
@@ -536,6 +574,14 @@ Generated by `journal/generate-index`.
 - [isolation-1: KafkaJS delivered aborted records after a key of four zero bytes](bugs/isolation-1-kafkajs-delivered-aborted-records-after-key.md)
 - [isolation-2: a start position from the previous release is rewound after the upgrade](bugs/isolation-2-start-position-previous-release-rewound-after.md)
 - [launcher-1: `tidelog reader` had the JVM options of a short command](bugs/launcher-1-reader-had-a-commands-jvm-options.md)
+- [leads-2: a grant appears after its successful deletion](bugs/leads-2-grant-appears-after-its-deletion.md)
+- [leads-3: two members consume the same partitions](bugs/leads-3-isolated-coordinator-keeps-members.md)
+- [leads-4: a batch that waits for an overflow WAL halts the broker](bugs/leads-4-waiting-batch-halts-broker.md)
+- [leads-5: a refused `abandon-wal` let half a transaction commit](bugs/leads-5-refused-abandonment-exempts-its-wal.md)
+- [leads-6: a replaced static member fences its successor](bugs/leads-6-replaced-member-fences-successor.md)
+- [leads-7: a home serves deleted records](bugs/leads-7-home-serves-deleted-records.md)
+- [leads-8: a client's flag removes a tombstone early](bugs/leads-8-client-sets-delete-horizon.md)
+- [leads-9: an upgrade set the expiry time to 1970](bugs/leads-9-upgrade-sets-the-expiry-time-to-1970.md)
 - [ledger-1: a kept cold read hid an abort](bugs/ledger-1-kept-cold-read-hid-abort.md)
 - [ledger-2: a position with leader epoch 0 made a consumer of a re-created topic skip records](bugs/ledger-2-position-leader-epoch-0-made-consumer.md)
 - [ledger-3: a start position from the previous release skipped records after the upgrade](bugs/ledger-3-start-position-previous-release-skipped-records.md)
@@ -554,18 +600,38 @@ Generated by `journal/generate-index`.
 - [lifecycle-3: after a rollback, the consumer lag disappeared](bugs/lifecycle-3-after-rollback-consumer-lag-disappeared.md)
 - [lifecycle-4: a controller of the previous release ran and led after `finish-upgrade`](bugs/lifecycle-4-controller-previous-release-ran-led-after.md)
 - [link-1: A Java consumer that closes during a move repeats a few seconds of records](bugs/link-1-java-consumer-closed-during-move-repeats-records.md)
+- [linking-1: a promotion loses records behind a fenced source broker](bugs/linking-1-promotion-behind-fenced-source-broker.md)
+- [linking-10: the hash of a relayed batch makes its WAL unrecoverable](bugs/linking-10-hashed-copy-corrupts-descriptors.md)
+- [linking-2: the relay skips a batch that librdkafka then reports as delivered](bugs/linking-2-relay-skips-batch.md)
+- [linking-3: a reused sequence is acknowledged through the relay and never stored](bugs/linking-3-relay-drops-reused-sequence.md)
+- [linking-4: a promotion misses a direct producer beside relayed writes](bugs/linking-4-promotion-misses-direct-producer.md)
+- [linking-6: a group gets the position of a re-created source topic](bugs/linking-6-position-of-recreated-topic.md)
+- [linking-7: after the promotion, a group gets a stale position after 2 s](bugs/linking-7-stale-position-after-promotion.md)
+- [linking-8: a group never starts while its source coordinator is down](bugs/linking-8-group-waits-for-source-coordinator.md)
+- [linking-9: a relayed batch is acknowledged although the source has given its offset to another](bugs/linking-9-relay-acknowledges-reassigned-offset.md)
 - [links-1: the copy of a compacted topic serves an aborted record, and keeps a deleted key](bugs/links-1-copy-commits-aborted-transaction.md)
 - [links-2: after a forced promotion, `link status` reports 0 stranded records without asking the source](bugs/links-2-failed-over-link-reports-no-stranded-records.md)
 - [listener-1: a broker drained and exited after `drain --cancel`](bugs/listener-1-broker-drained-exited-after-drain-cancel.md)
 - [listener-3: a throttled client made the broker drop other clients' acks=0 records](bugs/listener-3-throttled-client-made-broker-drop-other.md)
 - [listener-4: a repeated remote `scale` succeeded while the broker still drained](bugs/listener-4-repeated-remote-scale-succeeded-while-broker.md)
 - [listener-5: a remote `scale` removed the lowest id if that broker was paused](bugs/listener-5-remote-scale-removed-lowest-id-if.md)
+- [listing-1: one lost LIST response fails `history verify`](bugs/listing-1-one-lost-response-fails-history-verify.md)
 - [losses-1: an isolated coordinator committed half a transaction after `abandon-wal`](bugs/losses-1-isolated-coordinator-committed-half-transaction-after.md)
 - [losses-2: a repeated `abandon-wal` printed offsets that were 2^30 too high](bugs/losses-2-repeated-abandon-wal-printed-offsets-2.md)
 - [Retirements of slow WALs cascade in a fleet near its links' limits](bugs/machines-1-slow-wal-retirements-cascade.md)
 - [Offset commits starve while a WAL's link is saturated](bugs/machines-3-commits-starve-behind-producers.md)
 - [Consumers that leave the hot cache catch up slowly on a busy fleet](bugs/machines-5-lagging-consumers-catch-up-slowly.md)
 - [Java producers waited 30 s for a host that lost power and refused connections](bugs/machines-6-refusing-host-left-clients-waiting.md)
+- [maintenance-1: `confirm-time` believed a wrong clock, and the history expired](bugs/maintenance-1-confirm-time-believes-a-wrong-clock.md)
+- [maintenance-10: `inspect-wal` took minutes with a missing replica](bugs/maintenance-10-inspect-wal-repeats-a-missing-attachment.md)
+- [maintenance-2: a remote `declare-lost` accepted a running volume service](bugs/maintenance-2-declare-lost-accepts-a-running-service.md)
+- [maintenance-3, public-5: one volume service counted as two failure domains](bugs/maintenance-3-one-disk-counts-as-two-failure-domains.md)
+- [maintenance-4: a restore with fewer volume services never ended](bugs/maintenance-4-restore-waits-for-an-unlisted-service.md)
+- [maintenance-5, newcomer-5: a remote `status --wait` did not wait for a leader](bugs/maintenance-5-remote-status-does-not-wait.md)
+- [maintenance-6: a remote `finish-upgrade` skipped the volume services](bugs/maintenance-6-finish-upgrade-skips-volume-services.md)
+- [maintenance-7: `volumes add` stored nothing if the leader's settings listed the service](bugs/maintenance-7-volumes-add-stores-nothing.md)
+- [maintenance-8: `down` in a copied directory stopped the original cluster](bugs/maintenance-8-down-in-a-copy-stops-the-original.md)
+- [maintenance-9: `volumes replace` lowered the replica count](bugs/maintenance-9-replace-lowers-the-replica-count.md)
 - [markers-1: after one aborted transaction, brod dropped that producer's committed records](bugs/markers-1-after-one-aborted-transaction-brod-dropped.md)
 - [markers-2: brod skipped records that needed a cold read](bugs/markers-2-brod-skipped-records-needed-cold-read.md)
 - [membership-1: clients with old metadata list only some groups after a scale-out](bugs/membership-1-clients-old-metadata-list-only-some.md)
@@ -573,6 +639,13 @@ Generated by `journal/generate-index`.
 - [membership-3: listings failed on a stable cluster after a rolling restart](bugs/membership-3-listings-failed-stable-cluster-after-rolling.md)
 - [`check-copy` approved a topic that was re-created on Kafka](bugs/migration-recreated-topic.md)
 - [monitoring-1: the console applied a deleted topic's offset to its successor](bugs/monitoring-1-console-applied-deleted-topic-offset-successor.md)
+- [newcomer-1: after a lossy restore, an exactly-once Streams job dropped new records](bugs/newcomer-1-streams-drops-records-after-a-lost-range.md)
+- [newcomer-2: `status --check` passed through a rolling restart until no broker was left](bugs/newcomer-2-status-passes-without-brokers.md)
+- [newcomer-4: stopping all brokers took 120 s](bugs/newcomer-4-stopping-all-brokers-hangs.md)
+- [newcomer-6: two brokers with one id replaced each other, unreported](bugs/newcomer-6-two-brokers-with-one-id.md)
+- [newcomer-7: a controller could not start after a restore by root](bugs/newcomer-7-restore-as-root.md)
+- [newcomer-8: small errors of the guide and of `status`](bugs/newcomer-8-small-errors-of-the-guide.md)
+- [notice-1: A reader loses a consumer's notice to refresh its metadata](bugs/notice-1-reader-loses-a-notice-to-refresh-metadata.md)
 - [operator-1: One outdated settings file shortened the retention](bugs/operator-1-one-outdated-settings-file-shortened-retention.md)
 - [operator-10: a broker's new volume waited for the volume service that was down](bugs/operator-10-broker-new-volume-waited-volume-service.md)
 - [operator-11: `status --check` passed while no write succeeded](bugs/operator-11-status-check-passed-while-no-write.md)
@@ -614,11 +687,31 @@ Generated by `journal/generate-index`.
 - [positions-1: a KIP-848 consumer failed permanently if it joined while a classic group changed its assignor](bugs/positions-1-kip-848-consumer-failed-permanently-if.md)
 - [positions-3: an application's own version was taken for that of a corrected librdkafka](bugs/positions-3-application-own-version-taken-corrected-librdkafka.md)
 - [procedures-1: `status --check` passed while a WAL with only sealed tails was unreadable](bugs/procedures-1-status-check-passed-while-wal-only.md)
+- [procedures-1, procedures-2: a remote `status --check` passed for nodes that it had not checked](bugs/procedures-1-status-passes-for-unchecked-nodes.md)
 - [procedures-2: in containers with a mounted boot id, one wrong clock of three stopped retention](bugs/procedures-2-containers-mounted-boot-id-one-wrong.md)
 - [promises-1: librdkafka's abort succeeded for a committed transaction](bugs/promises-1-abort-succeeded-committed-transaction.md)
+- [promotion-1: a promotion misses writes that Kafka has acknowledged with acks=1](bugs/promotion-1-promotion-below-min-isr.md)
+- [promotion-2: a relayed write is acknowledged at an offset that has another record in the copy](bugs/promotion-2-relay-acknowledges-below-copy-end.md)
+- [promotion-3: an upgraded link keeps a wildcard ACL that the source revokes](bugs/promotion-3-upgraded-link-keeps-wildcard-acl.md)
+- [promotion-4: a promotion succeeds although the copy starts after the source](bugs/promotion-4-promotion-ignores-later-start.md)
+- [promotion-5: a new link continues a diverged copy from another cluster](bugs/promotion-5-new-link-continues-other-clusters-copy.md)
+- [public-1: a copy deletes records that its source still has](bugs/public-1-copy-expires-before-source.md)
+- [public-2: a consumer silently crosses records that were deleted before their copy](bugs/public-2-consumer-crosses-deleted-range.md)
+- [public-3: the latest offset is below an acknowledged one](bugs/public-3-latest-offset-below-acknowledged.md)
+- [public-6: records in a new source partition raise no alert](bugs/public-6-new-source-partition-raises-no-alert.md)
+- [public-7: `--source-config` misreads a byte order mark](bugs/public-7-source-config-byte-order-mark.md)
+- [public-8: a repeated promotion advises deleting the promoted topic](bugs/public-8-repeated-promotion-advises-deletion.md)
 - [quorum-1: a transaction committed after `abandon-wal` once its lost range was deleted](bugs/quorum-1-transaction-committed-after-abandon-wal-once.md)
 - [quorum-2: an earlier lost range cancelled a new loss under a controller of the previous release](bugs/quorum-2-earlier-lost-range-cancelled-new-loss.md)
 - [readers-1: a fenced broker logged an error for a cold read](bugs/readers-1-fenced-broker-logged-error-for-cold-read.md)
+- [reading-1: a promotion ignores the copy's lost ranges](bugs/reading-1-promotion-ignores-lost-range.md)
+- [reading-2: after one failed successor, a broker gets no overflow WAL](bugs/reading-2-no-overflow-after-failed-successor.md)
+- [reading-3: a home stores a batch twice on a linked topic](bugs/reading-3-home-repeats-relayed-batch.md)
+- [reading-4: clients and tunnels take all file descriptors](bugs/reading-4-tunnels-take-all-descriptors.md)
+- [reading-5: a service's restart discards an almost empty overflow WAL](bugs/reading-5-restart-discards-overflow-wal.md)
+- [reading-6: A consumer outside the hot cache reads little more than its partition receives](bugs/reading-6-cold-responses-ignore-the-requests-limits.md)
+- [reading-7: a stalled successor stalls its healthy predecessor](bugs/reading-7-stalled-successor-stalls-predecessor.md)
+- [reading-9: a promotion skips the last DeleteRecords](bugs/reading-9-promotion-skips-log-start.md)
 - [rebootstrap-race: a Java client could lose a frozen broker from its metadata before its rebootstrap](bugs/rebootstrap-race.md)
 - [recheck-1: a queued retry of a config change undid later ones](bugs/recheck-1-queued-retry-config-change-undid-later.md)
 - [recheck-2: kafka-python assumed an old broker if an isolation ended during its probes](bugs/recheck-2-kafka-python-assumed-old-broker-if.md)
@@ -650,12 +743,19 @@ Generated by `journal/generate-index`.
 - [refusals-2: a refused commit blocked librdkafka for 60 s](bugs/refusals-2-refused-commit-blocked-librdkafka-60.md)
 - [refusals-3: librdkafka 1.9.2 repeated an abort forever](bugs/refusals-3-librdkafka-1-9-2-repeated-abort.md)
 - [rejoin-1: healthy KafkaJS consumers skipped records after another broker failed](bugs/rejoin-1-healthy-kafkajs-consumers-skipped-records-after.md)
+- [release-1: a link that 0.4.0 stored would not have opened](bugs/release-1-link-of-0.4.0-would-not-open.md)
+- [release-2: a journal page linked to a file that the archive lacks](bugs/release-2-archived-page-links-outside-archive.md)
 - [replay-1: with `fetch.min.bytes`, a waiting partition delayed a full one](bugs/replay-1-fetch-min-bytes-waiting-partition-delayed.md)
 - [replay-2: `fetch.min.bytes` of 1 MiB made a replay four times slower](bugs/replay-2-fetch-min-bytes-1-mib-made.md)
 - [replicas-1: one damaged volume file kept a volume service from serving](bugs/replicas-1-damaged-volume-file-stopped-service.md)
 - [replicas-2: one replica with failing reads blocked the restart of a cluster](bugs/replicas-2-one-unreadable-replica-blocks-restart.md)
 - [replicas-3: `status --check` failed on a healthy cluster with spare brokers](bugs/replicas-3-status-check-fails-on-underused-cluster.md)
 - [A takeover waited forever to attach the emptied one of two replicas](bugs/replicas-4-takeover-waits-for-an-emptied-second-replica.md)
+- [replication-1: the controllers stay down after every fault has ended](bugs/replication-1-controllers-stay-down-on-full-disks.md)
+- [replication-2: the last broker gets no overflow WAL if services outnumber replicas](bugs/replication-2-last-broker-gets-no-overflow-wal.md)
+- [replication-3: a program that keeps a disk full blocks takeovers](bugs/replication-3-full-disk-blocks-takeovers.md)
+- [replication-4: an old disk keeps its deleted volumes](bugs/replication-4-old-disk-keeps-deleted-volumes.md)
+- [replication-5: a topic's deletion in an outage prevents the overflow WAL](bugs/replication-5-deletion-hides-stalled-upload.md)
 - [reports-1: an expired OAuth token kept its access](bugs/reports-1-expired-token-kept-access.md)
 - [reports-2: any token or certificate named admin was a super user](bugs/reports-2-token-named-admin-was-super-user.md)
 - [reports-3: a renamed librdkafka consumer never starts after its coordinator's move](bugs/reports-3-renamed-librdkafka-consumer-never-starts-after-move.md)
@@ -672,17 +772,39 @@ Generated by `journal/generate-index`.
 - [review-idle-1: a producer that retried on an idle partition expired up to 64 s early](bugs/review-idle-1-retry-counted-as-idle-time.md)
 - [revocation-1: a waiting `abandon-wal` deleted a volume that had returned](bugs/revocation-1-waiting-abandon-wal-deleted-volume-returned.md)
 - [rotation-1: sealed tails and run lists together exhaust the state ring](bugs/rotation-1-sealed-tails-run-lists-together-exhaust.md)
+- [routing-1: ordinary consumers halt their home](bugs/routing-1-forwarded-responses-halt-home.md)
+- [routing-4: a deleted password still deletes topics through a reader](bugs/routing-4-revoked-password-through-reader.md)
+- [routing-5: a broker that no peer reaches is never evacuated](bugs/routing-5-unreachable-broker-is-not-evacuated.md)
+- [routing-6: a frozen owner loses the `acks=0` records of a client that has disconnected](bugs/routing-6-closed-client-and-frozen-owner.md)
+- [routing-7: consumers with a home exceed their quota](bugs/routing-7-homed-consumers-exceed-quota.md)
+- [routing-8: readers cannot use `PORT+id`](bugs/routing-8-reader-cannot-add-id-to-port.md)
 - [runbook-1: a restore fenced a live cluster while the volumes delayed writes](bugs/runbook-1-restore-fenced-live-cluster-while-volumes.md)
 - [runbook-2: `inspect-wal --verify` reported corruption in an intact WAL](bugs/runbook-2-inspect-wal-verify-reported-corruption-intact.md)
 - [runbook-3: a copy of a controller took the mirror over while the volumes delayed writes](bugs/runbook-3-copy-controller-took-mirror-over-while.md)
 - [runbook-4: `status --check` kept reporting a job that was no longer due](bugs/runbook-4-status-check-kept-reporting-job-no.md)
 - [runbook-5: `HISTORY_UNREADABLE` missed two kinds of stopped consumer](bugs/runbook-5-history-unreadable-missed-two-kinds-stopped.md)
+- [saturation-1: Slow replaying consumers halt a broker](bugs/saturation-1-slow-replays-halt-a-broker.md)
+- [saturation-2: An outage beside a replay halts a small broker](bugs/saturation-2-outage-beside-replay-halts-a-broker.md)
+- [saturation-3: A slow handler never receives a cold partition](bugs/saturation-3-slow-handler-never-gets-a-cold-partition.md)
+- [saturation-4: After a pause of 15 s, consumers never catch up](bugs/saturation-4-paused-consumers-never-catch-up.md)
+- [saturation-5: Six slow consumers block all producers](bugs/saturation-5-slow-consumers-block-producers.md)
+- [saturation-6: Slow lagging consumers delay tail consumers](bugs/saturation-6-slow-consumers-delay-tail-consumers.md)
+- [saturation-7: Slow consumers are closed forever](bugs/saturation-7-slow-consumers-are-closed-forever.md)
 - [services-1: after a graceful stop of the fleet, the first broker took every partition](bugs/services-1-after-graceful-stop-fleet-first-broker.md)
 - [services-3: the mirror was replaced every 35 s onto a service that failed its I/O](bugs/services-3-mirror-replaced-every-35-onto-service.md)
 - [services-4: a restore waited 135 s for a service that had no volume of the mirror](bugs/services-4-restore-waited-135-service-no-volume.md)
 - [services-5: concurrent takeovers exceeded a restarted broker's limit together](bugs/services-5-concurrent-takeovers-exceeded-restarted-broker-limit.md)
 - [Searches, rewrites and previews allocated a stored Snappy block whole](bugs/snappy-blocks.md)
 - [soak-2: A volume service halted during its stop](bugs/soak-2-volume-service-halts-during-its-stop.md)
+- [specs-1: a link misses a diverged source](bugs/specs-1-link-misses-diverged-source.md)
+- [specs-10: storing the same password again disconnects its user](bugs/specs-10-same-password-closes-connections.md)
+- [specs-2: without a leader, the autoscaler's metric asked for 0 brokers](bugs/specs-2-autoscaler-metric-without-a-leader.md)
+- [specs-3: a topic from Kafka 2.8 to 3.5 starts to refuse timestamps](bugs/specs-3-old-source-timestamp-limit.md)
+- [specs-4: the end of a SASL session duplicates records](bugs/specs-4-session-expiry-drops-acknowledgement.md)
+- [specs-5: the chart could put two volume services in one zone](bugs/specs-5-chart-may-put-two-replicas-in-one-zone.md)
+- [specs-6: one hidden source topic blocks a consumer of other topics](bugs/specs-6-hidden-source-topic-blocks-consumer.md)
+- [specs-7: one unreadable state file stops a volume service](bugs/specs-7-unreadable-state-file-stops-service.md)
+- [specs-8: the default link includes topics that the source's brokers write](bugs/specs-8-default-link-includes-broker-topics.md)
 - [storage-1: a producer with acks=0 lost the records that preceded its close](bugs/storage-1-producer-acks-0-lost-records-preceded.md)
 - [storage-2: a retired WAL handed off a sequence that was never stored](bugs/storage-2-retired-wal-handed-off-sequence-never.md)
 - [storage-3: key compaction never reached the higher shards](bugs/storage-3-key-compaction-never-reached-higher-shards.md)
@@ -714,9 +836,28 @@ Generated by `journal/generate-index`.
 - [trace-2: a resumed producer's late retry was refused although it was stored](bugs/trace-2-resumed-producer-late-retry-refused-although.md)
 - [trace-3: open transactions evicted idle transactional ids](bugs/trace-3-open-transactions-evicted-idle-transactional-ids.md)
 - [trace-4: a broker with a small WAL accepts more transactional ids than it can recover](bugs/trace-4-broker-small-wal-accepts-more-transactional.md)
+- [tunnels-1: a forwarder drops a commit that precedes a disconnect](bugs/tunnels-1-commit-before-disconnect-is-dropped.md)
+- [tunnels-2: slow consumers with a home stop that home's tail consumers](bugs/tunnels-2-slow-homed-consumers-stop-the-tail.md)
+- [tunnels-3: one unreachable owner stops KafkaJS on all partitions](bugs/tunnels-3-failed-owner-stops-kafkajs.md)
+- [tunnels-4: a reader never answers a group request whose hold has ended](bugs/tunnels-4-reader-never-answers-after-hold.md)
 - [undelete-1: writes reached a topic that was restored under another name](bugs/undelete-1-renamed-topic-kept-its-id.md)
 - [undelete-2: a fatal sequence error in a restored topic](bugs/undelete-2-sequence-gap-after-restoration.md)
+- [undelete-3, connectors-2, connectors-3: a restoration under another name loses records and positions](bugs/undelete-3-restoration-under-another-name-loses-records.md)
+- [undo-3: undoing one DeleteRecords also undid an earlier one](bugs/undo-3-separate-calls-were-merged.md)
+- [undo-4: an acknowledged DeleteRecords of hidden records was forgotten](bugs/undo-4-deletion-of-hidden-records-was-forgotten.md)
+- [undo-5, settings-1: the grace period followed the shortest erase deadline that any broker had reported](bugs/undo-5-grace-period-followed-the-shortest-deadline.md)
+- [undo-6: a deleted topic's erasure started a whole grace period late](bugs/undo-6-erasure-of-a-deleted-topic-started-late.md)
+- [undo-7: `undelete` enabled compaction without saying so](bugs/undo-7-an-undo-enabled-compaction.md)
+- [unlisted-1: a forced promotion loses acknowledged relayed writes](bugs/unlisted-1-forced-promotion-loses-relayed-writes.md)
+- [unlisted-11: an ACL that the source has revoked stays, and opens topics that are not linked](bugs/unlisted-11-revoked-acl-stays.md)
+- [unlisted-12: a link's credentials are stored unencrypted](bugs/unlisted-12-link-credentials-unencrypted.md)
+- [unlisted-3: a home drops an `acks=0` batch that waits for a quota or a full WAL](bugs/unlisted-3-home-drops-waiting-batch.md)
+- [unlisted-7: a home may store a batch twice](bugs/unlisted-7-home-stores-batch-twice.md)
+- [unlisted-8: a home's planned restart duplicates records](bugs/unlisted-8-planned-restart-of-home-duplicates.md)
+- [unlisted-9: a moving group gets a stale position although the source can answer](bugs/unlisted-9-stale-position-from-silent-source.md)
 - [upgrade-1: different racks stall Java consumers during an upgrade](bugs/upgrade-1-racks-stall-java-consumers.md)
+- [webconsole-1: an unknown lag is reported as 0](bugs/webconsole-1-unknown-lag-shown-as-zero.md)
+- [webconsole-4: the console counted the gap of a forced promotion as records](bugs/webconsole-4-forced-promotion-counts-its-gap.md)
 - [witness-1: a transaction committed after the loss of some of its records](bugs/witness-1-transaction-committed-after-loss-some-records.md)
 - [witness-2: a retention of `6M` was read as six minutes](bugs/witness-2-retention-6m-read-six-minutes.md)
 - [witness-3: deleting an unrelated topic rewinds a group](bugs/witness-3-deleting-unrelated-topic-rewinds-group.md)
