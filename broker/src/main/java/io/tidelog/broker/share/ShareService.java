@@ -1,5 +1,6 @@
 package io.tidelog.broker.share;
 
+import io.tidelog.broker.partition.BatchConfig;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -95,6 +96,7 @@ public final class ShareService implements AutoCloseable {
             scheduler,
             log.createHotReader(),
             resources.coldReadMemory(),
+            partitionId -> Math.min(resources.maxRequestBytes(), BatchConfig.findMaxMessageSize(log.getView(), partitionId)),
             stateClient::applyUpdates);
     sessions =
         new ShareSessions(
