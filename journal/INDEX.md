@@ -113,6 +113,7 @@ Generated by `journal/generate-index`.
 - [Benchmarks of commit 8bc73934](runs/benchmarks-8bc73934.md)
 - [Benchmarks between releases 0.1.0 and 0.4.0](runs/benchmarks-before-0.4.0.md)
 - [Benchmarks of commit e4828ed22](runs/benchmarks-e4828ed22.md)
+- [The scripts of the bugs of 0.4.0, on the merged fixes](runs/bug-scripts-0.5.0.md)
 - [Runs of clients, request limits and Ceph](runs/clients-limits-and-ceph.md)
 - [The controllers' idle CPU, elections and longest tasks](runs/controller-scale-0.4.0.md)
 - [What the fixes cost on the data path](runs/cost-of-fixes.md)
@@ -196,6 +197,7 @@ Generated by `journal/generate-index`.
 - [AutoMQ's defects as tests](reports/peer-defects.md)
 - [Clients and connectors at 5a5df216](reports/pipelines-clients-and-connectors.md)
 - [Check of the fixes for acceptance-1, acceptance-4 and acceptance-5 (commit 96392b3d)](reports/positions-committed-offsets.md)
+- [Independent test of the fixes to memory and lagging consumers](reports/pressure-after-the-memory-fixes.md)
 - [The operator's procedures under load](reports/procedures-operations-under-load.md)
 - [Independent test of the fixes to links and the operator's commands](reports/promotion-and-procedures-after-their-fixes.md)
 - [Compacted reads, full controller disks, and commits after a loss](reports/quorum-compacted-reads-and-full-disks.md)
@@ -282,6 +284,7 @@ Generated by `journal/generate-index`.
 - [newcomer-3: KafkaJS stops for minutes when its home loses power](bugs/newcomer-3-kafkajs-waits-for-silent-home.md)
 - [outages-4: a commit that was refused after `abandon-wal` was fatal for kafka-python and Java 2.8](bugs/outages-4-commit-refused-after-abandon-wal-fatal.md)
 - [positions-2: a librdkafka consumer never starts its partitions after its coordinator is killed](bugs/positions-2-librdkafka-consumer-never-starts-partitions-after.md)
+- [pressure-3: slow consumers of large batches stop all fast replays](bugs/pressure-3-slow-large-batches-stop-replays.md)
 - [record-2: `REBOOTSTRAP_REQUIRED` stops a Java producer whose bootstrap address no longer answers](bugs/record-2-rebootstrap-required-stops-java-producer-whose.md)
 - [revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits](bugs/revocation-2-isolated-coordinator-commits-half-transaction-while.md)
 - [rotation-2: the run lists' fixed size stops producers long before the WAL is full](bugs/rotation-2-run-lists-fixed-size-stops-producers.md)
@@ -686,6 +689,8 @@ Generated by `journal/generate-index`.
 - [pipelines-6: Streams ended when its transaction timed out just before the commit](bugs/pipelines-6-streams-ended-when-transaction-timed-out.md)
 - [positions-1: a KIP-848 consumer failed permanently if it joined while a classic group changed its assignor](bugs/positions-1-kip-848-consumer-failed-permanently-if.md)
 - [positions-3: an application's own version was taken for that of a corrected librdkafka](bugs/positions-3-application-own-version-taken-corrected-librdkafka.md)
+- [pressure-1: a share group's cold reads bypass their budget, and the broker halts](bugs/pressure-1-share-cold-reads-bypass-budget.md)
+- [pressure-2: a share consumer with a slow handler never receives a cold partition](bugs/pressure-2-slow-share-member-misses-cold-partition.md)
 - [procedures-1: `status --check` passed while a WAL with only sealed tails was unreadable](bugs/procedures-1-status-check-passed-while-wal-only.md)
 - [procedures-1, procedures-2: a remote `status --check` passed for nodes that it had not checked](bugs/procedures-1-status-passes-for-unchecked-nodes.md)
 - [procedures-2: in containers with a mounted boot id, one wrong clock of three stopped retention](bugs/procedures-2-containers-mounted-boot-id-one-wrong.md)

@@ -11,6 +11,7 @@ All timings are from a shared machine with steal time, so none shows a p99. "Not
 | routing-1, reading-4 | Beyond the budget, one connection at a time reads large responses | Clients get 7/8 of the open files, less their tunnels | |
 | leads-2, leads-3, leads-6 | A deletion without a match is a command | A broker with neither controllers nor WAL answers no heartbeat | An entry that 0.4.0 ignores |
 | [Direct memory and catch-up](direct-memory-plan.md) | CPU per GB after and before: bulk 0.99, fanout 1.01, both within 0.94 to 1.09. **During a catch-up at 510 to 700 MB/s on 8 shared cores, the producers' p99 rose from 22-26 ms to 23-55 ms** | Smaller caches below 6 GiB: 143 instead of 256 MiB at 1.5 GiB | |
+| pressure-1, pressure-2 | With a large `max.message.bytes`, fewer cold reads of share groups run at once. Not measured | Their unused results can hold a quarter of that budget for 60 s | |
 | [Relayed writes and promotions](link-proofs.md) | Not slower in one run | No writes during a backlog. A dead source replica delays a promotion until Kafka fences it. A paused or failed copy grows without retention | Appended fields |
 | Linked positions and ACLs | | After a promotion, a group without a commit waits 30 s for a lost source | An entry of 8 bytes for each ACL. Encrypted credentials need level 3 |
 | maintenance-1, -2, -3 | `declare-lost` takes 0.5 to 9 s longer | Data is kept longer while a node is down. Cloned data directories count as one disk | Appended fields, and the file `disk-id` |
