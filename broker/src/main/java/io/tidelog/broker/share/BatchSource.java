@@ -29,8 +29,8 @@ final class BatchSource {
   private static final long CHUNK_LIFETIME_NS = TimeUnit.SECONDS.toNanos(5);
 
   /**
-   * Applies while memory is plentiful. A member with a slow handler gets its other partitions' records
-   * while the read runs, and polls again only once it has handled them.
+   * Applies while memory is plentiful. A member with a slow handler gets its other partitions'
+   * records while the read runs, and polls again only once it has handled them.
    */
   private static final long MAX_CHUNK_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
 

@@ -28,10 +28,10 @@ import org.apache.kafka.coordinator.group.ShareState;
 import org.apache.kafka.coordinator.group.ShareStateCoordinator.Outcome;
 import org.apache.kafka.coordinator.group.ShareStateCoordinator.Update;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One partition whose records are all cold, and a coordinator that can refuse writes. */
@@ -44,7 +44,8 @@ class SharePartitionTest {
   private final MemoryBudget memory = new MemoryBudget(1 << 20);
   private final MemoryBudget responseMemory = new MemoryBudget(1 << 20);
   private final ShareContext context =
-      new ShareContext(scheduler, createFake(HotReader.class), memory, _ -> MAX_BATCH_BYTES, this::applyUpdates);
+      new ShareContext(
+          scheduler, createFake(HotReader.class), memory, _ -> MAX_BATCH_BYTES, this::applyUpdates);
   private final List<ByteBuf> batches = new ArrayList<>();
   private ReadablePartition.Status status = ReadablePartition.Status.ACTIVE;
   private long highWatermark;
