@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A consumer of fixed partitions that fetches as the Java client does: one incremental request in
  * flight per broker, with that client's default limits. The fetch interval only saves requests at
- * the high watermark: like the Java client, a session that is behind fetches again at once. Confined
- * to its event loop.
+ * the high watermark: like the Java client, a session that is behind fetches again at once.
+ * Confined to its event loop.
  */
 final class ProtocolConsumer {
   private static final int MAX_WAIT_MS = 500;
