@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.protocol.CostlyRequestException;
@@ -82,6 +83,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean finishing;
 
   private boolean closeScheduled;
+  private boolean outputClosed;
 
   private boolean activeSinceCheck = true;
   private boolean requestStartedSinceCheck = true;
@@ -251,6 +253,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     wakeUp();
   }
 
+  /**
+   * Ends the stream to the client, and starts its Produce requests until it closes too. A full
+   * close would discard those with acks=0 that it sends before it has noticed.
+   */
+  void closeOutput() {
+    outputClosed = true;
+    var _ = ((DuplexChannel) channel).shutdownOutput();
+  }
+
   /** See {@link RequestProcessor#prefetchState}. */
   public int prefetchState() {
     return (pendingResponses.isEmpty() ? 0 : 1)
@@ -414,6 +425,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     input.releasePendingInput();
     pendingResponses.cancelRequests(/* keepOutliving= */ false);
     processors.removeProcessors();
+    client.lastRequestEnd.complete(null);
   }
 
   private void processEvents(ByteBuf source) {
@@ -485,7 +497,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (source.readableBytes() < requiredBytes) {
         return true;
       }
-      if (closedCharge != null && apiKey != ApiKeys.PRODUCE) {
+      if ((closedCharge != null || outputClosed) && apiKey != ApiKeys.PRODUCE) {
         source.skipBytes(requiredBytes);
       } else if (!tryStartRequest(apiKey, source, requiredBytes)) {
         return false;
