@@ -205,10 +205,11 @@ final class TopicMetadataCache {
         || snapshot.view.topicsByName() != latest.view.topicsByName()) {
       // The latest view may have other brokers, or a topic that the caller has not authorized.
       var earlierTopics =
-          new SharedResponsePart(encodeArray(
-          snapshot.view.topicsByName().values().stream()
-              .map(topic -> getTopic(snapshot, topic))
-              .toList()));
+          new SharedResponsePart(
+              encodeArray(
+                  snapshot.view.topicsByName().values().stream()
+                      .map(topic -> getTopic(snapshot, topic))
+                      .toList()));
       ByteBuf reference = earlierTopics.createReference(responseMemory);
       earlierTopics.releaseBytes();
       return reference;
@@ -219,12 +220,13 @@ final class TopicMetadataCache {
   private SharedResponsePart getLatestTopics() {
     if (allTopics == null) {
       allTopics =
-          new SharedResponsePart(encodeArray(
-              latest
-                  .view
-                  .streamVisibleTopics()
-                  .map(source -> getTopic(latest, source.topic()))
-                  .toList()));
+          new SharedResponsePart(
+              encodeArray(
+                  latest
+                      .view
+                      .streamVisibleTopics()
+                      .map(source -> getTopic(latest, source.topic()))
+                      .toList()));
     }
     return allTopics;
   }

@@ -104,7 +104,8 @@ final class BatchValidator {
    *
    * @throws BatchRejectedException with the error that Kafka reports
    */
-  void validateBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config, long minContinuousProducerId) {
+  void validateBatch(
+      ByteBuf buffer, int index, int sizeBytes, BatchConfig config, long minContinuousProducerId) {
     validateEnvelope(buffer, index, sizeBytes, config);
     CompressionType compression = getCompressionType(buffer, index);
     validateHeader(buffer, index);
@@ -113,16 +114,18 @@ final class BatchValidator {
         SequencePolicy.mayHaveRestartedElsewhere(client, producerId, minContinuousProducerId);
     boolean needsDigest =
         producerId >= 0
-            && (mayHaveRestarted || SequencePolicy.mayReuseSequence(
-                client, RecordBatches.getBaseSequence(buffer, index)));
+            && (mayHaveRestarted
+                || SequencePolicy.mayReuseSequence(
+                    client, RecordBatches.getBaseSequence(buffer, index)));
     cursor.resetHash(needsDigest);
     long maxTimestamp = validateRecords(buffer, index, sizeBytes, compression, config);
     digest =
         needsDigest
             ? BatchDigests.createDigest(
                 cursor.computeHash(),
-                mayHaveRestarted || SequencePolicy.needsRetainedDigest(
-                    client, RecordBatches.isTransactional(buffer, index)))
+                mayHaveRestarted
+                    || SequencePolicy.needsRetainedDigest(
+                        client, RecordBatches.isTransactional(buffer, index)))
             : BatchDigests.NONE;
     // Key compaction would take the batch's base timestamp for the expiry of its tombstones.
     RecordBatches.clearFlag(buffer, index, RecordBatches.DELETE_HORIZON_FLAG);

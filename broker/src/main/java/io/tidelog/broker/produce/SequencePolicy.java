@@ -112,8 +112,7 @@ final class SequencePolicy {
       return Decision.RETRY;
     }
     boolean mayHaveRestarted =
-        mayHaveRestartedElsewhere(
-            client, batch.producerId, batch.minContinuousProducerId);
+        mayHaveRestartedElsewhere(client, batch.producerId, batch.minContinuousProducerId);
     if (!mayHaveRestarted && !mayReuseSequence(client, batch.baseSequence)) {
       return retryDecision;
     }
