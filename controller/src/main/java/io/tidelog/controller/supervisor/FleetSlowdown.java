@@ -63,6 +63,13 @@ final class FleetSlowdown {
     return slowTimeMsByWalEpoch.containsKey(wal.walEpoch());
   }
 
+  /** Returns whether the WAL is slow, or its holder is silent or has lost weight. */
+  boolean isImpaired(Wal wal) {
+    return !failures.isHolderResponsive(wal)
+        || isSlow(wal)
+        || context.getFleet().getHolder(wal).getWeight() < 1;
+  }
+
   /** Returns whether the WAL has far more traffic than its share, which explains its latency. */
   boolean exceedsShare(Wal wal) {
     List<Wal> wals = context.getFleet().getTargetWals();

@@ -70,35 +70,31 @@ final class ImbalanceDetector {
    * Returns the largest imbalance, preferring those that need no further confirmation, or null.
    * Must be called on every tick.
    */
-  @Nullable Imbalance updateImbalance(List<WalLoad> targets) {
+  @Nullable Imbalance updateImbalance(List<WalLoad> targets, Shares shares) {
     long elapsedMs = context.getTimeMs() - lastTimeMs;
     lastTimeMs += elapsedMs;
     int targetCount = Math.max(1, targets.size());
     Load unit = loads.computeUnit(targetCount);
-    Load total =
-        targets.stream()
-            .map(target -> loads.getWalLoad(target.walEpoch))
-            .reduce(Load.ZERO, Load::addLoad);
+    targets.forEach(target -> target.load = loads.getWalLoad(target.walEpoch).divideByUnit(unit));
+    shares.assignShares(
+        targets, targets.stream().map(target -> target.load).reduce(Load.ZERO, Load::addLoad));
     Load reportedTotal =
         targets.stream().map(this::getReportedLoad).reduce(Load.ZERO, Load::addLoad);
     Map<Long, Evidence> previousEvidence = evidenceByWalEpoch;
     evidenceByWalEpoch = new HashMap<>();
     List<Imbalance> imbalances = new ArrayList<>();
     for (WalLoad target : targets) {
-      double share = target.weight / targetCount;
-      Load deviation =
-          loads
-              .getWalLoad(target.walEpoch)
-              .subtractLoad(total.multiplyByFactor(share))
-              .divideByUnit(unit);
+      Load excess = target.getExcess();
+      Load deviation = excess.withPartitions(shares.getCorrectableCount(excess.partitions()));
       Evidence evidence =
           requireNonNullElseGet(previousEvidence.get(target.walEpoch), Evidence::new);
       evidenceByWalEpoch.put(target.walEpoch, evidence);
       evidence.addObservation(
           deviation,
           getReportedLoad(target)
-              .subtractLoad(reportedTotal.multiplyByFactor(share))
-              .divideByUnit(unit),
+              .subtractLoad(reportedTotal.multiplyByFactor(target.weight / targetCount))
+              .divideByUnit(unit)
+              .withPartitions(deviation.partitions()),
           elapsedMs);
       if (deviation.computeMaxMagnitude() > TOLERANCE) {
         imbalances.add(
@@ -116,7 +112,6 @@ final class ImbalanceDetector {
   private Load getReportedLoad(WalLoad target) {
     Wal wal = requireNonNull(context.getFleet().findWal(target.walEpoch));
     LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
-    return (report == null ? Load.ZERO : report.load())
-        .withPartitions(context.getUserPartitionCount(target.walEpoch));
+    return report == null ? Load.ZERO : report.load();
   }
 }

@@ -26,7 +26,7 @@ final class LoadTracker {
   private static final Load MIN_UNIT = new Load(200_000, 600_000, 200, 1);
 
   /** The weight of a rate that is far from a broker's capacity, compared with the nearest rate. */
-  private static final double MIN_WEIGHT = 0.2;
+  private static final double MIN_WEIGHT = 0.05;
 
   /** Uploads begin when a quarter of a volume is used, and producers wait at three quarters. */
   private static final double NEARLY_FULL_WAL_FRACTION = 0.6;

@@ -121,6 +121,11 @@ final class MoveQueue {
     replaceMoves(plannedMovesBySource, moves);
   }
 
+  /** Returns whether moves to the WAL would be dropped unless their source drains. */
+  boolean hasSymptom(Wal target) {
+    return symptoms.findSymptom(target.holderBrokerId()) != null;
+  }
+
   /** Returns whether a planned move has yet to begin. */
   boolean hasPlannedMoves() {
     return !plannedMovesBySource.isEmpty();
@@ -341,7 +346,7 @@ final class MoveQueue {
           && !(planned
               && attempts.isTargetBackedOff(walEpoch)
               && attempts.hasTargetFailedRepeatedly(walEpoch))
-          && !(avoidsSymptoms && symptoms.findSymptom(target.holderBrokerId()) != null);
+          && !(avoidsSymptoms && hasSymptom(target));
     }
 
     private boolean isUsable(long walEpoch) {

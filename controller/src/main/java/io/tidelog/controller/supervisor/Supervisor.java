@@ -118,7 +118,8 @@ public final class Supervisor implements AutoCloseable {
     events = new EventLog(context);
     deletions = new TopicDeletionMonitor(context);
     var progressClock = new ProgressTimer.Clock(context, deletions::getAppliedVersion);
-    attempts = new HandoffAttemptMonitor(context, events, progressClock);
+    var slowdown = new FleetSlowdown(context, detector, loads);
+    attempts = new HandoffAttemptMonitor(context, events, progressClock, slowdown::isImpaired);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
     homes = new HomePlanner(context, loads);
@@ -130,7 +131,6 @@ public final class Supervisor implements AutoCloseable {
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
-    var slowdown = new FleetSlowdown(context, detector, loads);
     var slowWals = new SlowWalPolicy(context, slowdown, symptoms, slowServices);
     degradations =
         new DegradationManager(
@@ -171,12 +171,13 @@ public final class Supervisor implements AutoCloseable {
             context, detector, volumeDriver, attachments, replicas, spares, replacer, sizing);
     standbyPlanner =
         new StandbyPlanner(context, detector, volumeDriver, zones, attachments, replicas);
+    var outlook = new FleetOutlook(context);
     balancer =
-        new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown);
+        new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown, outlook);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     lossDeclarations = new LossDeclarationCheck(context, volumeManager);
-    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);
+    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, outlook, provisioner);
     activity = new FleetActivity(context, detector, volumeManager, volumeDriver, moveQueue);
     nextFullTickMs = context.getTimeMs();
     fleetReconciliation =
