@@ -153,7 +153,7 @@ final class Autoscaler {
       nextStepTimeMs = nowMs + downDelayMs;
     }
     int retainedCount = Math.max(coordinatorBrokerCount, homes.listBrokersUpToLastHome().size());
-    double missingCount = brokers.stream().mapToDouble(this::computeMissingCapacity).sum();
+    double missingCount = brokers.stream().limit(desiredBrokerCount).mapToDouble(this::computeMissingCapacity).sum();
     desiredBrokerCount =
         Math.max(
             desiredBrokerCount, clampBrokerCount(Math.max(demand + missingCount, retainedCount)));

@@ -58,7 +58,7 @@ final class BalancePlanner {
   /** The multiple of the mean rate of a partition from which one makes room for lighter ones. */
   private static final double EXCHANGEABLE_RATE_FACTOR = 2;
 
-  /** {@code createVisitor} runs when the pass begins. A visit returns its comparisons. */
+  /** Visits the groups from the last to the first. {@code createVisitor} runs when the pass begins. A visit returns its comparisons. */
   private record Pass(
       NavigableMap<Integer, List<PlanItem>> itemGroups,
       Supplier<ToIntFunction<PlanItem>> createVisitor) {}
@@ -119,7 +119,8 @@ final class BalancePlanner {
   }
 
   private void addPasses() {
-    var rates = new RatePass(targets, shares.reservedRateShareCount() > 0);
+    boolean keepsExcess = shares.reservedRateShareCount() > 0;
+    var rates = new RatePass(targets, keepsExcess);
     passes.add(new Pass(itemsByRateExponent, () -> rates::separateHotItem));
     passes.add(
         new Pass(
@@ -135,8 +136,9 @@ final class BalancePlanner {
     addRatePass(rates, item -> rates.visitItem(item, false));
     addRatePass(rates, item -> rates.visitItem(item, true));
     passes.add(new Pass(itemsByChunkIndex, () -> createCountPass(CountPass.Sources.ABOVE_SHARE)::visitItem));
-    passes.add(new Pass(itemsByChunkIndex, () -> createCountPass(CountPass.Sources.ABOVE_OUTLIER)::visitItem));
-    addRatePass(rates, item -> rates.visitItem(item, false));
+    passes.add(new Pass(itemsByRateExponent.descendingMap(), () -> createCountPass(CountPass.Sources.ABOVE_OUTLIER)::visitItem));
+    var finalRates = new RatePass(targets, keepsExcess);
+    addRatePass(finalRates, item -> finalRates.visitItem(item, false));
     passes.add(new Pass(itemsByChunkIndex, () -> this::addMove));
   }
 

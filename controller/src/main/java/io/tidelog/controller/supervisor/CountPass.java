@@ -43,7 +43,7 @@ final class CountPass {
   /** Returns the number of targets that it compared. */
   int visitItem(PlanItem item) {
     WalLoad source = item.owner;
-    if (!source.draining && (!isSource(source) || (item.heavy && !keepsRates(item)))) {
+    if (!source.draining && (!isSource(source) || !keepsRates(item))) {
       return 0;
     }
     int comparisonCount = 1;
@@ -75,9 +75,12 @@ final class CountPass {
     return Math.abs(getSurplus(wal)) > RatePass.OUTLIER_DEVIATION * wal.share.partitions();
   }
 
+  /** A source with a surplus gives any light item, and a {@link RatePass} restores its rates. */
   private static boolean keepsRates(PlanItem item) {
-    return item.rates.subtractLoad(item.owner.getExcess()).computeMaxRate()
-        <= RatePass.FINAL_DEVIATION;
+    return item.rate == 0
+        || (!item.heavy && getSurplus(item.owner) > 0)
+        || item.rates.subtractLoad(item.owner.getExcess()).computeMaxRate()
+            <= RatePass.FINAL_DEVIATION;
   }
 
   /** A heavy item that does not fit is skipped, without a change of the target. */
@@ -104,7 +107,7 @@ final class CountPass {
     }
     return item.rate * missingCount <= RatePass.FINAL_DEVIATION
         || excess.subtractLoad(target.exchangeableRates).computeMaxRate()
-            <= RatePass.FINAL_DEVIATION;
+            <= (sources == Sources.ABOVE_OUTLIER ? RatePass.SLACK : RatePass.FINAL_DEVIATION);
   }
 
   private static double getSurplus(WalLoad wal) {

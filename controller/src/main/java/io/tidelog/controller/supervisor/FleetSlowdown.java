@@ -63,10 +63,12 @@ final class FleetSlowdown {
     return slowTimeMsByWalEpoch.containsKey(wal.walEpoch());
   }
 
-  /** Returns whether the WAL is slow, or its holder is silent or has lost weight. */
+  /** Returns whether a WAL, which may be draining, is slow, silent or has lost weight. */
   boolean isImpaired(Wal wal) {
+    LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
     return !failures.isHolderResponsive(wal)
         || isSlow(wal)
+        || (report != null && report.health().meanProduceLatencyMs() >= SLOW_LATENCY_MS)
         || context.getFleet().getHolder(wal).getWeight() < 1;
   }
 

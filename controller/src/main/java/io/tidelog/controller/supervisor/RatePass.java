@@ -25,7 +25,7 @@ final class RatePass {
   private static final double MAX_HOT_LOAD = 0.6;
 
   /** The deviation that a move may cause without making an outlier. */
-  private static final double SLACK = 0.035;
+  static final double SLACK = 0.035;
 
   /**
    * The difference between source and target that must remain after a move is the rate of the
