@@ -39,14 +39,6 @@ final class BalancePlanner {
   /** The most moves from a WAL that does not drain. The next plan uses new measurements. */
   private static final int MAX_SOURCE_MOVE_COUNT = 4_096;
 
-  /**
-   * Evening out a rate with sparse partitions takes a move of up to half of them. From this count
-   * for each broker, that needs a fleet with {@link #MIN_EXCHANGE_UTILIZATION}.
-   */
-  private static final int MAX_FREE_EXCHANGE_COUNT = 1_000;
-
-  private static final double MIN_EXCHANGE_UTILIZATION = 0.2;
-
   /** The normalized rate from which a partition moves before the others. */
   private static final double HEAVY_RATE = 0.005;
 
@@ -108,10 +100,7 @@ final class BalancePlanner {
     int shareCount = targets.size() + shares.reservedRateShareCount();
     unit = loads.computeUnit(shareCount);
     Load meanLoad = loads.getTotalLoad().multiplyByFactor(1.0 / shareCount);
-    exchangesSparseItems =
-        meanLoad.partitions() < MAX_FREE_EXCHANGE_COUNT
-            || meanLoad.divideByUnit(loads.getBrokerCapacity()).computeMaxRate()
-                >= MIN_EXCHANGE_UTILIZATION;
+    exchangesSparseItems = loads.mayExchangeSparsePartitions(shareCount);
     meanItemRate = meanLoad.divideByUnit(unit).computeMaxRate() / unit.partitions();
     unreadWals.addAll(drainingWals);
     unreadWals.addAll(targets);

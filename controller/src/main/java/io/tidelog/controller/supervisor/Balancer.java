@@ -233,9 +233,11 @@ final class Balancer {
         shrinking);
   }
 
+  /** A lost weight lowers only the share of the rates, unless those are too low to plan with. */
   private List<WalLoad> createTargets(List<Wal> wals) {
     List<WalLoad> targets = capacities.createTargets(wals);
     List<Broker> brokers = context.getFleet().getActiveBrokers();
+    boolean weighsCounts = !loads.areRatesSignificant(Math.max(1, wals.size()));
     int keptCount = outlook.getExpectedBrokerCount();
     int minRemovedId = keptCount < brokers.size() ? brokers.get(keptCount).brokerId() : Integer.MAX_VALUE;
     for (int index = 0; index < wals.size(); index++) {
@@ -246,7 +248,7 @@ final class Balancer {
       target.avoidedWalEpochs = attempts.getAvoidedTargets(wal.walEpoch());
       target.receivesCount =
           wal.holderBrokerId() < minRemovedId
-              && !probationEndMsByBrokerId.containsKey(wal.holderBrokerId());
+              && (weighsCounts || !probationEndMsByBrokerId.containsKey(wal.holderBrokerId()));
     }
     return targets;
   }

@@ -54,6 +54,19 @@ class MoveCountTest {
   }
 
   @Test
+  void scalesThePartitionCountByTheWeightIfTrafficIsSparse() {
+    var fleet = new SimulatedFleet(1, 6, Map.of());
+    fleet.createTopic(600);
+    fleet.bytesPerSecondByPartitionId = _ -> 20;
+
+    fleet.getBroker(5).stealPercent = 18;
+    fleet.scheduler.runFor(20_000);
+
+    double weight = fleet.getDegradation(5).weightPercent() / 100.0;
+    assertEquals(600 * weight / (5 + weight), fleet.getPartitionCount(5), 2);
+  }
+
+  @Test
   void evensOutTheCountsIfTheProvisionerStopsRemovingBrokers() {
     SimulatedFleet fleet = createSkewedFleet(Map.of("autoscale.down.delay.ms", "15000"));
     fleet.replaceLeader();
