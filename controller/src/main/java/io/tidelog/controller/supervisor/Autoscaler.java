@@ -121,7 +121,8 @@ final class Autoscaler {
         Math.max(
             Math.max(smoothedDemand.partitions(), capacities.computeBrokerDemand()),
             forecast.getConfirmedDemand());
-    double demand = Math.max(currentDemand, Math.max(smoothedDemand.computeMaxRate(), forecastDemand));
+    double demand =
+        Math.max(currentDemand, Math.max(smoothedDemand.computeMaxRate(), forecastDemand));
     int coordinatorBrokerCount = homes.getCoordinatorBrokerCount();
     FleetTable fleet = context.getFleet();
     List<Broker> brokers = fleet.getActiveBrokers();
@@ -129,7 +130,8 @@ final class Autoscaler {
     // steps.
     desiredBrokerCount =
         Math.min(desiredBrokerCount, Math.max(context.getMaxBrokerCount(), brokers.size()));
-    int demandWithHeadroom = Math.max(computeCountWithHeadroom(demand), clampBrokerCount(coordinatorBrokerCount));
+    int demandWithHeadroom =
+        Math.max(computeCountWithHeadroom(demand), clampBrokerCount(coordinatorBrokerCount));
     recentDemands.removeIf(
         earlier ->
             earlier.brokerCount() <= demandWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
@@ -153,7 +155,8 @@ final class Autoscaler {
       nextStepTimeMs = nowMs + downDelayMs;
     }
     int retainedCount = Math.max(coordinatorBrokerCount, homes.listBrokersUpToLastHome().size());
-    double missingCount = brokers.stream().limit(desiredBrokerCount).mapToDouble(this::computeMissingCapacity).sum();
+    double missingCount =
+        brokers.stream().limit(desiredBrokerCount).mapToDouble(this::computeMissingCapacity).sum();
     desiredBrokerCount =
         Math.max(
             desiredBrokerCount, clampBrokerCount(Math.max(demand + missingCount, retainedCount)));

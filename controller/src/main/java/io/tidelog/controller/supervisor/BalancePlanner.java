@@ -50,7 +50,10 @@ final class BalancePlanner {
   /** The multiple of the mean rate of a partition from which one makes room for lighter ones. */
   private static final double EXCHANGEABLE_RATE_FACTOR = 2;
 
-  /** Visits the groups from the last to the first. {@code createVisitor} runs when the pass begins. A visit returns its comparisons. */
+  /**
+   * Visits the groups from the last to the first. {@code createVisitor} runs when the pass begins.
+   * A visit returns its comparisons.
+   */
   private record Pass(
       NavigableMap<Integer, List<PlanItem>> itemGroups,
       Supplier<ToIntFunction<PlanItem>> createVisitor) {}
@@ -124,8 +127,13 @@ final class BalancePlanner {
         rates, item -> item.heavy && item.owner != item.origin ? rates.visitItem(item, false) : 0);
     addRatePass(rates, item -> rates.visitItem(item, false));
     addRatePass(rates, item -> rates.visitItem(item, true));
-    passes.add(new Pass(itemsByChunkIndex, () -> createCountPass(CountPass.Sources.ABOVE_SHARE)::visitItem));
-    passes.add(new Pass(itemsByRateExponent.descendingMap(), () -> createCountPass(CountPass.Sources.ABOVE_OUTLIER)::visitItem));
+    passes.add(
+        new Pass(
+            itemsByChunkIndex, () -> createCountPass(CountPass.Sources.ABOVE_SHARE)::visitItem));
+    passes.add(
+        new Pass(
+            itemsByRateExponent.descendingMap(),
+            () -> createCountPass(CountPass.Sources.ABOVE_OUTLIER)::visitItem));
     var finalRates = new RatePass(targets, keepsExcess);
     addRatePass(finalRates, item -> finalRates.visitItem(item, false));
     passes.add(new Pass(itemsByChunkIndex, () -> this::addMove));
@@ -151,7 +159,10 @@ final class BalancePlanner {
   /** A partition above the mean of the targets would exceed the share of any other owner too. */
   private void assignShares() {
     double meanRate = totalLoad.computeMaxRate() / targets.size();
-    itemsByRateExponent.tailMap(Math.getExponent(Math.max(meanRate, PlanItem.HOT_RATE))).values().stream()
+    itemsByRateExponent
+        .tailMap(Math.getExponent(Math.max(meanRate, PlanItem.HOT_RATE)))
+        .values()
+        .stream()
         .flatMap(List::stream)
         .filter(item -> item.rate > meanRate)
         .forEach(item -> item.owner.fixedLoad = item.owner.fixedLoad.addLoad(item.rates));
@@ -226,7 +237,8 @@ final class BalancePlanner {
             ? Math.max(1, (int) computeEvenCount() / 2)
             : Integer.MAX_VALUE;
     double maxLightRate =
-        Math.max(meanItemRate, walItems.stream().mapToDouble(item -> item.rate).average().orElse(0));
+        Math.max(
+            meanItemRate, walItems.stream().mapToDouble(item -> item.rate).average().orElse(0));
     for (int index = 0; index < walItems.size(); index++) {
       PlanItem item = walItems.get(index);
       WalLoad origin = item.origin;
@@ -274,7 +286,8 @@ final class BalancePlanner {
       Load load = (sparse ? meanSparseLoad : estimate).divideByUnit(unit);
       wal.load = wal.load.addLoad(load);
       wal.hotLoad += PlanItem.getHotRate(load);
-      if (wal.draining || (balancing && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
+      if (wal.draining
+          || (balancing && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
         Load rates = sparse && !exchangesSparseItems ? Load.ZERO : load.withPartitions(0);
         walItems.add(
             new PlanItem(partitionId, context.computeRangePosition(partitionId), load, rates, wal));

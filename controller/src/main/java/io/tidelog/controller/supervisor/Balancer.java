@@ -239,7 +239,8 @@ final class Balancer {
     List<Broker> brokers = context.getFleet().getActiveBrokers();
     boolean weighsCounts = !loads.areRatesSignificant(Math.max(1, wals.size()));
     int keptCount = outlook.getExpectedBrokerCount();
-    int minRemovedId = keptCount < brokers.size() ? brokers.get(keptCount).brokerId() : Integer.MAX_VALUE;
+    int minRemovedId =
+        keptCount < brokers.size() ? brokers.get(keptCount).brokerId() : Integer.MAX_VALUE;
     for (int index = 0; index < wals.size(); index++) {
       Wal wal = wals.get(index);
       WalLoad target = targets.get(index);

@@ -92,7 +92,9 @@ final class CountPass {
             ? deficit > itemCount / 2
             : deficit > 0
                 && deficit + getSurplus(source) > 1.001 * itemCount
-                && (sources == Sources.ABOVE_OUTLIER ? isOutlier(target) : outliers.contains(source) || outliers.contains(target)))
+                && (sources == Sources.ABOVE_OUTLIER
+                    ? isOutlier(target)
+                    : outliers.contains(source) || outliers.contains(target)))
         && target.receivesCount
         && item.mayMoveTo(target)
         && (item.heavy || allowsRates(target, item));

@@ -97,7 +97,11 @@ final class HandoffAttemptMonitor {
 
   private final Map<Long, Long> backoffEndMsBySource = new HashMap<>();
 
-  HandoffAttemptMonitor(LeaderContext context, EventLog events, ProgressTimer.Clock clock, Predicate<Wal> isImpaired) {
+  HandoffAttemptMonitor(
+      LeaderContext context,
+      EventLog events,
+      ProgressTimer.Clock clock,
+      Predicate<Wal> isImpaired) {
     this.isImpaired = isImpaired;
     this.clock = clock;
     this.context = context;
@@ -223,7 +227,9 @@ final class HandoffAttemptMonitor {
     takeoverTargetFailures.removeExpiredFailures(nowMs);
     moveTargetFailures.removeExpiredFailures(nowMs);
     failuresBySlowSource.values().forEach(failures -> failures.removeExpiredFailures(nowMs));
-    failuresBySlowSource.keySet().removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
+    failuresBySlowSource
+        .keySet()
+        .removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     takeoversByWalEpoch.keySet().removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     backoffEndMsBySource.values().removeIf(endMs -> endMs <= nowMs);
     batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));

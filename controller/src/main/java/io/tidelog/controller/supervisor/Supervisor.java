@@ -173,11 +173,13 @@ public final class Supervisor implements AutoCloseable {
         new StandbyPlanner(context, detector, volumeDriver, zones, attachments, replicas);
     var outlook = new FleetOutlook(context);
     balancer =
-        new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown, outlook);
+        new Balancer(
+            context, detector, loads, attempts, moveQueue, capacities, homes, slowdown, outlook);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     lossDeclarations = new LossDeclarationCheck(context, volumeManager);
-    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, outlook, provisioner);
+    autoscaler =
+        new Autoscaler(context, detector, symptoms, loads, capacities, homes, outlook, provisioner);
     activity = new FleetActivity(context, detector, volumeManager, volumeDriver, moveQueue);
     nextFullTickMs = context.getTimeMs();
     fleetReconciliation =

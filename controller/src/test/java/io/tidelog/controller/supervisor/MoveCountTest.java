@@ -45,7 +45,8 @@ class MoveCountTest {
 
     fleet.getBroker(SLOW_BROKER_ID).stealPercent = 18;
     fleet.runUntil(() -> fleet.getDegradation(SLOW_BROKER_ID) != null);
-    assertTrue(fleet.runUntil(() -> computeRate(fleet, SLOW_BROKER_ID) < 0.6 * initialRate) < 1_000);
+    assertTrue(
+        fleet.runUntil(() -> computeRate(fleet, SLOW_BROKER_ID) < 0.6 * initialRate) < 1_000);
     fleet.getBroker(SLOW_BROKER_ID).stealPercent = 0;
     fleet.scheduler.runFor(180_000);
 

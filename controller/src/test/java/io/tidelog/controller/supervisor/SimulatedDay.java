@@ -213,7 +213,9 @@ final class SimulatedDay {
   private void reassignPartitions(int brokerId) {
     Map<Long, Integer> brokerIds = new HashMap<>();
     int count = 3 * partitionCount / (2 * maxBrokerCount);
-    partitionIds.subList(partitionCount - count, partitionCount).forEach(id -> brokerIds.put(id, brokerId));
+    partitionIds
+        .subList(partitionCount - count, partitionCount)
+        .forEach(id -> brokerIds.put(id, brokerId));
     fleet.submitCommand(new TopicCommand.ReassignPartitions(brokerIds));
   }
 
