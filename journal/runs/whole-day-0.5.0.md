@@ -22,7 +22,7 @@ The load, the settings and the timetable are those of [the last run](whole-day-0
 
 ## 1. The first table
 
-Commit `c1140eb6`, 456 core-hours. **The machines were far worse than in any earlier run:** 22 to 39 of the 120 brokers had over a core stolen, most of them for minutes, against about 10 before.
+Commit `c1140eb6`, 457 core-hours. **The machines were far worse than in any earlier run:** 22 to 39 of the 120 brokers had over a core stolen, most of them for minutes, against three at the peak of the second run of 0.4.0.
 So these figures do not compare with the earlier runs, and say nothing about latency on dedicated machines. They are the hard case.
 
 All 1,187 million acknowledged records reached three groups at their offsets. **The report still says that verification failed,** because one of the 75 replay processes gave no result: its machine had 2.4 cores stolen,
@@ -61,10 +61,10 @@ That is 221,000 moves. The worst lag was 437 s for a light consumer, 18 s for Ja
 | Phase: what finishes | Limit, s, and how it is counted | 50% | 90% | Last | Why the last ones were last |
 |---|---|---|---|---|---|
 | Growth: 90 new brokers carry their share | 109, 143 and 149: when the traffic needs each | 81 | 113 | 411 | The forecast starts brokers early. The last four had 1.3 to 2.4 cores stolen, and so a lower weight |
-| Replay: 74 processes have read for 40 s | 40: it is paced | 55 | 56 | 168 | Each first needed 15 s to look up its offsets. The last had 2 cores stolen |
+| Replay: 74 processes have read for 40 s | 40: it is paced | 55 | 56 | 168 | Each first needed 15 s to look up its offsets: most object reads ended within 6 s, and every lookup waits for the slowest broker. The last process had 2.8 cores stolen |
 | Storm: the 500 partitions of the dead broker are writable | 1.3: detection and takeover | 1.5 | 1.5 | 1.7 | |
 | Their consumers are at the tail | The same | 2.0 | 4.2 | 144 | Consumers on slow generators, which were behind already |
-| Storm: 20 drained brokers have exited | About 7: an upload of 0.5 GB at 130 MB/s, and the grace of 3 s | 14.5 | 22 | 23 | Not traced |
+| Storm: 20 drained brokers have exited | About 7: an upload of 0.5 GB at 130 MB/s, and the grace of 3 s | 14.5 | 22 | 23 | A healthy broker needs 10 s for its rounds of moves. The last had 1.5 cores stolen, and two of its rounds timed out |
 | Freeze: its 67 partitions are writable | 1.3 | 2.0 | 2.1 | 2.3 | |
 | Their consumers are at the tail | The same | 2.6 | 3.1 | 99 | As above |
 | Leader loss: a new leader | 0.4: the election timeout | | | 0.2 | The data path does not wait for it |
