@@ -1,5 +1,6 @@
 package io.tidelog.controller.supervisor;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -64,6 +65,16 @@ class BrokerMembershipTest {
 
     fleet.replaceLeader(Map.of("autoscale.min.brokers", "2"));
     assertEquals(2, fleet.describeCluster().liveness().expectedBrokerCount());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "newcomer-2")
+  void expectsABrokerThatFailsToRestartInAFleetAboveItsMinimum() {
+    fleet.replaceLeader(Map.of("autoscale.min.brokers", "2"));
+    fleet.getBroker(2).killProcess();
+    fleet.scheduler.runFor(310_000);
+
+    assertEquals(3, fleet.describeCluster().liveness().expectedBrokerCount());
   }
 
   @Test

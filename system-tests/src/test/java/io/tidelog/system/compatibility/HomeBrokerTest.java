@@ -1,5 +1,9 @@
 package io.tidelog.system.compatibility;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.time.Duration;
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.cli.config.Role;
@@ -91,6 +95,25 @@ class HomeBrokerTest {
 
     stopProducers()
         .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
+  }
+
+  /** It always fails, but takes over a minute. */
+  @Test
+  @ExpectedFailure(bug = "newcomer-3", deterministic = false)
+  void kafkaJsLeavesASilentHomeAfterItsRequestTimeout() {
+    String topic = "silent-home";
+    fixture.createTopic(topic, PARTITION_COUNT);
+    clients.add(new StreamClient(Variant.KAFKAJS, fixture.getBootstrap(), topic));
+    waitForAcknowledgements();
+    int homeId = findHomeId();
+    fixture.getBroker(homeId).pauseProcess();
+    try {
+      int acknowledgedCount = clients.getFirst().countAcknowledgements();
+      Polling.sleepFor(Duration.ofSeconds(70));
+      assertTrue(clients.getFirst().countAcknowledgements() >= acknowledgedCount + 20);
+    } finally {
+      fixture.killAndReplaceBroker(homeId, topic);
+    }
   }
 
   /**
