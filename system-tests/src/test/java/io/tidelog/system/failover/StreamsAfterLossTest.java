@@ -34,7 +34,7 @@ class StreamsAfterLossTest {
   @Test
   @ExpectedFailure(bug = "newcomer-1", deterministic = false)
   void processesEveryNewRecordAfterACheckpointInALostRange(@TempDir Path stateDirectory) {
-    try (var fixture = new FailoverFixture(3, Map.of("flush.interval.ms", "600000"))) {
+    try (var fixture = new FailoverFixture(3, Map.of("flush.interval.ms", "1000"))) {
       fixture.restoreBrokers();
       var _ = fixture.createTopic("input", PARTITION_COUNT, 0);
       var _ = fixture.createTopic("output", PARTITION_COUNT, 0);
@@ -45,6 +45,7 @@ class StreamsAfterLossTest {
           fixture.moveTopic(topic, 0);
         }
         fixture.moveTopic(CHANGELOG, 2);
+        fixture.setObjectStoreAvailable(false);
         var _ = processRecords(bootstrap, "lost");
       }
       AbandonWalTest.abandonWalOfBroker2(fixture);
