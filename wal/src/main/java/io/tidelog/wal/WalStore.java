@@ -1,10 +1,10 @@
 package io.tidelog.wal;
 
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
-import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,7 +34,9 @@ public final class WalStore implements AutoCloseable {
   private final Scheduler scheduler;
   private final List<WalReplica> replicas;
 
-  /** Those that are declared lost, and that the latest {@link #fenceReplicas} has needed and found. */
+  /**
+   * Those that are declared lost, and that the latest {@link #fenceReplicas} has needed and found.
+   */
   private final Set<WalReplica> returnedReplicas = ConcurrentHashMap.newKeySet();
 
   private volatile Wal wal;
@@ -123,7 +125,8 @@ public final class WalStore implements AutoCloseable {
         .thenApply(Map::size)
         .exceptionallyCompose(
             error ->
-                VolumeException.hasKind(Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
+                VolumeException.hasKind(
+                        Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
                     ? CompletableFuture.completedFuture(0)
                     : CompletableFuture.failedFuture(error))
         .thenCompose(

@@ -1,6 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Address;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult;

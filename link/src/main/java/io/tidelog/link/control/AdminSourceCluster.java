@@ -27,8 +27,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.BoundedAdminFactory;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.BoundedAdminFactory;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -118,7 +118,8 @@ public final class AdminSourceCluster implements SourceCluster {
   }
 
   @Override
-  public Results<String, Boolean> setConfig(Collection<String> topicNames, String key, String value) {
+  public Results<String, Boolean> setConfig(
+      Collection<String> topicNames, String key, String value) {
     var all = new Results<String, Boolean>(new HashMap<>(), new HashMap<>());
     Collection<AlterConfigOp> change =
         List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET));
@@ -127,7 +128,8 @@ public final class AdminSourceCluster implements SourceCluster {
       List<ConfigResource> resources = names.stream().map(AdminSourceCluster::toResource).toList();
       var futures = getAdmin().incrementalAlterConfigs(mapKeys(resources, change)).values();
       Results<String, Boolean> results =
-          awaitResults(names, () -> name -> requireNonNull(futures.get(toResource(name))), _ -> true);
+          awaitResults(
+              names, () -> name -> requireNonNull(futures.get(toResource(name))), _ -> true);
       all.values().putAll(results.values());
       all.failures().putAll(results.failures());
     }

@@ -66,7 +66,8 @@ final class FakeSource implements SourceCluster {
   }
 
   @Override
-  public Results<String, Boolean> setConfig(Collection<String> topicNames, String key, String value) {
+  public Results<String, Boolean> setConfig(
+      Collection<String> topicNames, String key, String value) {
     if (!allowsConfigChanges) {
       throw LinkException.createRefusal("Topic authorization failed.");
     }

@@ -166,7 +166,11 @@ class PromotionTest extends LinkFixture {
           }
         };
     assertOutcome(DONE, "Promoted 2 topics", PROMOTE);
-    assertEquals(List.of("Link 'kafka' is already promoted.", "Set max.message.bytes=78 for 2 topics on the source, so that it refuses their writes."), second.get().lines());
+    assertEquals(
+        List.of(
+            "Link 'kafka' is already promoted.",
+            "Set max.message.bytes=78 for 2 topics on the source, so that it refuses their writes."),
+        second.get().lines());
   }
 
   @ParameterizedTest

@@ -1,12 +1,11 @@
 package io.tidelog.system.compatibility;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.time.Duration;
-import io.tidelog.cli.admin.Polling;
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.system.Programs;
@@ -17,6 +16,7 @@ import io.tidelog.tools.harness.ClusterHarness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,19 +1,19 @@
 package io.tidelog.system.compatibility;
 
-import java.time.Duration;
-import io.tidelog.cli.admin.Polling;
-import io.tidelog.common.ExpectedFailure;
 import static io.tidelog.system.KafkaClients.getResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

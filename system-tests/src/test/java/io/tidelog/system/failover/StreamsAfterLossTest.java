@@ -71,14 +71,22 @@ class StreamsAfterLossTest {
         .to("output");
     Map<String, Object> config =
         Map.of(
-            "application.id", "job",
-            "bootstrap.servers", bootstrap,
-            "processing.guarantee", "exactly_once_v2",
-            "state.dir", stateDirectory.toString(),
-            "default.key.serde", Serdes.StringSerde.class,
-            "default.value.serde", Serdes.StringSerde.class,
-            "statestore.cache.max.bytes", 0,
-            "group.instance.id", "only");
+            "application.id",
+            "job",
+            "bootstrap.servers",
+            bootstrap,
+            "processing.guarantee",
+            "exactly_once_v2",
+            "state.dir",
+            stateDirectory.toString(),
+            "default.key.serde",
+            Serdes.StringSerde.class,
+            "default.value.serde",
+            Serdes.StringSerde.class,
+            "statestore.cache.max.bytes",
+            0,
+            "group.instance.id",
+            "only");
     var streams = new KafkaStreams(builder.build(), new StreamsConfig(config));
     streams.start();
     return streams;
@@ -110,7 +118,8 @@ class StreamsAfterLossTest {
   private static void sendRecords(String bootstrap, String prefix, int recordCount) {
     try (var producer = KafkaClients.createProducer(bootstrap, Map.of())) {
       IntStream.range(0, recordCount)
-          .mapToObj(index -> new ProducerRecord<>("input", "key-" + index % KEY_COUNT, prefix + index))
+          .mapToObj(
+              index -> new ProducerRecord<>("input", "key-" + index % KEY_COUNT, prefix + index))
           .map(producer::send)
           .toList()
           .forEach(KafkaClients::getResult);
