@@ -3,6 +3,7 @@ package io.tidelog.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
@@ -24,6 +25,19 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class ColdReadScheduler {
+  private record Client(ColdReadAccount.Reservation reservation, long ingestBytesPerSecond)
+      implements ColdReadClient {
+    @Override
+    public boolean reserveBytes(int sizeBytes) {
+      return reservation.reserveBytes(sizeBytes);
+    }
+
+    @Override
+    public long getIngestBytesPerSecond() {
+      return ingestBytesPerSecond;
+    }
+  }
+
   /** The size of a read among many. Larger ones would leave memory for fewer at a time. */
   private static final int MIN_SHARE_BYTES = 2 << 20;
 
@@ -231,13 +245,14 @@ final class ColdReadScheduler {
     readRunning = true;
     PartitionReader partition = requireNonNull(entry.partition);
     long endOffset = entry.getEndOffset(request);
+    var client = new Client(reservation, (long) details.ingestBytesPerSecond);
     return new ColdRead(
         EmptyBatchSkipper.readRecords(
             startOffset,
             endOffset,
             request.hasTrait(ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, entry),
             worker,
-            offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
+            offset -> partition.readCold(offset, endOffset, maxBytes, client)),
         reservation,
         endOffset,
         endOffset <= entry.lastStableOffset,
