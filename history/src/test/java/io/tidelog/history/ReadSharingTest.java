@@ -59,10 +59,10 @@ class ReadSharingTest {
             int sizeBytes = result.batches().readableBytes();
             result.batches().release();
             receivedBytes += sizeBytes;
-            long elapsedMs = TimeUnit.NANOSECONDS.toMillis(fixture.scheduler.getTimeNs() - startNs);
+            long elapsedNs = fixture.scheduler.getTimeNs() - startNs;
             member
                 .history()
-                .recordLagGrowth(Math.min(sizeBytes, ingestBytesPerSecond * elapsedMs / 1000));
+                .recordLagGrowth(Math.min(sizeBytes, ingestBytesPerSecond * elapsedNs / TimeUnit.SECONDS.toNanos(1)));
             readFrom(result.nextOffset() % endOffset);
           },
           failure -> {
@@ -92,8 +92,10 @@ class ReadSharingTest {
 
     lagging.readFrom(0);
     fixture.scheduler.runFor(10_000);
+    lagging.receivedBytes = 0;
+    fixture.scheduler.runFor(10_000);
 
-    assertTrue(lagging.receivedBytes > 16 * MIB, "receivedBytes=" + lagging.receivedBytes);
+    assertTrue(lagging.receivedBytes > 18 * MIB, "receivedBytes=" + lagging.receivedBytes);
     for (Consumer replay : replays) {
       assertTrue(replay.receivedBytes > MIB / 2, "receivedBytes=" + replay.receivedBytes);
     }
