@@ -222,6 +222,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     wakeUp();
   }
 
+  /** Precedes a large response to a consumer that is behind. Returns whether a move begins. */
+  public boolean enterBulkLoop() {
+    return mover.enterBulkLoop();
+  }
+
   /** Closes the connection once the current event has been processed. */
   public void closeChannel(String reason) {
     if (!closed) {
@@ -455,7 +460,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (targetLoop != null
         && isProcessing()
-        && pendingResponses.isEmpty()
+        && pendingResponses.allowsMove()
         && !output.isDraining()
         && !betweenLoops) {
       betweenLoops = true;
