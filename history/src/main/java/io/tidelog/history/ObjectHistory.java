@@ -1,11 +1,11 @@
 package io.tidelog.history;
 
 import com.github.luben.zstd.util.Native;
-import io.tidelog.history.api.ColdReadClient;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;

@@ -62,7 +62,9 @@ class ReadSharingTest {
             long elapsedNs = fixture.scheduler.getTimeNs() - startNs;
             member
                 .history()
-                .recordLagGrowth(Math.min(sizeBytes, ingestBytesPerSecond * elapsedNs / TimeUnit.SECONDS.toNanos(1)));
+                .recordLagGrowth(
+                    Math.min(
+                        sizeBytes, ingestBytesPerSecond * elapsedNs / TimeUnit.SECONDS.toNanos(1)));
             readFrom(result.nextOffset() % endOffset);
           },
           failure -> {

@@ -182,7 +182,8 @@ final class HotCache {
   private boolean needsEviction(int additionalBytes) {
     long earlierWalBytes = context.getSegmentBytes() - cachedBytes - pinnedBytes;
     long guaranteedBytes = budgetBytes / 4 - Math.max(0, earlierWalBytes - budgetBytes);
-    return context.getSegmentBytes() - Math.min(pinnedBytes, segmentSizeBytes) + additionalBytes > budgetBytes
+    return context.getSegmentBytes() - Math.min(pinnedBytes, segmentSizeBytes) + additionalBytes
+            > budgetBytes
         && cachedBytes + additionalBytes > Math.max(2L * segmentSizeBytes, guaranteedBytes);
   }
 

@@ -2,8 +2,8 @@ package io.tidelog.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.history.api.ColdReadClient;
 import io.netty.buffer.ByteBuf;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;

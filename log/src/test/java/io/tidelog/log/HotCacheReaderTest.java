@@ -15,13 +15,13 @@ import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,7 +113,10 @@ class HotCacheReaderTest {
     createCache(16 * SEGMENT_SIZE_BYTES);
     IntStream.range(0, 100).forEach(_ -> openSegment());
     List<HotSegment> cached =
-        LongStream.rangeClosed(0, segment.id).mapToObj(cache::findById).filter(Objects::nonNull).toList();
+        LongStream.rangeClosed(0, segment.id)
+            .mapToObj(cache::findById)
+            .filter(Objects::nonNull)
+            .toList();
     cached.forEach(each -> assertTrue(each.tryPin()));
 
     openSegment();

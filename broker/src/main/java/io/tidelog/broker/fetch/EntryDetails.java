@@ -62,14 +62,16 @@ final class EntryDetails {
   /**
    * Estimates what was appended to the partition since the previous call, for a response with
    * {@code sentBytes} that are {@code offsetCount} offsets. It is at most {@code sentBytes},
-   * because a higher read rate is of no use to a consumer that is slower than its partition.
-   * Also updates {@link #ingestBytesPerSecond}, without that limit.
+   * because a higher read rate is of no use to a consumer that is slower than its partition. Also
+   * updates {@link #ingestBytesPerSecond}, without that limit.
    */
   long measureGrowthBytes(long highWatermark, int sentBytes, long offsetCount, long nowNs) {
     double grownBytes = 0;
     if (sentHighWatermark >= 0) {
       grownBytes =
-          (double) sentBytes * (double) Math.max(0, highWatermark - sentHighWatermark) / (double) Math.max(1, offsetCount);
+          (double) sentBytes
+              * (double) Math.max(0, highWatermark - sentHighWatermark)
+              / (double) Math.max(1, offsetCount);
       double elapsedNs = (double) Math.max(1, nowNs - sentTimeNs);
       ingestBytesPerSecond +=
           (grownBytes * 1e9 / elapsedNs - ingestBytesPerSecond)

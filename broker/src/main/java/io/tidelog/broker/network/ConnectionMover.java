@@ -35,7 +35,10 @@ final class ConnectionMover {
   boolean enterBulkLoop() {
     costlyRequestNs = connection.getTimeNs();
     // A move would end a homed client's fetch session.
-    NetworkLoop bulkLoop = connection.isMoving() || connection.getClient().isHomed() ? null : connection.getLoop().selectBulkLoop();
+    NetworkLoop bulkLoop =
+        connection.isMoving() || connection.getClient().isHomed()
+            ? null
+            : connection.getLoop().selectBulkLoop();
     if (bulkLoop != null) {
       connection.moveToLoop(bulkLoop);
     }

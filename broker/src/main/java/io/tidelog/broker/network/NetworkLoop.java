@@ -94,7 +94,9 @@ public final class NetworkLoop {
     return requireNonNullElse(isolationLoop, this);
   }
 
-  /** Makes this loop's consumers move to {@code targets} while they are behind. Precedes any use. */
+  /**
+   * Makes this loop's consumers move to {@code targets} while they are behind. Precedes any use.
+   */
   void setBulkLoops(List<NetworkLoop> targets) {
     bulkLoops = targets;
     targets.forEach(target -> target.returnLoop = requireNonNullElse(target.returnLoop, this));

@@ -1,12 +1,12 @@
 package io.tidelog.broker.network;
 
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.tidelog.cloud.blocking.ShortTimeSlice;
 import io.tidelog.common.CycleStage;
 import io.tidelog.common.Scheduler;
@@ -21,10 +21,9 @@ import java.util.concurrent.Executor;
 
 /**
  * The {@link CycleLoop}s of the Kafka listener. The first one also runs the log. Only as many serve
- * connections as {@link LoopBalancer} finds necessary. The bulk loops follow, which send the large responses
- * of consumers that are behind. The last is the isolation loop, which serves
- * only the connections that recently sent a request of megabytes or of thousands of partitions.
- * Thread-safe.
+ * connections as {@link LoopBalancer} finds necessary. The bulk loops follow, which send the large
+ * responses of consumers that are behind. The last is the isolation loop, which serves only the
+ * connections that recently sent a request of megabytes or of thousands of partitions. Thread-safe.
  */
 public final class NetworkLoops extends MultithreadEventLoopGroup {
   private final List<NetworkLoop> loops = new ArrayList<>();

@@ -24,7 +24,9 @@ public interface PendingResponse {
   /** Ends a voluntary wait, because a request of another API is queued behind this one. */
   default void endWait() {}
 
-  /** Returns whether the connection may change its loop before this, its only request, is answered. */
+  /**
+   * Returns whether the connection may change its loop before this, its only request, is answered.
+   */
   default boolean allowsMove() {
     return false;
   }

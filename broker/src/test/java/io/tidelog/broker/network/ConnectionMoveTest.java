@@ -128,7 +128,10 @@ class ConnectionMoveTest {
         .array();
   }
 
-  /** Answers a request with its own bytes. Its connection moves after every 37th, and within every 53rd. */
+  /**
+   * Answers a request with its own bytes. Its connection moves after every 37th, and within every
+   * 53rd.
+   */
   private final class EchoProcessor implements RequestProcessor {
     private final Connection connection;
 

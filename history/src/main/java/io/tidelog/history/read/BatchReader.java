@@ -2,9 +2,9 @@ package io.tidelog.history.read;
 
 import static io.tidelog.common.Invariants.checkState;
 
-import io.tidelog.history.api.ColdReadClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.context.HistoryContext;

@@ -228,7 +228,8 @@ final class BlockCache {
       entry.accessTimeNs = scheduler.getTimeNs();
       (prefetches && !closed && queuedPrefetches.size() < MAX_QUEUED_COUNT
               ? queuedPrefetches
-              : candidates).add(entry);
+              : candidates)
+          .add(entry);
       registerQueuedEntry(entry);
     } else if (unread.contains(entry)) {
       markUnread(entry);
@@ -379,7 +380,10 @@ final class BlockCache {
         return;
       }
       boolean search = searchReady && (searchHasTurn || !consumerReady);
-      Entry first = search ? queuedSearches.getFirst() : queuedReads.isEmpty() ? queuedPrefetches.getFirst() : queuedReads.selectNextRead();
+      Entry first =
+          search
+              ? queuedSearches.getFirst()
+              : queuedReads.isEmpty() ? queuedPrefetches.getFirst() : queuedReads.selectNextRead();
       if (isCancelled(first)) {
         dequeueEntry(first);
         entries.remove(first.location);

@@ -1,7 +1,7 @@
 package io.tidelog.history.read;
 
-import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.history.context.AsyncLoops;
@@ -111,9 +111,7 @@ public final class ColdReader {
             runWithIndex(
                 range,
                 uploadedOffset,
-                index ->
-                    batchReader.readBatches(
-                        index, range, maxBytes, client, requester)),
+                index -> batchReader.readBatches(index, range, maxBytes, client, requester)),
             batches -> deliveries.submitDelivery(batches, result, requester),
             failure -> {
               unreadablePartitions.recordFailedRead(

@@ -47,7 +47,8 @@ final class DeliveryQueue {
       delivery.completeRead();
       return;
     }
-    deliveries.addRead(delivery, result.batches().readableBytes(), requester.ingestBytesPerSecond());
+    deliveries.addRead(
+        delivery, result.batches().readableBytes(), requester.ingestBytesPerSecond());
     var _ =
         read.whenComplete(
             (_, failure) -> {

@@ -7,8 +7,8 @@ import java.util.TreeMap;
 
 /**
  * Orders the reads that wait for the {@link ReadRateLimit} by self-clocked fair queueing. Each gets
- * the part of the rate that its consumer needs to catch up. In arrival order, a busy partition would
- * get the same rate as each quiet partition of a replay. Confined to the scheduler.
+ * the part of the rate that its consumer needs to catch up. In arrival order, a busy partition
+ * would get the same rate as each quiet partition of a replay. Confined to the scheduler.
  */
 final class WeightedReadQueue<T> {
   /** When a read would end, in virtual time, if it ran at its own share of the rate. */

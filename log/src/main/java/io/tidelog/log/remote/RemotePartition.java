@@ -1,9 +1,9 @@
 package io.tidelog.log.remote;
 
-import io.tidelog.history.api.ColdReadClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;

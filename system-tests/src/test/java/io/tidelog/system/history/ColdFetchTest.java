@@ -58,12 +58,14 @@ final class ColdFetchTest {
     int ownerId = HISTORY.getOwnerId(partition);
     long switchCount = countBulkLoopSwitches(ownerId);
 
-    var request = Batches.createFetchRequest("bulk", 0, 1).setMinBytes(800_000).setMaxWaitMs(20_000);
+    var request =
+        Batches.createFetchRequest("bulk", 0, 1).setMinBytes(800_000).setMaxWaitMs(20_000);
     try (var client = new WireClient(HISTORY.cluster.getKafkaAddress(ownerId))) {
       var result = Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12));
 
       assertTrue(result.records().sizeInBytes() >= request.minBytes());
-      TestCluster.waitUntil("a bulk loop has run", () -> countBulkLoopSwitches(ownerId) > switchCount);
+      TestCluster.waitUntil(
+          "a bulk loop has run", () -> countBulkLoopSwitches(ownerId) > switchCount);
     }
   }
 
