@@ -68,7 +68,7 @@ final class HandoffSender {
   private static final int MAX_TRANSFER_TAIL_COUNT = 256;
 
   // A tail that takes no appends loses nothing by being frozen early or for long.
-  private static final int WRITABLE_TRANSFER_COUNT = 3;
+  private static final int WRITABLE_TRANSFER_COUNT = 8;
   private static final int UNWRITABLE_TRANSFER_COUNT = 16;
   private static final long WRITABLE_TIMEOUT_MS = 1_000;
   private static final long UNWRITABLE_TIMEOUT_MS = 3_000;

@@ -9,6 +9,7 @@ import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
+import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
 
 /** The RPC methods between the controllers and their clients. Only the leader serves state. */
@@ -79,8 +80,16 @@ public final class ControllerProtocol {
   /** The encoded result, or the reason why the query is invalid. */
   public record QueryResponse(byte[] result, @Nullable String error) {}
 
-  /** Shows that a broker is running. {@code load} is null if it was not measured again. */
-  public record Heartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {}
+  /**
+   * Shows that a broker is running. {@code load} is null if it was not measured again, and {@code
+   * writeDelay} without Produce traffic.
+   */
+  public record Heartbeat(
+      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+    public Heartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+      this(brokerId, brokerEpoch, load, null);
+    }
+  }
 
   /**
    * A long poll for the changes after {@code knownVersion}, or for the full state if that is 0. The

@@ -137,6 +137,11 @@ final class LoadTracker {
     return estimates.getWalRates(walEpoch).withPartitions(context.getUserPartitionCount(walEpoch));
   }
 
+  /** Returns the WAL's highest rate, as a fraction of what one broker should carry. */
+  double getUtilization(Wal wal) {
+    return getWalLoad(wal.walEpoch()).divideByUnit(brokerCapacity).computeMaxRate();
+  }
+
   /** Returns the rates of all partitions, and the count of user partitions. */
   Load getTotalLoad() {
     int internalCount = context.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum();

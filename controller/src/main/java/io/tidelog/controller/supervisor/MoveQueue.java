@@ -34,8 +34,8 @@ final class MoveQueue {
   private static final int MAX_FLEET_MOVE_COUNT = 1_024;
 
   /**
-   * The number of transfers that a source runs at once. With more targets, its pauses would follow
-   * each other without a gap, and each pipelined request of a client would wait for another one.
+   * A source runs these transfers at once. With many more targets, its pauses would follow each
+   * other without a gap, and each pipelined request of a client would wait for another one.
    */
   private static final int MAX_ROUND_TARGET_COUNT = 3;
 

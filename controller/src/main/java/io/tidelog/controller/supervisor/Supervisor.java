@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,7 @@ public final class Supervisor implements AutoCloseable {
   private final StallReports stalls;
   private final UploadMonitor uploads;
   private final NetworkCutMonitor networkCuts;
+  private final CongestionDetector congestion;
   private final DegradationManager degradations;
   private LongPredicate mayRecoverLostWal = _ -> false;
   private final HeartbeatInbox inbox = new HeartbeatInbox();
@@ -132,6 +134,7 @@ public final class Supervisor implements AutoCloseable {
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
     var slowWals = new SlowWalPolicy(context, slowdown, symptoms, slowServices);
+    congestion = new CongestionDetector(context, loads);
     degradations =
         new DegradationManager(
             context,
@@ -140,7 +143,7 @@ public final class Supervisor implements AutoCloseable {
             symptoms,
             takeovers,
             slowWals,
-            new StealTracker(context, loads));
+            new StealTracker(context, loads), congestion, new LoadShedder(context, detector, symptoms, congestion, loads, capacities));
 
     followers = new FollowerPlanner(context);
 
@@ -195,23 +198,28 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Records a heartbeat. {@code load} should be present about once a second. */
-  public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+  public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
     takeHeartbeats();
-    recordHeartbeat(new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
-    if (load != null && DegradationDetector.mayShowSymptom(load.health())) {
+    recordHeartbeat(new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
+    if (mayShowSymptom(load, writeDelay)) {
       activity.recordSymptom();
       endIdleTicks();
     }
+  }
+
+  private static boolean mayShowSymptom(@Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+    return (load != null && DegradationDetector.mayShowSymptom(load.health()))
+        || CongestionDetector.mayShowCongestion(writeDelay);
   }
 
   /**
    * Records a heartbeat without waking the scheduler, or returns false if it needs {@link
    * #onHeartbeat}. Thread-safe.
    */
-  public boolean offerHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
-    return (load == null || !DegradationDetector.mayShowSymptom(load.health()))
+  public boolean offerHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+    return !mayShowSymptom(load, writeDelay)
         && inbox.offerEntry(
-            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
+            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
   }
 
   private void takeHeartbeats() {
@@ -222,6 +230,7 @@ public final class Supervisor implements AutoCloseable {
     Broker broker = findRegistration(heartbeat.brokerId(), heartbeat.brokerEpoch());
     if (broker != null) {
       detector.recordContact(broker, heartbeat.timeMs());
+      congestion.recordDelay(broker, heartbeat.writeDelay(), heartbeat.timeMs());
       BrokerLoad load = heartbeat.load();
       if (load != null) {
         loads.recordReport(broker, load, heartbeat.timeMs());
@@ -293,7 +302,7 @@ public final class Supervisor implements AutoCloseable {
         return;
       }
       case BrokerCommand.RegisterBroker register -> {
-        onHeartbeat(register.brokerId(), result.value(), null);
+        onHeartbeat(register.brokerId(), result.value(), null, null);
         fleetChanged = true;
       }
       case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());
