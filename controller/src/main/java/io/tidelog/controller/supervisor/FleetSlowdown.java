@@ -65,9 +65,11 @@ final class FleetSlowdown {
 
   /** Returns whether a WAL, which may be draining, is slow, silent or has lost weight. */
   boolean isImpaired(Wal wal) {
+    if (!failures.isHolderResponsive(wal)) {
+      return true;
+    }
     LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
-    return !failures.isHolderResponsive(wal)
-        || isSlow(wal)
+    return isSlow(wal)
         || (report != null && report.health().meanProduceLatencyMs() >= SLOW_LATENCY_MS)
         || context.getFleet().getHolder(wal).getWeight() < 1;
   }
