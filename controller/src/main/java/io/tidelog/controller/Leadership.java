@@ -105,7 +105,8 @@ public final class Leadership implements AutoCloseable {
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
-    supervisor.onHeartbeat(heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load(), heartbeat.writeDelay());
+    supervisor.onHeartbeat(
+        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load(), heartbeat.writeDelay());
   }
 
   /** See {@link Supervisor#offerHeartbeat}. Thread-safe. */

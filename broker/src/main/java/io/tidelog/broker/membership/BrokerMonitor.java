@@ -11,6 +11,7 @@ import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.rpc.RpcServer;
 import java.util.Collection;
 import java.util.HashSet;
@@ -20,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,12 @@ public final class BrokerMonitor implements AutoCloseable {
     this.scheduler = scheduler;
     this.metrics = metrics;
     this.logExecutor = logExecutor;
-    writeDelays = new WriteDelayProbe(System::nanoTime, awaitPendingCommits, WriteDelayProbe.createCpuWaitReader(logExecutor), CounterSample::readCpuTimePerCoreNs);
+    writeDelays =
+        new WriteDelayProbe(
+            System::nanoTime,
+            awaitPendingCommits,
+            WriteDelayProbe.createCpuWaitReader(logExecutor),
+            CounterSample::readCpuTimePerCoreNs);
     peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
   }
 

@@ -75,7 +75,9 @@ final class WriteDelayProbe {
       delay =
           new WriteDelay(
               takeDelayMs(nowNs),
-              waitNs == null || cpuWaitNs == null ? null : computePercent(waitNs - cpuWaitNs, nowNs),
+              waitNs == null || cpuWaitNs == null
+                  ? null
+                  : computePercent(waitNs - cpuWaitNs, nowNs),
               computePercent(timePerCoreNs - cpuTimePerCoreNs, nowNs));
     }
     sampleTimeNs = nowNs;

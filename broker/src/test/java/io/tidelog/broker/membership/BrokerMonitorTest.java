@@ -43,7 +43,7 @@ class BrokerMonitorTest {
               settings,
               scheduler,
               _ -> useCount.incrementAndGet(),
- () -> CompletableFuture.completedFuture(true),
+              () -> CompletableFuture.completedFuture(true),
               rpcLoop.next(),
               server,
               () -> ClusterView.EMPTY,

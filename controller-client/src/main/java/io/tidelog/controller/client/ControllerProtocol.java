@@ -5,11 +5,11 @@ import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
-import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
 
 /** The RPC methods between the controllers and their clients. Only the leader serves state. */

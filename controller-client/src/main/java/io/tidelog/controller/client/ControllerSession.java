@@ -10,6 +10,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.List;
@@ -20,9 +21,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.slf4j.Logger;
-import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -215,7 +215,8 @@ public final class ControllerSession implements AutoCloseable {
     }
     long sendTimeNs = scheduler.getTimeNs();
     heartbeatScheduler.onCompletion(
-        client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load, measureWriteDelay.get())),
+        client.sendHeartbeat(
+            new Heartbeat(identity.brokerId(), epoch, load, measureWriteDelay.get())),
         _ -> {
           viewFreshness.recordHeartbeat(sendTimeNs, scheduler.getTimeNs());
           scheduleNext.run();

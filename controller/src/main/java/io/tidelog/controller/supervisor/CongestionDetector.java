@@ -183,7 +183,9 @@ final class CongestionDetector {
     List<Wal> unaffected = others.stream().filter(this::hasAvailableCore).toList();
     double minUtilization = DegradationDetector.MIN_COMPARABLE_LOAD * loads.getUtilization(wal);
     return 2 * unaffected.size() > others.size()
-        && unaffected.stream().filter(other -> loads.getUtilization(other) >= minUtilization).count()
+        && unaffected.stream()
+                .filter(other -> loads.getUtilization(other) >= minUtilization)
+                .count()
             >= MIN_COMPARED_COUNT;
   }
 
@@ -200,7 +202,8 @@ final class CongestionDetector {
     return isWriterFast(wal, CONGESTED_DELAY_MS)
         && matchesHistory(
             context.getFleet().getHolder(wal),
-            history -> Math.max(history.waitPercent, history.smoothedWaitPercent) <= LOW_WAIT_PERCENT);
+            history ->
+                Math.max(history.waitPercent, history.smoothedWaitPercent) <= LOW_WAIT_PERCENT);
   }
 
   private boolean isWriterFast(Wal wal, int maxDelayMs) {

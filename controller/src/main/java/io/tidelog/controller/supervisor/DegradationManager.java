@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.controller.supervisor.DegradationDetector.Symptom;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tidelog.metadata.model.ClusterSettings;
 import org.slf4j.event.Level;
 
 /**
@@ -81,9 +81,10 @@ final class DegradationManager {
       TakeoverPlanner takeovers,
       SlowWalPolicy slowWals,
       StealTracker stealTimes,
- CongestionDetector congestion, LoadShedder shedder) {
- this.congestion = congestion;
- this.shedder = shedder;
+      CongestionDetector congestion,
+      LoadShedder shedder) {
+    this.congestion = congestion;
+    this.shedder = shedder;
     this.stealTimes = stealTimes;
     this.context = context;
     this.failures = failures;
@@ -380,7 +381,9 @@ final class DegradationManager {
         context.isPending(new BrokerKey(broker.brokerId()))
             ? timers.submittedWeightPercent / 100.0
             : broker.getWeight();
-    return timers.getIncreaseAgeMs(context.getTimeMs()) < SHEDDING_INTERVAL_MS ? weight / 2 : weight;
+    return timers.getIncreaseAgeMs(context.getTimeMs()) < SHEDDING_INTERVAL_MS
+        ? weight / 2
+        : weight;
   }
 
   /** At most a third of the fleet is evacuated, and none if most brokers have a symptom. */
@@ -458,7 +461,8 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers) && !congestion.isSlow(broker)) {
+    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers)
+        && !congestion.isSlow(broker)) {
       int weightPercent =
           Math.min(
               stealTimes.getRefillLimitPercent(broker),

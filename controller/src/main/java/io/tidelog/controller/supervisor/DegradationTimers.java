@@ -16,57 +16,56 @@ final class DegradationTimers {
   /** Among slow brokers, the cause of a symptom tends to last, and each trial costs moves. */
   static final long MIN_UNHEALTHY_REFILL_INTERVAL_MS = 40_000;
 
-    /** The time of the first report of the current symptom. */
-    @Nullable Long symptomStartMs;
+  /** The time of the first report of the current symptom. */
+  @Nullable Long symptomStartMs;
 
-    /** The last symptom or change of weight. */
-    long stepStartMs;
+  /** The last symptom or change of weight. */
+  long stepStartMs;
 
-    long nextReductionMs = Long.MIN_VALUE;
+  long nextReductionMs = Long.MIN_VALUE;
 
-    long sheddingTimeMs = Long.MIN_VALUE;
+  long sheddingTimeMs = Long.MIN_VALUE;
 
-    /** The weight in the broker's last SetDegradation, which may be pending. */
-    int submittedWeightPercent;
+  /** The weight in the broker's last SetDegradation, which may be pending. */
+  int submittedWeightPercent;
 
-    /**
-     * Doubles if a latency symptom returns after an increase, so a slow broker does not oscillate.
-     */
-    long refillIntervalMs = STEP_INTERVAL_MS;
+  /**
+   * Doubles if a latency symptom returns after an increase, so a slow broker does not oscillate.
+   */
+  long refillIntervalMs = STEP_INTERVAL_MS;
 
-    /** The time of the last increase, or null if a latency symptom has followed it. */
-    @Nullable Long increaseTimeMs;
+  /** The time of the last increase, or null if a latency symptom has followed it. */
+  @Nullable Long increaseTimeMs;
 
-    /** Doubles with each evacuation until the broker has its full weight and awaits no host. */
-    long evacuationMs;
+  /** Doubles with each evacuation until the broker has its full weight and awaits no host. */
+  long evacuationMs;
 
-    /** Whether the symptom of the last evacuation was partial. */
-    boolean partialFault;
+  /** Whether the symptom of the last evacuation was partial. */
+  boolean partialFault;
 
-    long getIncreaseAgeMs(long nowMs) {
-      return increaseTimeMs == null ? Long.MAX_VALUE : nowMs - increaseTimeMs;
-    }
+  long getIncreaseAgeMs(long nowMs) {
+    return increaseTimeMs == null ? Long.MAX_VALUE : nowMs - increaseTimeMs;
+  }
 
-    void recordEvacuation(boolean partial) {
-      partialFault = partial;
-      evacuationMs = Math.clamp(2 * evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
-    }
+  void recordEvacuation(boolean partial) {
+    partialFault = partial;
+    evacuationMs = Math.clamp(2 * evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
+  }
 
-    void recordLatencyReduction(long nowMs, boolean transientCause) {
-      recordFailedIncrease(nowMs);
-      if (!transientCause) {
-        refillIntervalMs = Math.max(refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
-      }
-    }
-
-    void recordFailedIncrease(long nowMs) {
-      if (increaseTimeMs != null) {
-        refillIntervalMs =
-            nowMs - increaseTimeMs < MAX_REFILL_INTERVAL_MS
-                ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * refillIntervalMs)
-                : STEP_INTERVAL_MS;
-        increaseTimeMs = null;
-      }
+  void recordLatencyReduction(long nowMs, boolean transientCause) {
+    recordFailedIncrease(nowMs);
+    if (!transientCause) {
+      refillIntervalMs = Math.max(refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
     }
   }
 
+  void recordFailedIncrease(long nowMs) {
+    if (increaseTimeMs != null) {
+      refillIntervalMs =
+          nowMs - increaseTimeMs < MAX_REFILL_INTERVAL_MS
+              ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * refillIntervalMs)
+              : STEP_INTERVAL_MS;
+      increaseTimeMs = null;
+    }
+  }
+}

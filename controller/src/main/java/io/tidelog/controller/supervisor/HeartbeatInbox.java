@@ -1,11 +1,11 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.WriteDelay;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * each of its tasks. No decision therefore misses a heartbeat that waits in a queue. Thread-safe.
  */
 final class HeartbeatInbox {
-  record Entry(int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay, long timeMs) {
+  record Entry(
+      int brokerId,
+      long brokerEpoch,
+      @Nullable BrokerLoad load,
+      @Nullable WriteDelay writeDelay,
+      long timeMs) {
     int getWeight() {
       return ENTRY_WEIGHT + (load == null ? 0 : load.partitions().size());
     }

@@ -5,13 +5,13 @@ import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
+import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.slf4j.Logger;
-import java.util.stream.Stream;
-import io.tidelog.metadata.state.FleetTable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -121,12 +121,16 @@ final class LoadShedder {
         .filter(estimate -> !estimate.internal)
         .map(estimate -> estimate.partitionId)
         .filter(context.getPartitions().getOwnedIds(source.walEpoch())::contains)
-        .map(id -> new Candidate(id, loads.getPartitionLoad(id).withPartitions(0).divideByUnit(unit)))
+        .map(
+            id ->
+                new Candidate(id, loads.getPartitionLoad(id).withPartitions(0).divideByUnit(unit)))
         .sorted(Comparator.comparingDouble(candidate -> -candidate.load().computeMaxRate()))
         .toList();
   }
 
-  /** Returns the least loaded targets. One below its share counts as full, since a plan fills it. */
+  /**
+   * Returns the least loaded targets. One below its share counts as full, since a plan fills it.
+   */
   private List<WalLoad> selectTargets(Wal source, Load unit) {
     FleetTable fleet = context.getFleet();
     Load share = loads.getTotalLoad().multiplyByFactor(1 / computeTotalWeight());
@@ -158,7 +162,9 @@ final class LoadShedder {
 
   private double computeTotalWeight() {
     FleetTable fleet = context.getFleet();
-    return fleet.getTargetWals().stream().mapToDouble(wal -> fleet.getHolder(wal).getWeight()).sum();
+    return fleet.getTargetWals().stream()
+        .mapToDouble(wal -> fleet.getHolder(wal).getWeight())
+        .sum();
   }
 
   private Stream<Long> listIncomingIds(long walEpoch) {

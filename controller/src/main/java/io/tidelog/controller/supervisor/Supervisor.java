@@ -9,6 +9,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLosses;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
@@ -27,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
-import io.tidelog.metadata.model.WriteDelay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +143,9 @@ public final class Supervisor implements AutoCloseable {
             symptoms,
             takeovers,
             slowWals,
-            new StealTracker(context, loads), congestion, new LoadShedder(context, detector, symptoms, congestion, loads, capacities));
+            new StealTracker(context, loads),
+            congestion,
+            new LoadShedder(context, detector, symptoms, congestion, loads, capacities));
 
     followers = new FollowerPlanner(context);
 
@@ -198,16 +200,19 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Records a heartbeat. {@code load} should be present about once a second. */
-  public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+  public void onHeartbeat(
+      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
     takeHeartbeats();
-    recordHeartbeat(new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
+    recordHeartbeat(
+        new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
     if (mayShowSymptom(load, writeDelay)) {
       activity.recordSymptom();
       endIdleTicks();
     }
   }
 
-  private static boolean mayShowSymptom(@Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+  private static boolean mayShowSymptom(
+      @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
     return (load != null && DegradationDetector.mayShowSymptom(load.health()))
         || CongestionDetector.mayShowCongestion(writeDelay);
   }
@@ -216,7 +221,8 @@ public final class Supervisor implements AutoCloseable {
    * Records a heartbeat without waking the scheduler, or returns false if it needs {@link
    * #onHeartbeat}. Thread-safe.
    */
-  public boolean offerHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+  public boolean offerHeartbeat(
+      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
     return !mayShowSymptom(load, writeDelay)
         && inbox.offerEntry(
             new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));

@@ -85,8 +85,7 @@ class CongestionReliefTest {
     fleet.scheduler.runFor(10_000);
 
     assertEquals(
-        2,
-        IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
+        2, IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.PartitionTable;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import io.tidelog.metadata.model.WriteDelay;
 import java.util.stream.Collectors;
 
 /** The controller's view of a broker process: it answers the state with commands, without data. */
