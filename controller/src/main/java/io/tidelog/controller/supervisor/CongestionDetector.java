@@ -98,7 +98,7 @@ final class CongestionDetector {
     this.loads = loads;
     long suspicionTimeoutMs = context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
     confirmationMs = suspicionTimeoutMs / 3;
-    severeConfirmationMs = 2 * suspicionTimeoutMs;
+    severeConfirmationMs = 5 * suspicionTimeoutMs / 2;
   }
 
   /** Returns false if {@code delay} cannot lead to a decision. Thread-safe. */
@@ -142,9 +142,17 @@ final class CongestionDetector {
         broker,
         history ->
             history.congestion.hasLasted(confirmationMs)
-                && DegradationDetector.holdsForMajority(
-                    listOtherWals(broker),
-                    wal -> isWriterFast(wal, history.delayMs / SLOWDOWN_FACTOR)));
+                && areOthersFast(broker, history.delayMs / SLOWDOWN_FACTOR));
+  }
+
+  /** Returns whether over two thirds of the brokers with their full weight are fast. */
+  boolean areReceiversFast() {
+    List<Wal> wals =
+        context.getFleet().getTargetWals().stream()
+            .filter(wal -> context.getFleet().getHolder(wal).degradation() == null)
+            .filter(this::isMeasured)
+            .toList();
+    return 3 * countFastWriters(wals, CONGESTED_DELAY_MS) > 2L * wals.size();
   }
 
   boolean hasSevereDelay(Broker broker) {
@@ -196,6 +204,22 @@ final class CongestionDetector {
         history ->
             history.smoothedDelayMs > 2 * medianDelayMs + SLOW_MARGIN_MS
                 || history.smoothedWaitPercent > Math.max(2 * medianWaitPercent, LOW_WAIT_PERCENT));
+  }
+
+  /** Requires most of those with traffic, and a third of all, since new brokers have none. */
+  private boolean areOthersFast(Broker broker, int maxDelayMs) {
+    List<Wal> others = listOtherWals(broker);
+    long fastCount = countFastWriters(others, maxDelayMs);
+    return 2 * fastCount > others.stream().filter(this::isMeasured).count()
+        && 3 * fastCount >= others.size();
+  }
+
+  private long countFastWriters(List<Wal> wals, int maxDelayMs) {
+    return wals.stream().filter(wal -> isWriterFast(wal, maxDelayMs)).count();
+  }
+
+  private boolean isMeasured(Wal wal) {
+    return matchesHistory(context.getFleet().getHolder(wal), _ -> true);
   }
 
   private boolean hasAvailableCore(Wal wal) {

@@ -92,7 +92,7 @@ final class DegradationManager {
     this.detector = detector;
     this.slowdown = slowdown;
     this.slowWals = slowWals;
-    budget = new WeightBudget(context, this::getCarriedWeight);
+    budget = new WeightBudget(context, congestion, this::getCarriedWeight);
     stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
@@ -186,7 +186,11 @@ final class DegradationManager {
       return false;
     }
     // Every step of a handoff would wait for the starved thread, and a takeover needs none.
-    if (starved && canEvacuate(broker) && budget.allowsReduction(broker, 0)) {
+    if (starved
+        && canEvacuate(broker)
+        && (broker.degradation() == null
+            ? budget.allowsReduction(broker, 0)
+            : budget.allowsRelief(broker, 0))) {
       timers.recordFailedIncrease(nowMs);
       timers.recordEvacuation(false);
       timers.evacuationMs = Math.max(timers.evacuationMs, MIN_STARVED_EVACUATION_MS);
@@ -200,11 +204,12 @@ final class DegradationManager {
             && (slowWals.isReplacingWal(broker) || slowWals.mayBenefitFromSuccessor(wal)))) {
       return false;
     }
+    Symptom symptom = detector.findSymptom(broker.brokerId());
     if (congestion.hasLastingSevereDelay(broker)
-        && detector.findSymptom(broker.brokerId()) instanceof Symptom symptom
+        && symptom != null
         && symptom.cause() == Cause.SLOW_VOLUME
         && !shedder.hasOversizedPartition(wal)
-        && budget.allowsReduction(broker, MIN_WEIGHT_PERCENT)
+        && budget.allowsRelief(broker, MIN_WEIGHT_PERCENT)
         && slowWals.retireCongestedWal(wal)) {
       return true;
     }
@@ -222,18 +227,26 @@ final class DegradationManager {
     if (budget.awaitsRefills(broker, previousPercent / 2)) {
       return false;
     }
+    timers.sheddingTimeMs = nowMs;
     int divisor = severe && timers.getIncreaseAgeMs(nowMs) > SATURATION_DELAY_MS ? 4 : 2;
-    for (; divisor > 1 && previousPercent > MIN_WEIGHT_PERCENT; divisor /= 2) {
-      int weightPercent = Math.max(MIN_WEIGHT_PERCENT, previousPercent / divisor);
-      if (budget.allowsReduction(broker, weightPercent)) {
+    for (int weightPercent =
+            Math.min(
+                Math.max(MIN_WEIGHT_PERCENT, previousPercent / divisor),
+                stealTimes.getWeightLimitPercent(broker));
+        weightPercent < previousPercent;
+        weightPercent *= 2) {
+      if (budget.allowsRelief(broker, weightPercent)) {
         timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
-        timers.sheddingTimeMs = nowMs;
+        timers.reliefTimeMs = nowMs;
         Degradation previous = broker.degradation();
         setWeight(broker, previous == null ? Cause.SLOW_REQUESTS : previous.cause(), weightPercent);
-        shedder.shedLoad(wal, 1 - (double) weightPercent / previousPercent);
+        shedder.shedLoad(wal, weightPercent / 100.0);
         return true;
       }
-      budget.recordShortage();
+    }
+    // The balancer's rounds may not have reached an earlier weight yet.
+    if (broker.degradation() != null) {
+      shedder.shedLoad(wal, broker.getWeight());
     }
     return false;
   }
@@ -339,7 +352,7 @@ final class DegradationManager {
     if (wal == null || nowMs < timers.nextReductionMs) {
       return;
     }
-    if (nowMs - REPLACEMENT_GRACE_MS < timers.sheddingTimeMs) {
+    if (nowMs - REPLACEMENT_GRACE_MS < timers.reliefTimeMs) {
       // The report may be from before the shedding, so it counts only together with others.
       if (cause == Cause.SLOW_VOLUME) {
         var _ = slowWals.retireWithService(wal);

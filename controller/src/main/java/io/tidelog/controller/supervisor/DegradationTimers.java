@@ -24,7 +24,11 @@ final class DegradationTimers {
 
   long nextReductionMs = Long.MIN_VALUE;
 
+  /** The last attempt to shed load for congestion. */
   long sheddingTimeMs = Long.MIN_VALUE;
+
+  /** The last such attempt that lowered the weight. */
+  long reliefTimeMs = Long.MIN_VALUE;
 
   /** The weight in the broker's last SetDegradation, which may be pending. */
   int submittedWeightPercent;

@@ -31,6 +31,12 @@ final class LoadShedder {
    */
   private static final double MAX_TARGET_RATE = 1.22;
 
+  /** With uneven traffic, this many partitions have most of it, so they exceed that limit. */
+  private static final int UNLIMITED_MOVE_COUNT = 24;
+
+  /** A smaller excess is within the noise of the estimates. */
+  private static final double MAX_KEPT_FRACTION = 0.8;
+
   /** Less traffic saturates no machine, so the reports and the ordinary rules decide. */
   private static final Load MIN_LOAD = new Load(1_000_000, 3_000_000, 1_000, 1);
 
@@ -70,32 +76,43 @@ final class LoadShedder {
     return listCandidates(wal, computeUnit()).stream().anyMatch(LoadShedder::isOversized);
   }
 
-  /** Begins to move about {@code fraction} of the WAL's traffic to brokers that are not slow. */
-  void shedLoad(Wal source, double fraction) {
+  /**
+   * Begins to move the WAL's traffic beyond the share of its new {@code weight} to brokers that are
+   * not slow. A WAL below its share sheds in proportion to the change of the weight.
+   */
+  void shedLoad(Wal source, double weight) {
     Load unit = computeUnit();
-    List<WalLoad> targets = selectTargets(source, unit);
     List<Candidate> candidates = listCandidates(source, unit);
-    double remainingRate =
-        fraction * candidates.stream().mapToDouble(each -> each.load().computeMaxRate()).sum();
-    double remainingWeight =
-        computeTotalWeight() - fraction * context.getFleet().getHolder(source).getWeight();
-    double maxTargetRate =
-        Math.max(MAX_TARGET_RATE, context.getFleet().getTargetWals().size() / remainingWeight);
+    double previousWeight = context.getFleet().getHolder(source).getWeight();
+    double shareRate =
+        context.getFleet().getTargetWals().size()
+            / (computeTotalWeight() - previousWeight + weight);
+    double rate = candidates.stream().mapToDouble(each -> each.load().computeMaxRate()).sum();
+    double keptRate = weight * Math.min(rate / previousWeight, shareRate);
+    if (keptRate > MAX_KEPT_FRACTION * rate) {
+      return;
+    }
+    List<WalLoad> targets = selectTargets(source, unit);
+    double maxTargetRate = Math.max(MAX_TARGET_RATE, shareRate);
+    targets.removeIf(target -> target.load.computeMaxRate() >= maxTargetRate * target.weight);
     int maxMoveCount = context.dynamicSettings.getValue(ClusterSettings.MOVES_PER_BROKER);
     List<Move> moves = new ArrayList<>();
     for (Candidate candidate : candidates) {
-      if (remainingRate <= 0 || moves.size() == maxMoveCount) {
+      if (rate <= keptRate || moves.size() == maxMoveCount) {
         break;
       }
-      targets.removeIf(target -> target.load.computeMaxRate() >= maxTargetRate * target.weight);
+      if (moves.size() >= UNLIMITED_MOVE_COUNT) {
+        targets.removeIf(target -> target.load.computeMaxRate() >= maxTargetRate * target.weight);
+      }
       long partitionId = candidate.partitionId();
+      WalLoad target = WalLoad.chooseBestFit(targets, candidate.load());
       if (context.getPartitions().getPartition(partitionId).attempt() != null) {
-        remainingRate -= candidate.load().computeMaxRate();
+        rate -= candidate.load().computeMaxRate();
       } else if (!isOversized(candidate)
           && !context.getPartitions().getPinnedBrokerIds().containsKey(partitionId)
-          && WalLoad.chooseBestFit(targets, candidate.load()) instanceof WalLoad target) {
+          && target != null) {
         target.addPartition(candidate.load());
-        remainingRate -= candidate.load().computeMaxRate();
+        rate -= candidate.load().computeMaxRate();
         moves.add(new Move(partitionId, source.walEpoch(), target.walEpoch));
       }
     }

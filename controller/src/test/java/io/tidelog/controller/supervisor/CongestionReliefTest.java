@@ -113,7 +113,7 @@ class CongestionReliefTest {
 
     long durationMs = fleet.runUntil(() -> fleet.getPartitionCount(VICTIM_ID) == 0);
 
-    assertTrue(durationMs <= 3_200, "durationMs=" + durationMs);
+    assertTrue(durationMs <= 3_700, "durationMs=" + durationMs);
   }
 
   @ParameterizedTest
