@@ -139,6 +139,7 @@ Generated by `journal/generate-index`.
 - [Findings from recorded clients and the earlier reports' leads (commit 5a5df216)](reports/audit-recorded-clients.md)
 - [Findings of `bucket` at f30abf4d](reports/bucket-object-store-data.md)
 - [Check of the capacity and memory fixes](reports/capacity-state-and-memory-limits.md)
+- [Independent test of limits under load](reports/ceiling-limits-under-load.md)
 - [Independent check of the tests that changed for 0.4.0](reports/changed-tests-0.4.0.md)
 - [Review of the tests that changed for 0.5.0](reports/changed-tests-0.5.0.md)
 - [The remaining defects of homed clients, on Apache Kafka](reports/client-defects-on-kafka.md)
@@ -261,6 +262,9 @@ Generated by `journal/generate-index`.
 - [adapters-5: kafka-python's `end_offsets()` kept failing after a move](bugs/adapters-5-kafka-python-end-offsets-kept-failing.md)
 - [adapters-8: one move keeps concurrent sends of @platformatic/kafka slow](bugs/adapters-8-one-move-keeps-concurrent-sends-platformatic.md)
 - [assignors-4: after a move and a conversion, a group refuses a member with its second assignor](bugs/assignors-4-after-move-conversion-group-refuses-member.md)
+- [ceiling-1: consumers that lag into the WAL during an object store outage almost stop](bugs/ceiling-1-lagging-wal-reads-collapse.md)
+- [ceiling-2: several lagging consumers of one hot partition can lose their read-ahead](bugs/ceiling-2-consumers-of-one-partition-lose-read-ahead.md)
+- [ceiling-3: a joining broker gets no partition while half of the fleet replaces its WALs](bugs/ceiling-3-join-waits-for-wal-replacement.md)
 - [closing-1: a librdkafka pipeline stalled after all brokers were killed](bugs/closing-1-librdkafka-pipeline-stalled-after-all-brokers.md)
 - [core-7: moving partitions stay paused while the controllers have no leader](bugs/core-7-moving-partitions-stay-paused-while-controllers.md)
 - [detection-2: a client's power loss behind NAT evacuates a healthy broker](bugs/detection-2-client-power-loss-behind-nat-evacuates.md)
