@@ -163,12 +163,14 @@ public final class ChainReader {
             link.endOffset(),
             maxBytes),
         PeerResponse.TailBatches.class,
-        read ->
+        read -> {
+            client.recordNextSegment(tail.walEpoch(), read.nextSegmentNumber());
             completeRead(
                 result,
                 new ReadResult(
                     Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
-                recent),
+                recent);
+        },
         () -> readLink(offset, endOffset, maxBytes, client, result),
         result);
   }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class EntryDetails {
+  record WalSegment(long walEpoch, long number) {}
+
   private static final double INITIAL_INGEST_BYTES_PER_SECOND = 8 << 20;
   private static final double INGEST_TIME_CONSTANT_NS = 1e9;
 
@@ -38,6 +40,12 @@ final class EntryDetails {
   boolean coldReadFailed;
 
   long coldRetryTimeNs;
+
+  /** Where the next read of a volume probably starts. The thread that ends a read sets it. */
+  volatile @Nullable WalSegment nextSegment;
+
+  /** The order of that read among those of the session, in the latest evaluation. */
+  long tailReadRank;
 
   /** The memory that the latest cold read needed, or 0 if that is unknown. */
   int requiredColdBytes;

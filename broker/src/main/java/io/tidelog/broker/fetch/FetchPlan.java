@@ -158,6 +158,7 @@ final class FetchPlan {
 
   private void continueColdReads(
       ColdReadScheduler coldReads, FetchRequest request, List<FetchEntry> entries) {
+    coldReads.startTailReads();
     coldReads.setColdEntryCount(coldReadCount);
     coldReads.retryFailedReads();
     if (coldBytes > 0 && recordBytes < request.minBytes && !truncated) {

@@ -1,9 +1,9 @@
 package io.tidelog.history.api;
 
-/** The consumer for which objects are read. Its methods are called on any thread. */
+/** The consumer for which objects or WALs are read. Its methods are called on any thread. */
 @FunctionalInterface
 public interface ColdReadClient {
-  /** Gets the bound of the result's size before a record is read. False fails the read. */
+  /** Gets the bound of the result's size before an object is read. False fails the read. */
   boolean reserveBytes(int sizeBytes);
 
   /**
@@ -13,4 +13,7 @@ public interface ColdReadClient {
   default long getIngestBytesPerSecond() {
     return 0;
   }
+
+  /** Follows a read of a WAL with the segment in which the next one starts, or 0 if unknown. */
+  default void recordNextSegment(long walEpoch, long segmentNumber) {}
 }

@@ -14,8 +14,6 @@ public interface PartitionReader {
   /**
    * Reads at least one batch, from a WAL or from objects, and none at or after {@code endOffset}. A
    * failure never means that the offset is out of range. Cancelling the future ends the read.
-   *
-   * @param client is not called by a read of a WAL
    */
   CompletableFuture<ReadResult> readCold(
       long offset, long endOffset, int maxBytes, ColdReadClient client);
