@@ -45,8 +45,8 @@ public final class RpcPeerClient implements PeerClient {
   }
 
   /**
-   * Passes the requests that {@code server} receives to {@code log}, on its scheduler. A request
-   * of {@code brokerId} to itself takes the same path without the network.
+   * Passes the requests that {@code server} receives to {@code log}, on its scheduler. A request of
+   * {@code brokerId} to itself takes the same path without the network.
    */
   void serveRequests(int brokerId, RpcServer server, Scheduler scheduler, BrokerLog log) {
     var local = new LocalLog(brokerId, scheduler, log);

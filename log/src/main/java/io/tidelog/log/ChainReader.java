@@ -164,12 +164,11 @@ public final class ChainReader {
             maxBytes),
         PeerResponse.TailBatches.class,
         read -> {
-            client.recordNextSegment(tail.walEpoch(), read.nextSegmentNumber());
-            completeRead(
-                result,
-                new ReadResult(
-                    Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
-                recent);
+          client.recordNextSegment(tail.walEpoch(), read.nextSegmentNumber());
+          completeRead(
+              result,
+              new ReadResult(Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
+              recent);
         },
         () -> readLink(offset, endOffset, maxBytes, client, result),
         result);

@@ -23,7 +23,8 @@ public sealed interface PeerResponse {
    *     volume and more follow; otherwise 0
    */
   @Tag(3)
-  record TailBatches(byte[] batches, long nextOffset, long nextSegmentNumber) implements PeerResponse {}
+  record TailBatches(byte[] batches, long nextOffset, long nextSegmentNumber)
+      implements PeerResponse {}
 
   @Tag(4)
   record TailOffset(@Nullable TimestampedOffset match) implements PeerResponse {}

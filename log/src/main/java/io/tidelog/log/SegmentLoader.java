@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Provides the segments of one WAL from its hot cache, or else from a replica. One load runs at a
  * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Only the
- * flushes of a writer's backlog load beside the readers, which would halve their rate. Readers mostly
- * get the oldest segment first, so that they gather and share each load. A load starts once the broker's budget for its purpose has granted its
- * memory. Confined to the log's thread.
+ * flushes of a writer's backlog load beside the readers, which would halve their rate. Readers
+ * mostly get the oldest segment first, so that they gather and share each load. A load starts once
+ * the broker's budget for its purpose has granted its memory. Confined to the log's thread.
  */
 final class SegmentLoader implements SegmentSource {
   private static final int READ_PARALLELISM = 2;
@@ -128,7 +128,9 @@ final class SegmentLoader implements SegmentSource {
   @Override
   public long computeReadEndNumber(long number) {
     long windowSegmentCount =
-        Math.max(1, context.readerSegments.getLimitBytes() / CACHED_WINDOW_COUNT / ring.segmentSizeBytes());
+        Math.max(
+            1,
+            context.readerSegments.getLimitBytes() / CACHED_WINDOW_COUNT / ring.segmentSizeBytes());
     return (number / windowSegmentCount + 1) * windowSegmentCount;
   }
 
@@ -229,7 +231,10 @@ final class SegmentLoader implements SegmentSource {
     }
     if (nextReaderLoad == null && !readerLoads.isEmpty()) {
       Load load =
-          (++readerLoadCount % NEWEST_LOAD_INTERVAL == 0 ? readerLoads.lastEntry() : readerLoads.firstEntry()).getValue();
+          (++readerLoadCount % NEWEST_LOAD_INTERVAL == 0
+                  ? readerLoads.lastEntry()
+                  : readerLoads.firstEntry())
+              .getValue();
       nextReaderLoad =
           new ReservedLoad(
               load, context.readerSegments.reserveMemory(load.sizeBytes(), this::scheduleNextLoad));

@@ -103,7 +103,10 @@ final class TailReader {
     long nextSegmentNumber =
         runs.getFirst().sizeBytes() > maxBytes
             ? runs.getFirst().segmentNumber()
-            : tail.streamRuns(runs.getLast().endOffset(), endOffset).mapToLong(SegmentRun::segmentNumber).findFirst().orElse(0);
+            : tail.streamRuns(runs.getLast().endOffset(), endOffset)
+                .mapToLong(SegmentRun::segmentNumber)
+                .findFirst()
+                .orElse(0);
     for (SegmentRun run : runs) {
       long startOffset = Math.max(offset, run.startOffset());
       parts.add(
@@ -144,7 +147,8 @@ final class TailReader {
   }
 
   /** Throws if the first part failed, and otherwise returns the parts before any failed one. */
-  private static PeerResponse joinParts(List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
+  private static PeerResponse joinParts(
+      List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
     PeerResponse.TailBatches last = parts.getFirst().join();
     List<byte[]> arrays = new ArrayList<>(List.of(last.batches()));
     for (CompletableFuture<PeerResponse.TailBatches> part : parts.subList(1, parts.size())) {
@@ -157,7 +161,11 @@ final class TailReader {
       arrays.add(last.batches());
     }
     return new PeerResponse.TailBatches(
-            arrays.size() == 1 ? last.batches() : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))), last.nextOffset(), nextSegmentNumber);
+        arrays.size() == 1
+            ? last.batches()
+            : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))),
+        last.nextOffset(),
+        nextSegmentNumber);
   }
 
   private Executor selectCopyWorker(int maxSizeBytes) {
