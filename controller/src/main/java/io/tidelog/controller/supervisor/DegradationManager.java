@@ -235,7 +235,10 @@ final class DegradationManager {
                 stealTimes.getWeightLimitPercent(broker));
         weightPercent < previousPercent;
         weightPercent *= 2) {
-      if (budget.allowsRelief(broker, weightPercent)) {
+      // A mild delay alone does not justify the risk of saturating the receivers.
+      if (severe || stealTimes.isStealTimeHigh(broker)
+          ? budget.allowsRelief(broker, weightPercent)
+          : budget.allowsReduction(broker, weightPercent)) {
         timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
         timers.reliefTimeMs = nowMs;
         Degradation previous = broker.degradation();
