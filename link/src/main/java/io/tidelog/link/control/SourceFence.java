@@ -1,10 +1,12 @@
 package io.tidelog.link.control;
 
+import io.tidelog.link.control.TopicConfigTranslator.Translation;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.kafka.common.config.TopicConfig;
@@ -63,6 +65,23 @@ final class SourceFence {
       report.add(describeFailure(topics.stream().map(Topic::name).toList(), setting, e));
     }
     return report;
+  }
+
+  /**
+   * Replaces the fence of another link's promotion by the limit that {@code copy} already has, if
+   * any. The copy would otherwise refuse all writes after its own promotion.
+   */
+  static Translation omitFence(Translation translation, @Nullable Topic copy) {
+    String key = TopicConfig.MAX_MESSAGE_BYTES_CONFIG;
+    if (!Integer.toString(MAX_BATCH_BYTES).equals(translation.overrides().get(key))) {
+      return translation;
+    }
+    Map<String, String> overrides = new TreeMap<>(translation.overrides());
+    overrides.compute(key, (_, _) -> copy == null ? null : copy.configs().get(key));
+    List<String> omissions = new ArrayList<>(translation.omissions());
+    omissions.add(
+        "The setting %s=%d comes from another promotion".formatted(key, MAX_BATCH_BYTES));
+    return new Translation(overrides, omissions);
   }
 
   private static boolean wasDrained(Topic topic) {
