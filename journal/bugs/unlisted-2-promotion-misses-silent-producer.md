@@ -24,4 +24,5 @@ Kafka has no request that lists connections, and a producer may even start later
 
 **Remainder.** A write between the last reading of the ends and the fence, a batch with at most 10 bytes of key and value, and any write if the link lacks AlterConfigs. Each raises the alert.
 
-**Cost.** A promotion now changes the source. A rehearsal must use `--force`. Another link to those topics keeps its earlier limit, or the default, and lists the omission.
+**Cost.** A promotion now changes the source. A rehearsal must use `--force`. Another link to those topics keeps its earlier limit, or the default, and lists the omission
+([rebalancing-2](rebalancing-2-second-link-copied-the-fence.md)). A forgotten producer with `acks=0` now loses its records without an alert, whereas the source used to keep them (rebalancing-3).
