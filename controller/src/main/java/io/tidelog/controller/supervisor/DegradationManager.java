@@ -235,10 +235,7 @@ final class DegradationManager {
                 stealTimes.getWeightLimitPercent(broker));
         weightPercent < previousPercent;
         weightPercent *= 2) {
-      // A mild delay alone does not justify the risk of saturating the receivers.
-      if (severe || stealTimes.isStealTimeHigh(broker)
-          ? budget.allowsRelief(broker, weightPercent)
-          : budget.allowsReduction(broker, weightPercent)) {
+      if (budget.allowsRelief(broker, weightPercent)) {
         timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
         timers.reliefTimeMs = nowMs;
         Degradation previous = broker.degradation();

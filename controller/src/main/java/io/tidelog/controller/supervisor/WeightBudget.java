@@ -42,7 +42,7 @@ final class WeightBudget {
         broker.degradation() == null ? FIRST_RELIEF_DIVISOR : FURTHER_RELIEF_DIVISOR);
   }
 
-  /** Like {@link #allowsReduction}, for congestion that is severe or comes with steal time. */
+  /** Like {@link #allowsReduction}, for a broker whose heartbeats show congestion. */
   boolean allowsRelief(Broker broker, int weightPercent) {
     return allowsReduction(broker, weightPercent)
         || (isWithinLimit(broker, weightPercent, CONGESTION_DIVISOR)
