@@ -165,13 +165,8 @@ final class DegradationManager {
     if (wal == null) {
       return false;
     }
-    // With little load, a starved broker delays its clients less than a takeover would.
-    boolean starved =
-        (broker.getWeight() > MAX_STARVED_WEIGHT && congestion.isStarved(wal))
-            || congestion.isDelayedByStarvation(broker)
-            || (stealTimes.getWeightLimitPercent(broker) < 100
-                && congestion.hasLastingSevereDelay(broker)
-                && congestion.isCongested(broker));
+    // With little load, a starved broker delays its clients less than further moves would.
+    boolean starved = broker.getWeight() > MAX_STARVED_WEIGHT && congestion.isStarved(wal);
     if (!starved && !congestion.isCongested(broker)) {
       return false;
     }
@@ -185,8 +180,7 @@ final class DegradationManager {
         || slowdown.isFleetSlow()) {
       return false;
     }
-    // Every step of a handoff would wait for the starved thread, and a takeover needs none.
-    if (starved
+    if (needsTakeover(broker)
         && canEvacuate(broker)
         && (broker.degradation() == null
             ? budget.allowsReduction(broker, 0)
@@ -214,6 +208,17 @@ final class DegradationManager {
       return true;
     }
     return nowMs - SHEDDING_INTERVAL_MS >= timers.sheddingTimeMs && shedLoad(broker, wal, severe);
+  }
+
+  /**
+   * Every step of a handoff waits for a starved thread, and a takeover needs none. But it leaves
+   * requests unanswered, so it is only for a broker that already fails its clients.
+   */
+  private boolean needsTakeover(Broker broker) {
+    return congestion.isDelayedByStarvation(broker)
+        || (stealTimes.getWeightLimitPercent(broker) < 100
+            && congestion.hasLastingSevereDelay(broker)
+            && congestion.isCongested(broker));
   }
 
   /**

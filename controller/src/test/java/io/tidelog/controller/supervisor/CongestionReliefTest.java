@@ -35,13 +35,26 @@ class CongestionReliefTest {
   }
 
   @Test
-  void takesOverAStarvedBrokerBeforeItsDelayRises() {
+  void handsOffTheLoadOfAStarvedBrokerBeforeItsDelayRises() {
+    double shareRate = computeRate(VICTIM_ID);
+    long walEpoch = fleet.getWal(VICTIM_ID).walEpoch();
     fleet.getBroker(VICTIM_ID).cpuWaitPercent = 90;
+
+    assertTrue(fleet.runUntil(() -> computeRate(VICTIM_ID) <= 0.3 * shareRate) <= 1_000);
+
+    fleet.scheduler.runFor(30_000);
+    assertEquals(walEpoch, fleet.getWal(VICTIM_ID).walEpoch());
+  }
+
+  @Test
+  void takesOverAStarvedBrokerWithASevereDelay() {
+    fleet.getBroker(VICTIM_ID).cpuWaitPercent = 90;
+    fleet.getBroker(VICTIM_ID).taskDelayMs = 900;
 
     long durationMs =
         fleet.runUntil(() -> fleet.getPartitionCount(VICTIM_ID) == 0 && fleet.isAvailable());
 
-    assertTrue(durationMs <= 1_000, "durationMs=" + durationMs);
+    assertTrue(durationMs <= 1_200, "durationMs=" + durationMs);
     assertEquals(new Degradation(Cause.SLOW_REQUESTS, 0), fleet.getDegradation(VICTIM_ID));
   }
 
@@ -49,7 +62,7 @@ class CongestionReliefTest {
   void refillsAStarvedBrokerOnlyOnceItsWaitHasEnded() {
     fleet.getBroker(VICTIM_ID).cpuWaitPercent = 90;
     fleet.scheduler.runFor(300_000);
-    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 13), fleet.getDegradation(VICTIM_ID));
+    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 25), fleet.getDegradation(VICTIM_ID));
 
     fleet.getBroker(VICTIM_ID).cpuWaitPercent = 0;
 
@@ -79,13 +92,16 @@ class CongestionReliefTest {
   }
 
   @Test
-  void evacuatesAtMostTwoOfManyStarvedBrokers() {
-    IntStream.range(0, 5).forEach(id -> fleet.getBroker(id).cpuWaitPercent = 90);
+  void evacuatesAtMostAThirdOfTheFleet() {
+    for (SimulatedBroker broker : fleet.getRunningBrokers().subList(0, 5)) {
+      broker.cpuWaitPercent = 90;
+      broker.taskDelayMs = 900;
+    }
 
     fleet.scheduler.runFor(10_000);
 
     assertEquals(
-        2, IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
+        BROKER_COUNT / 3, IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
   }
 
   @Test
