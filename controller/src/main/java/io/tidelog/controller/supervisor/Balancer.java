@@ -59,9 +59,6 @@ final class Balancer {
   /** The longest that a drain waits for the others of the same step of the autoscaler. */
   private static final long DRAIN_DELAY_MS = 1_500;
 
-  /** How long after a degradation a broker gets only rates, because it often has another one. */
-  private static final long PROBATION_MS = 60_000;
-
   private static final long FILL_INTERVAL_MS = 1_000;
   private static final long COORDINATOR_PLAN_INTERVAL_MS = 5_000;
 
@@ -86,8 +83,6 @@ final class Balancer {
 
   /** Of the targets. A successor WAL is no change, because it receives the same partitions. */
   private Map<Integer, Double> knownWeightsByBrokerId = Map.of();
-
-  private final Map<Integer, Long> probationEndMsByBrokerId = new HashMap<>();
 
   /** Whether a broker has joined or left the targets since the last full plan. */
   private boolean resized;
@@ -247,9 +242,7 @@ final class Balancer {
       target.degraded = context.getFleet().getHolder(wal).getWeight() < 1;
       target.symptomatic = queue.hasSymptom(wal);
       target.avoidedWalEpochs = attempts.getAvoidedTargets(wal.walEpoch());
-      target.receivesCount =
-          wal.holderBrokerId() < minRemovedId
-              && (weighsCounts || !probationEndMsByBrokerId.containsKey(wal.holderBrokerId()));
+      target.receivesCount = wal.holderBrokerId() < minRemovedId && (weighsCounts || !target.degraded);
     }
     return targets;
   }
@@ -323,14 +316,10 @@ final class Balancer {
       nextFillTimeMs = nowMs + FILL_DELAY_MS;
     }
     Map<Integer, Double> weights = new HashMap<>();
-    probationEndMsByBrokerId.values().removeIf(endMs -> endMs <= nowMs);
     for (Wal wal : targetWals) {
       double weight = context.getFleet().getHolder(wal).getWeight();
       weights.put(wal.holderBrokerId(), weight);
       weightLowered |= weight < knownWeightsByBrokerId.getOrDefault(wal.holderBrokerId(), 0.0);
-      if (weight < 1) {
-        probationEndMsByBrokerId.put(wal.holderBrokerId(), nowMs + PROBATION_MS);
-      }
     }
     if (!weights.equals(knownWeightsByBrokerId)) {
       resized |= !weights.keySet().equals(knownWeightsByBrokerId.keySet());

@@ -119,7 +119,7 @@ final class RatePass {
       target =
           chooseBestFit(
               item,
-              item.rates,
+              item.heavy ? item.rates : item.load,
               shedding
                   ? wal -> item.mayMoveTo(wal) && (!wal.degraded || fitsItem(wal, item, 0))
                   : wal ->
@@ -152,7 +152,7 @@ final class RatePass {
   /** Prefers a target that the source has already, because each pair needs its own transfer. */
   private @Nullable WalLoad findReceiver(PlanItem item, double slack) {
     for (WalLoad wal : item.origin.receivers.reversed()) {
-      if (item.mayMoveTo(wal) && fitsItem(wal, item, slack)) {
+      if (item.mayMoveTo(wal) && fitsItem(wal, item, slack) && (item.heavy || fitsCount(wal, item))) {
         return wal;
       }
     }
@@ -185,6 +185,11 @@ final class RatePass {
 
   private static boolean fitsItem(WalLoad wal, PlanItem item, double slack) {
     return projectExcess(wal, item) + item.rate <= (wal.degraded ? 0 : slack);
+  }
+
+  /** Light items that exceed the share of the count would move again. */
+  private static boolean fitsCount(WalLoad wal, PlanItem item) {
+    return wal.load.partitions() + item.load.partitions() <= (1 + SLACK) * wal.share.partitions();
   }
 
   private static boolean hasClearGain(PlanItem item, WalLoad target) {

@@ -27,6 +27,7 @@ final class SimulatedDay {
     long moveCount;
     double movedBytesPerSecond;
     int saturatedBrokerSeconds;
+    int overloadedBrokerSeconds;
     int weightChangeCount;
     int durationSeconds;
     double maxShareRatioSum;
@@ -41,11 +42,12 @@ final class SimulatedDay {
 
     @Override
     public String toString() {
-      return "moves=%d movedGBps=%.2f saturatedS=%d weightChanges=%d maxShare=%.2f maxMBps=%.0f countDeviation=%.2f brokers=%d decreases=%d"
+      return "moves=%d movedGBps=%.2f saturatedS=%d overloadedS=%d weightChanges=%d maxShare=%.2f maxMBps=%.0f countDeviation=%.2f brokers=%d decreases=%d"
           .formatted(
               moveCount,
               movedBytesPerSecond / 1e9,
               saturatedBrokerSeconds,
+              overloadedBrokerSeconds,
               weightChangeCount,
               getMeanMaxShareRatio(),
               maxBrokerRate / 1e6,
@@ -308,8 +310,10 @@ final class SimulatedDay {
       result.weightChangeCount += changed ? 1 : 0;
       weights[brokerId] = broker.getWeight();
       result.maxBrokerRate = Math.max(result.maxBrokerRate, rates[brokerId]);
+      double shareRatio = rates[brokerId] * totalWeight / offeredRate;
+      result.overloadedBrokerSeconds += shareRatio > broker.getWeight() + 0.2 ? 1 : 0;
       if (broker.degradation() == null) {
-        maxShareRatio = Math.max(maxShareRatio, rates[brokerId] * totalWeight / offeredRate);
+        maxShareRatio = Math.max(maxShareRatio, shareRatio);
         result.finalCountDeviation =
             Math.max(
                 result.finalCountDeviation,
