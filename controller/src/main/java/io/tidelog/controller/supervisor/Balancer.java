@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -204,7 +205,7 @@ final class Balancer {
             context,
             loads,
             targets,
-            draining.stream().map(this::createDrainingWal).toList(),
+            draining.stream().map(walEpoch -> createDrainingWal(walEpoch, workingWals)).toList(),
             shares,
             balancing),
         planCoordinatorDrains(draining, targets),
@@ -241,17 +242,25 @@ final class Balancer {
       WalLoad target = targets.get(index);
       target.degraded = context.getFleet().getHolder(wal).getWeight() < 1;
       target.symptomatic = queue.hasSymptom(wal);
-      target.avoidedWalEpochs = attempts.getAvoidedTargets(wal.walEpoch());
+      target.avoidedWalEpochs = listAvoidedTargets(wal.walEpoch(), wals);
       target.receivesCount = wal.holderBrokerId() < minRemovedId && (weighsCounts || !target.degraded);
     }
     return targets;
   }
 
-  private WalLoad createDrainingWal(long walEpoch) {
+  private WalLoad createDrainingWal(long walEpoch, List<Wal> workingWals) {
     var wal = new WalLoad(walEpoch, 1, 0);
     wal.draining = true;
-    wal.avoidedWalEpochs = attempts.getAvoidedTargets(walEpoch);
+    wal.avoidedWalEpochs = listAvoidedTargets(walEpoch, workingWals);
     return wal;
+  }
+
+  /** If moves to over half of the other targets have failed, the source is the cause. */
+  private Set<Long> listAvoidedTargets(long sourceWalEpoch, List<Wal> wals) {
+    Set<Long> failed = attempts.getFailedTargets(sourceWalEpoch);
+    return failed.isEmpty() || 2L * failed.size() > wals.stream().filter(wal -> wal.walEpoch() != sourceWalEpoch).count()
+        ? Set.of()
+        : failed;
   }
 
   /** The load of a silent broker, or of one whose WAL is being replaced, is about to change. */

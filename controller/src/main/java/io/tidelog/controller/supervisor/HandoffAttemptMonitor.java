@@ -202,7 +202,7 @@ final class HandoffAttemptMonitor {
   }
 
   /** Returns the targets to which a move from this WAL has recently failed while it was slow. */
-  Set<Long> getAvoidedTargets(long sourceWalEpoch) {
+  Set<Long> getFailedTargets(long sourceWalEpoch) {
     TargetFailures failures = failuresBySlowSource.get(sourceWalEpoch);
     return failures == null ? Set.of() : failures.getFailedWalEpochs();
   }

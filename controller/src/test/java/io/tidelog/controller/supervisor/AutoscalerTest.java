@@ -101,6 +101,20 @@ class AutoscalerTest {
   }
 
   @Test
+  void shrinksAlthoughOverAThirdOfTheBrokersHaveLostWeight() {
+    var largeFleet = new SimulatedFleet(1, 30, Map.of());
+    largeFleet.createTopic(PARTITION_COUNT);
+    largeFleet.replaceLeader();
+    largeFleet.bytesPerSecondByPartitionId = _ -> 240e6 / PARTITION_COUNT;
+    IntStream.range(18, 30).forEach(id -> largeFleet.getBroker(id).stealPercent = 18);
+
+    largeFleet.scheduler.runFor(300_000);
+
+    assertTrue(IntStream.range(18, 30).allMatch(id -> largeFleet.getDegradation(id) != null));
+    assertEquals(11, largeFleet.describeCluster().desiredBrokerCount());
+  }
+
+  @Test
   void followsOverriddenBounds() {
     overrideSetting("autoscale.min.brokers", "12");
     assertEquals(12, fleet.describeCluster().desiredBrokerCount());

@@ -19,11 +19,11 @@ class MoveCountTest {
 
   private final List<Long> partitionIds = new ArrayList<>();
 
-  /** {@code -Dday.full=true} runs the full size with slow machines, which takes two minutes. */
+  /** {@code -Dday.slow=TENTH} runs the full size with such machines, which takes three minutes. */
   @Test
   void movesEachPartitionAboutOnceInEachResizeOfADay() {
-    boolean full = Boolean.getBoolean("day.full");
-    var day = new SimulatedDay(Long.getLong("day.seed", 1), full ? 3 : 1, full ? 1_500 : 150, full);
+    boolean full = System.getProperty("day.slow") != null;
+    var day = new SimulatedDay(Long.getLong("day.seed", 1), full ? 3 : 1, full ? 1_500 : 150, SimulatedDay.SlowMachines.valueOf(System.getProperty("day.slow", "NONE")));
 
     day.runDay();
 
@@ -109,6 +109,22 @@ class MoveCountTest {
     fleet.drainBrokers(List.of(3));
 
     assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(3) == 0) <= 10_000);
+  }
+
+  @Test
+  void shedsLoadOnceASlowSourceWhoseMovesToAllTargetsFailedCanHandOff() {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    fleet.createTopic(300);
+    fleet.bytesPerSecondByPartitionId = _ -> 10_000;
+    fleet.scheduler.runFor(20_000);
+    fleet.getBroker(2).stuck = true;
+    fleet.getBroker(2).stealPercent = 18;
+    fleet.runUntil(() -> fleet.attemptCount > 0);
+    fleet.scheduler.runFor(12_000);
+
+    fleet.getBroker(2).stuck = false;
+
+    assertTrue(fleet.runUntil(() -> fleet.getPartitionCount(2) < 70) < 5_000);
   }
 
   /** Returns a balanced fleet with 333 partitions and about 3 MB/s on each broker. */

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /**
  * The timetable of {@code tidelog scenario --autoscale} on a {@link SimulatedFleet}: Zipf traffic
  * with Poisson noise, a provisioner that runs broker i while the desired count exceeds i, and
- * machines of which a changing tenth has steal time. Durations are simulated time.
+ * machines of which a changing part has steal time. Durations are simulated time.
  */
 final class SimulatedDay {
   /** The measurements of one phase. Utilizations are relative to the broker's weighted share. */
@@ -57,6 +57,21 @@ final class SimulatedDay {
     }
   }
 
+  /** The fraction of the machines that has steal time, and the mean duration of an episode. */
+  enum SlowMachines {
+    NONE(0, 1),
+    TENTH(0.1, 30),
+    THIRD(0.33, 180);
+
+    final double fraction;
+    final int meanSeconds;
+
+    SlowMachines(double fraction, int meanSeconds) {
+      this.fraction = fraction;
+      this.meanSeconds = meanSeconds;
+    }
+  }
+
   enum Phase {
     TROUGH(60),
     GROWTH(220),
@@ -77,8 +92,6 @@ final class SimulatedDay {
   private static final double BATCH_OVERHEAD_FACTOR = 1.05;
 
   private static final double LINK_BYTES_PER_SECOND = 60e6;
-  private static final double SLOW_MACHINE_FRACTION = 0.1;
-  private static final int MEAN_SLOW_SECONDS = 30;
   private static final int RECORD_BYTES = 1024;
 
   final SimulatedFleet fleet;
@@ -87,7 +100,7 @@ final class SimulatedDay {
 
   private final int minBrokerCount;
   private final int maxBrokerCount;
-  private final boolean hasSlowMachines;
+  private final SlowMachines slowMachines;
 
   /** Separate from the fleet's, so that the machines do not depend on the plans. */
   private final SplittableRandom machineRandom;
@@ -107,8 +120,8 @@ final class SimulatedDay {
   private int desiredCount;
 
   /** The full day has a {@code scale} of 3, which is 30 to 120 brokers, and 1,500 topics. */
-  SimulatedDay(long seed, int scale, int topicCount, boolean hasSlowMachines) {
-    this.hasSlowMachines = hasSlowMachines;
+  SimulatedDay(long seed, int scale, int topicCount, SlowMachines slowMachines) {
+    this.slowMachines = slowMachines;
     minBrokerCount = 10 * scale;
     maxBrokerCount = 40 * scale;
     machineRandom = new SplittableRandom(~seed);
@@ -146,6 +159,10 @@ final class SimulatedDay {
     utilizations = new double[maxBrokerCount];
     weights = new double[maxBrokerCount];
     unavailableEndSeconds = new int[maxBrokerCount];
+    if (slowMachines == SlowMachines.THIRD) {
+      // Such long episodes would otherwise reach their fraction only late in the day.
+      IntStream.range(0, 2 * slowMachines.meanSeconds * maxBrokerCount).forEach(index -> updateStealTime(index % maxBrokerCount));
+    }
     fleet.requestSizeBytes = 8_000;
     fleet.loadSampler = this::sampleLoad;
     fleet.writeLatencyMsByWal = wal -> utilizations[wal.holderBrokerId()] > 1 ? 800 : 5;
@@ -285,13 +302,11 @@ final class SimulatedDay {
   }
 
   private void updateStealTime(int brokerId) {
-    double sample = machineRandom.nextDouble() * MEAN_SLOW_SECONDS;
+    double sample = machineRandom.nextDouble() * slowMachines.meanSeconds;
     int percent = 10 + (int) Math.min(36, 12 * machineRandom.nextExponential());
     if (stealPercents[brokerId] > 0 && sample < 1) {
       stealPercents[brokerId] = 0;
-    } else if (hasSlowMachines
-        && stealPercents[brokerId] == 0
-        && sample < SLOW_MACHINE_FRACTION / (1 - SLOW_MACHINE_FRACTION)) {
+    } else if (stealPercents[brokerId] == 0 && sample < slowMachines.fraction / (1 - slowMachines.fraction)) {
       stealPercents[brokerId] = percent;
     }
   }
