@@ -28,6 +28,7 @@ final class Balancer {
   private static final double MIN_LOAD_CHANGE = 0.06;
 
   private static final long PERSISTENCE_MS = 5_000;
+  private static final long URGENT_PLAN_INTERVAL_MS = 2_000;
   private static final long FOLLOW_UP_MS = 30_000;
 
   /**
@@ -116,6 +117,7 @@ final class Balancer {
   private long lastTargetChangeTimeMs;
   private int activeBrokerCount;
   private long nextFillTimeMs;
+  private long nextUrgentPlanTimeMs = Long.MIN_VALUE;
   private long nextCoordinatorPlanTimeMs;
   private long imbalanceDeadlineMs = NEVER;
 
@@ -200,6 +202,7 @@ final class Balancer {
     }
     followUpEndMs = resized || !draining.isEmpty() ? nowMs + FOLLOW_UP_MS : followUpEndMs;
     clearTargetChanges();
+    nextUrgentPlanTimeMs = nowMs + URGENT_PLAN_INTERVAL_MS;
     startPlanner(
         new BalancePlanner(
             context,
@@ -379,6 +382,9 @@ final class Balancer {
           || delayMs >= MAX_JOIN_DELAY_MS
           || ((5 * joiningCount <= activeBrokerCount || delayMs >= PRESSURE_JOIN_DELAY_MS)
               && isUnderPressure());
+    }
+    if (imbalance.urgent() && nowMs >= nextUrgentPlanTimeMs) {
+      return true;
     }
     imbalanceDeadlineMs =
         imbalanceDeadlineMs == NEVER ? nowMs + PERSISTENCE_MS : imbalanceDeadlineMs;

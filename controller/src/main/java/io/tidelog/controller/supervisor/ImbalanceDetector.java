@@ -26,8 +26,11 @@ final class ImbalanceDetector {
   /** The time constant of the latest reports' mean. One report of a hot partition is too noisy. */
   private static final double RECENT_MS = 3_000;
 
-  /** {@code deviation} is the normalized difference between the WAL's load and its share. */
-  record Imbalance(long walEpoch, Load deviation, boolean sustained) {
+  /**
+   * @param deviation the normalized difference between the WAL's load and its share
+   * @param urgent whether a degraded broker exceeds its share, as after aborted moves
+   */
+  record Imbalance(long walEpoch, Load deviation, boolean sustained, boolean urgent) {
     /** A partition count is exact, so its deviation needs no confirmation. */
     boolean isDominatedByCount() {
       return Math.abs(deviation.partitions()) >= deviation.computeMaxMagnitude();
@@ -98,13 +101,12 @@ final class ImbalanceDetector {
           elapsedMs);
       if (deviation.computeMaxMagnitude() > TOLERANCE) {
         imbalances.add(
-            new Imbalance(target.walEpoch, deviation, evidence.confirmedMs == SUSTAINED_MS));
+            new Imbalance(target.walEpoch, deviation, evidence.confirmedMs == SUSTAINED_MS, target.degraded && deviation.computeMaxRate() > TOLERANCE));
       }
     }
     return imbalances.stream()
         .max(
-            Comparator.comparing(
-                    (Imbalance found) -> found.sustained() || found.isDominatedByCount())
+            Comparator.comparing(Imbalance::urgent).thenComparing(found -> found.sustained() || found.isDominatedByCount())
                 .thenComparingDouble(found -> found.deviation().computeMaxMagnitude()))
         .orElse(null);
   }
