@@ -35,6 +35,9 @@ final class RatePass {
 
   private static final double MAX_MARGIN = 0.06;
 
+  /** The part of its share that a degraded broker leaves unused, because estimates have noise. */
+  private static final double DEGRADED_HEADROOM = 0.05;
+
   private final List<WalLoad> targets;
 
   /** Whether a healthy target keeps its excess, because that is reserved for absent brokers. */
@@ -105,7 +108,7 @@ final class RatePass {
     if (item.rate == 0 || source.draining || (!shedding && fillingTargets.isEmpty())) {
       return 0;
     }
-    double excess = projectExcess(source, item);
+    double excess = projectExcess(source, item) + (shedding ? getHeadroom(source) : 0);
     shedding &= excess > FINAL_DEVIATION * getScale(source);
     if (excess <= 0
         || (!shedding && fillingTargets.isEmpty())
@@ -137,8 +140,8 @@ final class RatePass {
 
   private void classifyTarget(WalLoad wal) {
     Load excess = wal.getExcess();
-    double surplus = excess.computeMaxRate() / getScale(wal);
-    double deficit = excess.multiplyByFactor(-1 / getScale(wal)).computeMaxRate();
+    double surplus = (excess.computeMaxRate() + getHeadroom(wal) / 2) / getScale(wal);
+    double deficit = excess.multiplyByFactor(-1).computeMaxRate() - getHeadroom(wal);
     if (surplus > OUTLIER_DEVIATION && (!keepsExcess || wal.degraded)) {
       sheddingTargets.add(wal);
     }
@@ -184,7 +187,7 @@ final class RatePass {
   }
 
   private static boolean fitsItem(WalLoad wal, PlanItem item, double slack) {
-    return projectExcess(wal, item) + item.rate <= (wal.degraded ? 0 : slack);
+    return projectExcess(wal, item) + item.rate <= (wal.degraded ? -getHeadroom(wal) : slack);
   }
 
   /** Light items that exceed the share of the count would move again. */
@@ -194,7 +197,7 @@ final class RatePass {
 
   private static boolean hasClearGain(PlanItem item, WalLoad target) {
     WalLoad source = item.owner;
-    double savedCost = (projectExcess(source, item) - item.rate / 2) / source.weight;
+    double savedCost = (projectExcess(source, item) + getHeadroom(source) - item.rate / 2) / source.weight;
     double addedCost = (projectExcess(target, item) + item.rate / 2) / target.weight;
     return !joinsHotItems(item, target)
         && savedCost - addedCost > Math.clamp(item.rate, MIN_MARGIN, MAX_MARGIN);
@@ -205,6 +208,10 @@ final class RatePass {
     return (wal.load.computeProduct(item.rates) - wal.share.computeProduct(item.rates))
         * item.rate
         / item.rates.computeProduct(item.rates);
+  }
+
+  private static double getHeadroom(WalLoad wal) {
+    return wal.degraded ? DEGRADED_HEADROOM * wal.weight : 0;
   }
 
   /** The tolerances of a degraded broker shrink with its share, down to a half. */
