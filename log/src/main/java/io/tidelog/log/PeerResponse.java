@@ -17,7 +17,7 @@ public sealed interface PeerResponse {
   record StatesStored() implements PeerResponse {}
 
   /**
-   * Batches of a tail.
+   * Batches of a tail, which are empty only for a request with skipsVolume.
    *
    * @param nextSegmentNumber the segment that has nextOffset, if the batches were read from the
    *     volume and more follow; otherwise 0

@@ -54,7 +54,7 @@ final class TailReader {
                 tail,
                 request.offset(),
                 request.endOffset(),
-                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES)));
+                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES), request.skipsVolume()));
   }
 
   CompletableFuture<PeerResponse> searchTail(PeerRequest.SearchTail request) {
@@ -88,7 +88,7 @@ final class TailReader {
   }
 
   private CompletableFuture<PeerResponse> readBatches(
-      WalTail tail, long offset, long endOffset, int maxBytes) {
+      WalTail tail, long offset, long endOffset, int maxBytes, boolean skipsVolume) {
     var reader = new HotCacheReader(context);
     var range = new BatchRange();
     HotCache cache = hotCache;
@@ -100,13 +100,14 @@ final class TailReader {
     }
     List<CompletableFuture<PeerResponse.TailBatches>> parts = new ArrayList<>();
     List<SegmentRun> runs = selectRuns(tail, offset, endOffset, maxBytes);
+    long firstNumber = runs.getFirst().segmentNumber();
+    if (skipsVolume && firstNumber > 0 && !segments.isInMemory(firstNumber)) {
+      return CompletableFuture.completedFuture(new PeerResponse.TailBatches(new byte[0], offset, firstNumber));
+    }
     long nextSegmentNumber =
         runs.getFirst().sizeBytes() > maxBytes
-            ? runs.getFirst().segmentNumber()
-            : tail.streamRuns(runs.getLast().endOffset(), endOffset)
-                .mapToLong(SegmentRun::segmentNumber)
-                .findFirst()
-                .orElse(0);
+            ? firstNumber
+            : tail.streamRuns(runs.getLast().endOffset(), endOffset).mapToLong(SegmentRun::segmentNumber).findFirst().orElse(0);
     for (SegmentRun run : runs) {
       long startOffset = Math.max(offset, run.startOffset());
       parts.add(
@@ -147,8 +148,7 @@ final class TailReader {
   }
 
   /** Throws if the first part failed, and otherwise returns the parts before any failed one. */
-  private static PeerResponse joinParts(
-      List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
+  private static PeerResponse joinParts(List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
     PeerResponse.TailBatches last = parts.getFirst().join();
     List<byte[]> arrays = new ArrayList<>(List.of(last.batches()));
     for (CompletableFuture<PeerResponse.TailBatches> part : parts.subList(1, parts.size())) {
@@ -161,11 +161,7 @@ final class TailReader {
       arrays.add(last.batches());
     }
     return new PeerResponse.TailBatches(
-        arrays.size() == 1
-            ? last.batches()
-            : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))),
-        last.nextOffset(),
-        nextSegmentNumber);
+            arrays.size() == 1 ? last.batches() : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))), last.nextOffset(), nextSegmentNumber);
   }
 
   private Executor selectCopyWorker(int maxSizeBytes) {

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class ColdReadScheduler {
-  private record Client(
-      ColdReadAccount.Reservation reservation, long ingestBytesPerSecond, EntryDetails details)
+  private record Client(ColdReadAccount.Reservation reservation, long ingestBytesPerSecond, boolean skipsVolume, EntryDetails details)
       implements ColdReadClient {
     @Override
     public boolean reserveBytes(int sizeBytes) {
@@ -42,8 +41,7 @@ final class ColdReadScheduler {
 
     @Override
     public void recordNextSegment(long walEpoch, long segmentNumber) {
-      details.nextSegment =
-          segmentNumber == 0 ? null : new EntryDetails.WalSegment(walEpoch, segmentNumber);
+      details.nextSegment = segmentNumber == 0 ? null : new EntryDetails.WalSegment(walEpoch, segmentNumber);
     }
   }
 
@@ -120,9 +118,7 @@ final class ColdReadScheduler {
     deferredEntries.clear();
   }
 
-  /**
-   * Starts a read of objects unless one is running, the last one has failed, or memory is short.
-   */
+  /** Starts a read of objects unless one is running, the last one has failed, or memory is short. */
   void startColdRead(FetchEntry entry) {
     EntryDetails details = entry.getOrCreateDetails();
     if (details.nextRead != null || (details.coldRead != null && details.coldRead.hasFailed())) {
@@ -158,15 +154,10 @@ final class ColdReadScheduler {
       EntryDetails details = entry.getOrCreateDetails();
       EntryDetails.WalSegment segment = details.nextSegment;
       details.tailReadRank =
-          segment == null
-              ? 0
-              : segment.number()
-                  - oldestNumberByWal.getOrDefault(segment.walEpoch(), segment.number());
+          segment == null ? -1 : segment.number() - oldestNumberByWal.getOrDefault(segment.walEpoch(), segment.number());
     }
     List<FetchEntry> ordered =
-        deferredEntries.stream()
-            .sorted(Comparator.comparingLong(entry -> entry.getOrCreateDetails().tailReadRank))
-            .toList();
+        deferredEntries.stream().sorted(Comparator.comparingLong(entry -> entry.getOrCreateDetails().tailReadRank)).toList();
     deferredEntries.clear();
     deferredEntries.addAll(ordered);
     startDeferredReads();
@@ -291,7 +282,9 @@ final class ColdReadScheduler {
     readRunning = true;
     PartitionReader partition = requireNonNull(entry.partition);
     long endOffset = entry.getEndOffset(request);
-    var client = new Client(reservation, (long) details.ingestBytesPerSecond, details);
+    // The order of many reads needs their segments, which a read in any order would have to load.
+    details.skipsVolume = inTail && details.nextSegment == null && deferredEntries.size() > 1;
+    var client = new Client(reservation, (long) details.ingestBytesPerSecond, details.skipsVolume, details);
     return new ColdRead(
         EmptyBatchSkipper.readRecords(
             startOffset,

@@ -44,6 +44,9 @@ final class EntryDetails {
   /** Where the next read of a volume probably starts. The thread that ends a read sets it. */
   volatile @Nullable WalSegment nextSegment;
 
+  /** Whether the latest read only looks for nextSegment, unless its batches are in memory. */
+  boolean skipsVolume;
+
   /** The order of that read among those of the session, in the latest evaluation. */
   long tailReadRank;
 
@@ -114,7 +117,8 @@ final class EntryDetails {
       nextRead = null;
     }
     if (coldRead != null) {
-      coldReadFailed = coldRead.hasFailed() && !coldRead.getReservation().wasRefused();
+      coldReadFailed =
+          coldRead.hasFailed() && !coldRead.getReservation().wasRefused() && !(skipsVolume && nextSegment != null);
       requiredColdBytes = coldRead.getReservation().getRequiredBytes();
       coldRead.discardResult();
       coldRead = null;

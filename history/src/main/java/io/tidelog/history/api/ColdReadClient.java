@@ -14,6 +14,14 @@ public interface ColdReadClient {
     return 0;
   }
 
+  /**
+   * Returns whether a read that needs a volume should only call {@link #recordNextSegment}, and
+   * then be cancelled.
+   */
+  default boolean skipsVolume() {
+    return false;
+  }
+
   /** Follows a read of a WAL with the segment in which the next one starts, or 0 if unknown. */
   default void recordNextSegment(long walEpoch, long segmentNumber) {}
 }
