@@ -23,6 +23,7 @@ An outage or a service's restart replaces many WALs at once, so larger fleets ma
 
 The handoff is slow because `MoveQueue.computeMoveLimit` allows a round 1/64 of the source's *remaining* partitions, and at least 8. That makes about 270 rounds for 13,000 partitions after a replica's failure.
 
-No fix has been tried.
+No fix has been tried. Removing that return would not fix the case shown: a broker that is not ready is omitted from the plan, so the only source would still be missing.
+It would also send a drain's whole load to the few brokers that are ready. A fix has to plan with the predecessor as a source, and share that source's rounds with the handoff to its successor.
 
 **To reproduce.** Start one broker and three volume services, and run `tidelog bench --client light --partitions 13330 --rate 40`. Run `tidelog scale 2`, and 13 s later `tidelog restart volume-service 1`.
