@@ -1,7 +1,7 @@
 # ceiling-2: several lagging consumers of one hot partition can lose their read-ahead
 
-**State:** open.
-**Test:** None.
+**State:** fixed.
+**Test:** `SharedReadAheadTest`
 
 **Found by** [the test of limits under load](../reports/ceiling-limits-under-load.md), in 2 of 3 runs, so one pass proves nothing. It breaks the statements that a broker reads ahead of a sequential consumer, and that every lag shrinks.
 
@@ -18,9 +18,9 @@ In the second run, five of seven cores were idle, and the limit on cold reads wa
 
 Four consumers of a single partition with 100 MB/s read 125 MB/s each for 20 s, and needed 30 s to catch up. With staggered pauses, the last needed about 10 s. Three consumers of 50 MB/s of random values caught up in 10 s.
 
-**Cause,** by reading, and not confirmed. `ReadAhead` identifies a reader only by its position. A consumer that follows another by a few extents finds no entry, starts with a window of 0, and never waits, so its window does not grow.
+**Cause,** confirmed by the test. `ReadAhead` identifies a reader only by its position. A consumer that follows another by a few extents finds no entry, starts with a window of 0, and never waits, so its window does not grow.
 When it reaches the leading one, `recordRead` replaces that one's entry, and the larger window is lost.
 
-No fix has been tried. An entry that replaces another could keep the larger window.
+**Fix.** An entry that replaces another keeps the larger window. In the test, the leading consumer waited for 75 of 400 reads before, and for at most 5 now. The load below has not been repeated.
 
 **To reproduce.** Run `tidelog bench --client light --shape bulk --producers 4 --topic-prefix load --groups 0 --topics 20 --partitions 20 --topic-skew 3 --rate 100`, and pause three consumers of those topics for 15 s.
