@@ -479,7 +479,7 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers)
+    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(broker, timers)
         && !congestion.isSlow(broker)) {
       int weightPercent =
           Math.min(
@@ -492,8 +492,9 @@ final class DegradationManager {
     }
   }
 
-  private long getRefillIntervalMs(DegradationTimers timers) {
-    if (slowdown.isFleetSlow()) {
+  private long getRefillIntervalMs(Broker broker, DegradationTimers timers) {
+    if (slowdown.isFleetSlow()
+        || (budget.hasUrgentDemand() && !stealTimes.isStealTimeHigh(broker))) {
       return STEP_INTERVAL_MS;
     }
     return budget.hasShortage()

@@ -23,7 +23,7 @@ final class WeightBudget {
   private final LeaderContext context;
   private final CongestionDetector congestion;
   private final ToDoubleFunction<Broker> getWeight;
-  private long shortageStartMs;
+  private long demandStartMs = Long.MIN_VALUE;
 
   /** Until when a slow broker waits for the weight that others may no longer need to shed. */
   private long shortageEndMs = Long.MIN_VALUE;
@@ -57,12 +57,20 @@ final class WeightBudget {
     if (isWithinLimit(broker, weightPercent, FURTHER_RELIEF_DIVISOR)) {
       return false;
     }
+    long nowMs = context.getTimeMs();
     recordShortage();
-    return context.getTimeMs() - shortageStartMs < REFILL_DELAY_MS;
+    if (nowMs - SHORTAGE_MS >= demandStartMs) {
+      demandStartMs = nowMs;
+    }
+    return hasUrgentDemand();
+  }
+
+  /** Returns whether a congested broker is waiting for the refills of others. */
+  boolean hasUrgentDemand() {
+    return context.getTimeMs() - REFILL_DELAY_MS < demandStartMs;
   }
 
   void recordShortage() {
-    shortageStartMs = hasShortage() ? shortageStartMs : context.getTimeMs();
     shortageEndMs = context.getTimeMs() + SHORTAGE_MS;
   }
 
