@@ -31,8 +31,8 @@ final class LoadShedder {
    */
   private static final double MAX_TARGET_RATE = 1.22;
 
-  /** With uneven traffic, this many partitions have most of it, so they exceed that limit. */
-  private static final int UNLIMITED_MOVE_COUNT = 24;
+  /** With uneven traffic, the first moves have most of it, so they may exceed that limit. */
+  private static final int UNLIMITED_MOVES_PER_TARGET = 3;
 
   /** A smaller excess is within the noise of the estimates. */
   private static final double MAX_KEPT_FRACTION = 0.8;
@@ -95,13 +95,14 @@ final class LoadShedder {
     List<WalLoad> targets = selectTargets(source, unit);
     double maxTargetRate = Math.max(MAX_TARGET_RATE, shareRate);
     targets.removeIf(target -> target.load.computeMaxRate() >= maxTargetRate * target.weight);
+    int unlimitedMoveCount = UNLIMITED_MOVES_PER_TARGET * targets.size();
     int maxMoveCount = context.dynamicSettings.getValue(ClusterSettings.MOVES_PER_BROKER);
     List<Move> moves = new ArrayList<>();
     for (Candidate candidate : candidates) {
       if (rate <= keptRate || moves.size() == maxMoveCount) {
         break;
       }
-      if (moves.size() >= UNLIMITED_MOVE_COUNT) {
+      if (moves.size() >= unlimitedMoveCount) {
         targets.removeIf(target -> target.load.computeMaxRate() >= maxTargetRate * target.weight);
       }
       long partitionId = candidate.partitionId();
