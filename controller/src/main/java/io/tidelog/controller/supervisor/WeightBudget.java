@@ -15,6 +15,10 @@ final class WeightBudget {
   private static final int FIRST_RELIEF_DIVISOR = 5;
   private static final int FURTHER_RELIEF_DIVISOR = 6;
   private static final int CONGESTION_DIVISOR = 2;
+
+  /** From this loss, a share and the balancer's tolerance of 5% add up to a quarter more. */
+  private static final double REFILL_DIVISOR = 6.3;
+
   private static final long SHORTAGE_MS = 10_000;
 
   /** The time in which the refills that a shortage makes due are committed. */
@@ -54,7 +58,7 @@ final class WeightBudget {
    * load goes to the refilled brokers.
    */
   boolean awaitsRefills(Broker broker, int weightPercent) {
-    if (isWithinLimit(broker, weightPercent, FURTHER_RELIEF_DIVISOR)) {
+    if (isWithinLimit(broker, weightPercent, REFILL_DIVISOR)) {
       return false;
     }
     long nowMs = context.getTimeMs();
