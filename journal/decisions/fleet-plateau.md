@@ -1,4 +1,4 @@
-# Why *fleet* stays at 15 s/GB and 15 ms
+# Why *fleet* stays at 16 s/GB and 15 ms
 
 ## Problem
 
@@ -34,7 +34,7 @@ A guest's first run pays about 1.1 s/GB more in the kernel, half of it in the th
 - **No queue forms at the volume.** `commit_wait` has a mean of 0.03 ms. Three brokers make 736 operations a second, of which 600 are their cycles' commits.
 - **The slowest 1% are mostly not stalls.** 44 of 60 seconds had a p99 of 14 or 15 ms. It is the sum of a whole linger, a whole cycle and a slow write.
 - **A tail consumer waits for up to three more cycles,** or 15 ms. The pass over 12 consumers and their own decoding take the remaining 5 ms of the difference, by estimate.
-- **The network threads sleep about three times in each cycle,** and two are needed: for the timer and for the volume.
+- **A network thread gets about three time slices in each cycle,** and two are needed: for the timer and for the volume.
 - **The memory accounting of 0.5.0 is not visible.** In profiles of one and two brokers on a busy host, none of its methods was among the 70 largest in user space, which end at 0.08% of a broker.
   The largest are the copy into Fetch responses (3.4%) and the prefetch of producer entries (1.0%). The kernel's zeroing of socket pages has 4.1%.
 
@@ -80,7 +80,8 @@ These runs have the full load, for seconds 30 to 60, in this order.
 | Both | 16.22 | 1.90; 6.7 | 14.9; 35.6 | 0.01 |
 | Neither | 16.56 | 2.09; 6.6 | 15.1; 35.6 | 0.02 |
 
-The options gain 0.6 to 0.8 s/GB in this window. The phases gain nothing and cost about 0.3, probably because a producer then wakes once for each broker. They were dropped.
+The options gained 0.6 to 0.8 s/GB in this window, of which the compilers explain 0.2 to 0.4. Over seconds 30 to 90, [the final runs](../runs/benchmarks-0.5.0.md) show only 0.15 in the compilers, and no gain in the total.
+The phases gain nothing and cost about 0.3, probably because a producer then wakes once for each broker. They were dropped.
 
 ### Shorter cycles, and memory
 
@@ -93,6 +94,15 @@ One run each, for seconds 30 to 70.
 | The services' files in memory | 17.16 | 10.38 | 14.5; 34.6 | 0.01 |
 
 Cycles of 4 ms almost reach both goals of latency, and cost 0.5 s/GB, which is most of the margin to 16.4. The default stays 5 ms, because CPU within 20 and 40 ms is the figure that counts.
+
+## What stands in the way
+
+| Figure | Measured | Obstacle |
+|---|---|---|
+| 16.4 s/GB in every run | 16.0 to 16.8 | The host's speed varies by more than the margin. Longer cycles would save 0.5 s/GB for each ms, and raise the p99 |
+| 10 s/GB | | The network threads' kernel time is 6.9 and the controllers take 1.2, which leaves 1.9 for what takes 8. No method of it has more than 3.4% of a broker |
+| 14 ms | 14.5 to 15.7 | The shared disk: with three replicas in memory, the `volume` stage has a p99 of 2.4 instead of 6.5 ms, and the acknowledgement 13.1 |
+| 30 ms end to end | 34.8 to 36.4 | The consumers' period of 20 ms, and the same disk: that run had 30.6. A period of 15 ms costs [about 3% of the network threads](fetch-path.md) |
 
 ## Wrong guesses
 
