@@ -32,7 +32,7 @@ A guest's first run pays about 1.1 s/GB more in the kernel, half of it in the th
 | Response | 0.23 | 0.7 |
 
 - **No queue forms at the volume.** `commit_wait` has a mean of 0.03 ms. Three brokers make 736 operations a second, of which 600 are their cycles' commits.
-- **The slowest 1% are mostly not stalls.** 44 of 60 seconds had a p99 of 14 or 15 ms. It is the sum of a whole linger, a whole cycle and a slow write.
+- **The slowest 1% are mostly not stalls.** 51 of 60 seconds had a p99 of 14 or 15 ms. It is the sum of a whole linger, a whole cycle and a slow write.
 - **A tail consumer waits for up to three more cycles,** or 15 ms. The pass over 12 consumers and their own decoding take the remaining 5 ms of the difference, by estimate.
 - **A network thread gets about three time slices in each cycle,** and two are needed: for the timer and for the volume.
 - **The memory accounting of 0.5.0 is not visible.** In profiles of one and two brokers on a busy host, none of its methods was among the 70 largest in user space, which end at 0.08% of a broker.
