@@ -156,6 +156,23 @@ class CongestionReliefTest {
     assertNull(fleet.getDegradation(VICTIM_ID));
   }
 
+  @Test
+  void ignoresACommonStealTimeWhileMostBrokersRestart() {
+    fleet.getRunningBrokers().forEach(broker -> broker.stealPercent = 45);
+    fleet.scheduler.runFor(20_000);
+
+    for (int brokerId = 0; brokerId < 7; brokerId++) {
+      fleet.getBroker(brokerId).killProcess();
+      fleet.startBroker(brokerId);
+      fleet.getBroker(brokerId).stealPercent = 45;
+    }
+
+    for (int second = 0; second < 20; second++) {
+      fleet.scheduler.runFor(1_000);
+      IntStream.range(0, BROKER_COUNT).forEach(id -> assertNull(fleet.getDegradation(id)));
+    }
+  }
+
   private double computeRate(int brokerId) {
     return fleet.state.getPartitions().getOwnedIds(fleet.getWal(brokerId).walEpoch()).stream()
         .mapToDouble(fleet.bytesPerSecondByPartitionId::applyAsDouble)
