@@ -165,16 +165,15 @@ public final class ChainReader {
             source instanceof OwnerSource && client.skipsVolume()),
         PeerResponse.TailBatches.class,
         read -> {
-            client.recordNextSegment(tail.walEpoch(), read.nextSegmentNumber());
-            if (read.batches().length == 0) {
-              result.cancel(false);
-              return;
-            }
-            completeRead(
-                result,
-                new ReadResult(
-                    Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
-                recent);
+          client.recordNextSegment(tail.walEpoch(), read.nextSegmentNumber());
+          if (read.batches().length == 0) {
+            result.cancel(false);
+            return;
+          }
+          completeRead(
+              result,
+              new ReadResult(Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
+              recent);
         },
         () -> readLink(offset, endOffset, maxBytes, client, result),
         result);

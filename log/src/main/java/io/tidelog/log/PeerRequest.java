@@ -22,10 +22,12 @@ public sealed interface PeerRequest {
   /**
    * Reads at least one batch of a tail, from {@code offset} and below {@code endOffset}.
    *
-   * @param skipsVolume whether batches that are not in the hot cache may be answered with only their segment number
+   * @param skipsVolume whether batches that are not in the hot cache may be answered with only
+   *     their segment number
    */
   @Tag(2)
-  record ReadTail(long walEpoch, TailKey key, long offset, long endOffset, int maxBytes, boolean skipsVolume)
+  record ReadTail(
+      long walEpoch, TailKey key, long offset, long endOffset, int maxBytes, boolean skipsVolume)
       implements PeerRequest {
     public ReadTail(long walEpoch, TailKey key, long offset, long endOffset, int maxBytes) {
       this(walEpoch, key, offset, endOffset, maxBytes, false);

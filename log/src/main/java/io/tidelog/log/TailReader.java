@@ -54,7 +54,8 @@ final class TailReader {
                 tail,
                 request.offset(),
                 request.endOffset(),
-                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES), request.skipsVolume()));
+                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES),
+                request.skipsVolume()));
   }
 
   CompletableFuture<PeerResponse> searchTail(PeerRequest.SearchTail request) {
@@ -102,12 +103,16 @@ final class TailReader {
     List<SegmentRun> runs = selectRuns(tail, offset, endOffset, maxBytes);
     long firstNumber = runs.getFirst().segmentNumber();
     if (skipsVolume && firstNumber > 0 && !segments.isInMemory(firstNumber)) {
-      return CompletableFuture.completedFuture(new PeerResponse.TailBatches(new byte[0], offset, firstNumber));
+      return CompletableFuture.completedFuture(
+          new PeerResponse.TailBatches(new byte[0], offset, firstNumber));
     }
     long nextSegmentNumber =
         runs.getFirst().sizeBytes() > maxBytes
             ? firstNumber
-            : tail.streamRuns(runs.getLast().endOffset(), endOffset).mapToLong(SegmentRun::segmentNumber).findFirst().orElse(0);
+            : tail.streamRuns(runs.getLast().endOffset(), endOffset)
+                .mapToLong(SegmentRun::segmentNumber)
+                .findFirst()
+                .orElse(0);
     for (SegmentRun run : runs) {
       long startOffset = Math.max(offset, run.startOffset());
       parts.add(
@@ -148,7 +153,8 @@ final class TailReader {
   }
 
   /** Throws if the first part failed, and otherwise returns the parts before any failed one. */
-  private static PeerResponse joinParts(List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
+  private static PeerResponse joinParts(
+      List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
     PeerResponse.TailBatches last = parts.getFirst().join();
     List<byte[]> arrays = new ArrayList<>(List.of(last.batches()));
     for (CompletableFuture<PeerResponse.TailBatches> part : parts.subList(1, parts.size())) {
@@ -161,7 +167,11 @@ final class TailReader {
       arrays.add(last.batches());
     }
     return new PeerResponse.TailBatches(
-            arrays.size() == 1 ? last.batches() : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))), last.nextOffset(), nextSegmentNumber);
+        arrays.size() == 1
+            ? last.batches()
+            : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))),
+        last.nextOffset(),
+        nextSegmentNumber);
   }
 
   private Executor selectCopyWorker(int maxSizeBytes) {

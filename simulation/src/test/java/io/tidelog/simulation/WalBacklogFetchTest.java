@@ -58,7 +58,8 @@ class WalBacklogFetchTest {
 
     Consumer(int firstIndex) {
       indexes =
-          IntStream.iterate(firstIndex, index -> index < PARTITION_COUNT, index -> index + 4).toArray();
+          IntStream.iterate(firstIndex, index -> index < PARTITION_COUNT, index -> index + 4)
+              .toArray();
       for (int index : indexes) {
         positions[index] = countBatches(index, random.nextInt(MAX_FIRST_ROUND + 1));
       }
@@ -111,9 +112,7 @@ class WalBacklogFetchTest {
     long initialLoadCount = log.getEventCount(LogEvent.SEGMENT_LOADED);
 
     List<Consumer> consumers =
-        IntStream.range(0, CONSUMER_COUNT)
-            .mapToObj(index -> new Consumer(index % 4))
-            .toList();
+        IntStream.range(0, CONSUMER_COUNT).mapToObj(index -> new Consumer(index % 4)).toList();
     consumers.forEach(Consumer::sendFetch);
     for (int step = 0; step < 600 && !consumers.stream().allMatch(Consumer::isAtEnd); step++) {
       cluster.getScheduler().runFor(100);
@@ -133,7 +132,8 @@ class WalBacklogFetchTest {
 
   private void produceBacklog() {
     cluster.runUntil(
-        "the broker takes partitions", () -> !cluster.getState().getFleet().getTargetWals().isEmpty());
+        "the broker takes partitions",
+        () -> !cluster.getState().getFleet().getTargetWals().isEmpty());
     cluster
         .getScheduler()
         .awaitResult(
@@ -144,7 +144,11 @@ class WalBacklogFetchTest {
         "the broker serves every partition",
         () ->
             IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(index -> cluster.getBroker(0).findActivePartition(PartitionIds.of(topic.topicNumber(), index)))
+                .mapToObj(
+                    index ->
+                        cluster
+                            .getBroker(0)
+                            .findActivePartition(PartitionIds.of(topic.topicNumber(), index)))
                 .allMatch(partition -> partition != null));
     cluster.getObjects().setUnavailable(true);
     var connections = new ClientConnections(cluster);

@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class ColdReadScheduler {
-  private record Client(ColdReadAccount.Reservation reservation, long ingestBytesPerSecond, boolean skipsVolume, EntryDetails details)
+  private record Client(
+      ColdReadAccount.Reservation reservation,
+      long ingestBytesPerSecond,
+      boolean skipsVolume,
+      EntryDetails details)
       implements ColdReadClient {
     @Override
     public boolean reserveBytes(int sizeBytes) {
@@ -41,7 +45,8 @@ final class ColdReadScheduler {
 
     @Override
     public void recordNextSegment(long walEpoch, long segmentNumber) {
-      details.nextSegment = segmentNumber == 0 ? null : new EntryDetails.WalSegment(walEpoch, segmentNumber);
+      details.nextSegment =
+          segmentNumber == 0 ? null : new EntryDetails.WalSegment(walEpoch, segmentNumber);
     }
   }
 
@@ -118,7 +123,9 @@ final class ColdReadScheduler {
     deferredEntries.clear();
   }
 
-  /** Starts a read of objects unless one is running, the last one has failed, or memory is short. */
+  /**
+   * Starts a read of objects unless one is running, the last one has failed, or memory is short.
+   */
   void startColdRead(FetchEntry entry) {
     EntryDetails details = entry.getOrCreateDetails();
     if (details.nextRead != null || (details.coldRead != null && details.coldRead.hasFailed())) {
@@ -154,10 +161,15 @@ final class ColdReadScheduler {
       EntryDetails details = entry.getOrCreateDetails();
       EntryDetails.WalSegment segment = details.nextSegment;
       details.tailReadRank =
-          segment == null ? -1 : segment.number() - oldestNumberByWal.getOrDefault(segment.walEpoch(), segment.number());
+          segment == null
+              ? -1
+              : segment.number()
+                  - oldestNumberByWal.getOrDefault(segment.walEpoch(), segment.number());
     }
     List<FetchEntry> ordered =
-        deferredEntries.stream().sorted(Comparator.comparingLong(entry -> entry.getOrCreateDetails().tailReadRank)).toList();
+        deferredEntries.stream()
+            .sorted(Comparator.comparingLong(entry -> entry.getOrCreateDetails().tailReadRank))
+            .toList();
     deferredEntries.clear();
     deferredEntries.addAll(ordered);
     startDeferredReads();
@@ -284,7 +296,8 @@ final class ColdReadScheduler {
     long endOffset = entry.getEndOffset(request);
     // The order of many reads needs their segments, which a read in any order would have to load.
     details.skipsVolume = inTail && details.nextSegment == null && deferredEntries.size() > 1;
-    var client = new Client(reservation, (long) details.ingestBytesPerSecond, details.skipsVolume, details);
+    var client =
+        new Client(reservation, (long) details.ingestBytesPerSecond, details.skipsVolume, details);
     return new ColdRead(
         EmptyBatchSkipper.readRecords(
             startOffset,

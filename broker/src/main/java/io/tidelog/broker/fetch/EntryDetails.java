@@ -118,7 +118,9 @@ final class EntryDetails {
     }
     if (coldRead != null) {
       coldReadFailed =
-          coldRead.hasFailed() && !coldRead.getReservation().wasRefused() && !(skipsVolume && nextSegment != null);
+          coldRead.hasFailed()
+              && !coldRead.getReservation().wasRefused()
+              && !(skipsVolume && nextSegment != null);
       requiredColdBytes = coldRead.getReservation().getRequiredBytes();
       coldRead.discardResult();
       coldRead = null;

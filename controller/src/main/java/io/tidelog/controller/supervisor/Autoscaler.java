@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * another size. The count rises at once, ahead of a steady rise of the traffic, and falls in steps
  * toward the highest demand of the last delay. Accepted traffic understates the demand during a
  * fault, so the count does not fall then. A large fleet always has some impaired brokers, which
- * only count as further demand, as does a lowered weight. It never falls below a broker that has coordinators or is the home
- * of a client. Confined to the supervisor's scheduler.
+ * only count as further demand, as does a lowered weight. It never falls below a broker that has
+ * coordinators or is the home of a client. Confined to the supervisor's scheduler.
  */
 final class Autoscaler {
   private static final Logger LOG = LoggerFactory.getLogger(Autoscaler.class);
@@ -138,7 +138,9 @@ final class Autoscaler {
     recentDemands.add(new Demand(nowMs, demandWithHeadroom));
     long impairedCount =
         countNewUploadFailures()
-            + brokers.stream().filter(broker -> broker.isEvacuated() || isDelayingProducers(broker)).count();
+            + brokers.stream()
+                .filter(broker -> broker.isEvacuated() || isDelayingProducers(broker))
+                .count();
     int toleratedCount = brokers.size() >= MIN_TOLERANT_BROKER_COUNT ? brokers.size() / 3 : 0;
     if (impairedCount > toleratedCount || hasBlockingFault()) {
       // A reduction that has not been carried out is withdrawn.

@@ -246,7 +246,8 @@ final class Balancer {
       target.degraded = context.getFleet().getHolder(wal).getWeight() < 1;
       target.symptomatic = queue.hasSymptom(wal);
       target.avoidedWalEpochs = listAvoidedTargets(wal.walEpoch(), wals);
-      target.receivesCount = wal.holderBrokerId() < minRemovedId && (weighsCounts || !target.degraded);
+      target.receivesCount =
+          wal.holderBrokerId() < minRemovedId && (weighsCounts || !target.degraded);
     }
     return targets;
   }
@@ -261,7 +262,9 @@ final class Balancer {
   /** If moves to over half of the other targets have failed, the source is the cause. */
   private Set<Long> listAvoidedTargets(long sourceWalEpoch, List<Wal> wals) {
     Set<Long> failed = attempts.getFailedTargets(sourceWalEpoch);
-    return failed.isEmpty() || 2L * failed.size() > wals.stream().filter(wal -> wal.walEpoch() != sourceWalEpoch).count()
+    return failed.isEmpty()
+            || 2L * failed.size()
+                > wals.stream().filter(wal -> wal.walEpoch() != sourceWalEpoch).count()
         ? Set.of()
         : failed;
   }

@@ -101,12 +101,17 @@ final class ImbalanceDetector {
           elapsedMs);
       if (deviation.computeMaxMagnitude() > TOLERANCE) {
         imbalances.add(
-            new Imbalance(target.walEpoch, deviation, evidence.confirmedMs == SUSTAINED_MS, target.degraded && deviation.computeMaxRate() > TOLERANCE));
+            new Imbalance(
+                target.walEpoch,
+                deviation,
+                evidence.confirmedMs == SUSTAINED_MS,
+                target.degraded && deviation.computeMaxRate() > TOLERANCE));
       }
     }
     return imbalances.stream()
         .max(
-            Comparator.comparing(Imbalance::urgent).thenComparing(found -> found.sustained() || found.isDominatedByCount())
+            Comparator.comparing(Imbalance::urgent)
+                .thenComparing(found -> found.sustained() || found.isDominatedByCount())
                 .thenComparingDouble(found -> found.deviation().computeMaxMagnitude()))
         .orElse(null);
   }

@@ -155,7 +155,9 @@ final class RatePass {
   /** Prefers a target that the source has already, because each pair needs its own transfer. */
   private @Nullable WalLoad findReceiver(PlanItem item, double slack) {
     for (WalLoad wal : item.origin.receivers.reversed()) {
-      if (item.mayMoveTo(wal) && fitsItem(wal, item, slack) && (item.heavy || fitsCount(wal, item))) {
+      if (item.mayMoveTo(wal)
+          && fitsItem(wal, item, slack)
+          && (item.heavy || fitsCount(wal, item))) {
         return wal;
       }
     }
@@ -197,7 +199,8 @@ final class RatePass {
 
   private static boolean hasClearGain(PlanItem item, WalLoad target) {
     WalLoad source = item.owner;
-    double savedCost = (projectExcess(source, item) + getHeadroom(source) - item.rate / 2) / source.weight;
+    double savedCost =
+        (projectExcess(source, item) + getHeadroom(source) - item.rate / 2) / source.weight;
     double addedCost = (projectExcess(target, item) + item.rate / 2) / target.weight;
     return !joinsHotItems(item, target)
         && savedCost - addedCost > Math.clamp(item.rate, MIN_MARGIN, MAX_MARGIN);

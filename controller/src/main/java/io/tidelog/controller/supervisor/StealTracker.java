@@ -47,7 +47,9 @@ final class StealTracker {
     Map<Long, Estimate> estimates = new HashMap<>();
     for (Broker broker : context.getFleet().getActiveBrokers()) {
       LoadTracker.Report report = loads.findReport(broker);
-      if (report != null && !report.health().warmingUp() && !report.health().equals(BrokerHealth.UNMEASURED)) {
+      if (report != null
+          && !report.health().warmingUp()
+          && !report.health().equals(BrokerHealth.UNMEASURED)) {
         estimates.put(broker.brokerEpoch(), addReport(getEstimate(broker), report));
       }
     }

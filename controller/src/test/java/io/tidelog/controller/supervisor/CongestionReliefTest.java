@@ -101,7 +101,8 @@ class CongestionReliefTest {
     fleet.scheduler.runFor(10_000);
 
     assertEquals(
-        BROKER_COUNT / 3, IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
+        BROKER_COUNT / 3,
+        IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
   }
 
   @Test

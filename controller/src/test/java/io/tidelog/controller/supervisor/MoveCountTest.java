@@ -23,7 +23,12 @@ class MoveCountTest {
   @Test
   void movesEachPartitionAboutOnceInEachResizeOfADay() {
     boolean full = System.getProperty("day.slow") != null;
-    var day = new SimulatedDay(Long.getLong("day.seed", 1), full ? 3 : 1, full ? 1_500 : 150, SimulatedDay.SlowMachines.valueOf(System.getProperty("day.slow", "NONE")));
+    var day =
+        new SimulatedDay(
+            Long.getLong("day.seed", 1),
+            full ? 3 : 1,
+            full ? 1_500 : 150,
+            SimulatedDay.SlowMachines.valueOf(System.getProperty("day.slow", "NONE")));
 
     day.runDay();
 

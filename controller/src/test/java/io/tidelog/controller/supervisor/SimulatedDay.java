@@ -161,7 +161,8 @@ final class SimulatedDay {
     unavailableEndSeconds = new int[maxBrokerCount];
     if (slowMachines == SlowMachines.THIRD) {
       // Such long episodes would otherwise reach their fraction only late in the day.
-      IntStream.range(0, 2 * slowMachines.meanSeconds * maxBrokerCount).forEach(index -> updateStealTime(index % maxBrokerCount));
+      IntStream.range(0, 2 * slowMachines.meanSeconds * maxBrokerCount)
+          .forEach(index -> updateStealTime(index % maxBrokerCount));
     }
     fleet.requestSizeBytes = 8_000;
     fleet.loadSampler = this::sampleLoad;
@@ -306,7 +307,8 @@ final class SimulatedDay {
     int percent = 10 + (int) Math.min(36, 12 * machineRandom.nextExponential());
     if (stealPercents[brokerId] > 0 && sample < 1) {
       stealPercents[brokerId] = 0;
-    } else if (stealPercents[brokerId] == 0 && sample < slowMachines.fraction / (1 - slowMachines.fraction)) {
+    } else if (stealPercents[brokerId] == 0
+        && sample < slowMachines.fraction / (1 - slowMachines.fraction)) {
       stealPercents[brokerId] = percent;
     }
   }

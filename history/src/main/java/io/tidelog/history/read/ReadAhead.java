@@ -75,7 +75,8 @@ final class ReadAhead {
     var next = new Position(range.partitionId(), nextOffset);
     // A consumer that follows another never waits, and must not reset its window when they meet.
     Reader leader = removeReader(next);
-    int windowExtentCount = Math.max(ownWindowCount, leader == null ? 0 : leader.windowExtentCount());
+    int windowExtentCount =
+        Math.max(ownWindowCount, leader == null ? 0 : leader.windowExtentCount());
     readers.putLast(next, new Reader(start, windowExtentCount, timeNs));
     if (previous != null) {
       positionsByLastStart.put(start, next);

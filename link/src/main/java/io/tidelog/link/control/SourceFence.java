@@ -79,8 +79,7 @@ final class SourceFence {
     Map<String, String> overrides = new TreeMap<>(translation.overrides());
     overrides.compute(key, (_, _) -> copy == null ? null : copy.configs().get(key));
     List<String> omissions = new ArrayList<>(translation.omissions());
-    omissions.add(
-        "The setting %s=%d comes from another promotion".formatted(key, MAX_BATCH_BYTES));
+    omissions.add("The setting %s=%d comes from another promotion".formatted(key, MAX_BATCH_BYTES));
     return new Translation(overrides, omissions);
   }
 
