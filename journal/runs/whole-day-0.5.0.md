@@ -123,3 +123,91 @@ After the day, 120 brokers got four rates for 20 s each. The figures are those o
 
 **Producers stop keeping up between 3.75 and 4.5 GB/s, and the slowest consumers below 3. The resource is the machines' tunnel:** plain TCP delivered 12.2 GB/s at the rate at which Tidelog delivered 12.0,
 while a broker used 0.7 of its 5 cores. These machines cannot show Tidelog's own limit.
+
+## 2. The second table
+
+Commit `0b3a3665`, 396 core-hours, on new machines of the same sizes. They were as bad: 25 to 38 brokers had over a core stolen, and plain TCP at the peak's rate left 20 WALs with a p99 over 1 s.
+Its Produce took 6 and 155 ms at p50 and p99, and its WAL 4 and 46 ms. **All 1,187 million records verified, and so did all 75 replays.**
+
+Three things changed at once, so only their simulations and small runs say what each gains: [fewer moves](../decisions/fewer-moves.md), [relief of congested brokers](../decisions/congestion-relief.md)
+with a limit of half the fleet's weight, and [lagging consumers](../decisions/lagging-consumers.md). The two runs had different machines, and there is one of each.
+
+| Measure | Required | First run | Second run |
+|---|---|---|---|
+| Longest write pause: Java; librdkafka, s | 5 | 15.0; 33.4 | **11.9; 41.4** |
+| The same until the end of the growth | | 6.1; 33.4 | 4.9; 6.7 |
+| Longest write pause of a light producer, s | | 53 | 116 |
+| Worst lag: light; Java; librdkafka, s | 10 | 437; 18; 54 | **450; 16; 44** |
+| Partition moves | 130,000 | 221,000, with a fleet that did not shrink | **187,000** |
+| Brokers at the end | | 104 | 41 |
+| Takeovers without a fault | | 21 | 46 |
+
+**Every required figure is missed. The changes helped while the fleet had spare capacity, and did not help at the peak.**
+
+| Phase | Brokers at its end | In; out, GB/s | Java ack p50; p99, ms | Longest write pause: Java; librdkafka, s | Moves | Brokers with over 1 core stolen |
+|---|---|---|---|---|---|---|
+| Warm-up | 30 | 0.4; 1.2 | 31; 475 | 1.4; 3.9 | 9,200 | 10 of 30 |
+| Trough | 36 | 0.6; 1.8 | 35; 455 | 1.3; 4.3 | 10,400 | 8 of 36 |
+| Growth | 120 | 1.5; 4.5 | 33; 811 | 4.9; 6.7 | 57,000 | 25 of 120 |
+| Peak | 119 | 3.0; 8.8 | 35; 3,965 | 6.4; 19.6 | 7,500 | 35 of 120 |
+| Replay | 115 | 3.0; 8.8 | 30; 3,064 | 6.7; 27.1 | 12,100 | 28 of 120 |
+| Backlog | 118 | 3.0; 8.9 | 28; 2,703 | 6.5; 19.5 | 19,600 | 33 of 120 |
+| Storm | 98 | 3.0; 9.1 | 32; 4,456 | 6.7; 41.4 | 11,900 | 30 of 119 |
+| Freeze | 115 | 3.0; 8.9 | 36; 7,078 | 11.9; 24.8 | 11,500 | 38 of 120 |
+| Leader loss | 120 | 3.0; 9.0 | 22; 1,860 | 3.6; 11.2 | 1,100 | 28 of 116 |
+| Shrinking | 41 | 0.7; 2.2 | 20; 627 | 5.9; 19.6 | 44,200 | 20 of 120 |
+| Trough again | 41 | 0.6; 1.9 | 22; 276 | 1.0; 2.6 | 2,100 | 14 of 41 |
+
+| Phase: what finishes | Limit, s | 50% | 90% | Last | Why the last ones were last |
+|---|---|---|---|---|---|
+| Growth: 90 new brokers carry their share | 109, 143 and 149 | 88 | 106 | Never | Lower weights. The last five to get there had 0.9 to 2.0 cores stolen |
+| Replay: 75 processes have read for 40 s | 40 | 48 | 48 | 66 | Its lookup took 26 s instead of 8 |
+| Storm: the dead broker's partitions are writable | 1.3 | 3.9 | 4.1 | 4.8 | All waited for one takeover of 2.5 s, which began after 1.1 s. Its slowness is not traced |
+| Their consumers are at the tail | The same | 4.4 | 5.5 | 66 | Consumers that were behind already |
+| Storm: 20 drained brokers have exited | About 7 | 22 | 38 | 43 | Not traced. Two of the last three had no steal time, so probably their targets were congested |
+| Freeze: its partitions are writable | 1.3 | 2.1 | 2.2 | 2.6 | |
+| Their consumers are at the tail | The same | 2.6 | 4.7 | 28 | As above |
+| Leader loss: a new leader | 0.4 | | | 1.0 | |
+| Shrinking: 90 brokers have exited | About 27 | 93 | Never | Never | The autoscaler steps by a quarter and waits for each drain, which took 13 s at the median and 30 s at most. It kept 11 more brokers for the lost weight |
+
+| Phase | Cores of 5: broker; tunnel; other; stolen; idle | Sent, MB/s | WAL socket busy | Mean request, ms: read; log_wait; commit_wait; volume; respond | In the broker p50; p99, ms | Requests over 250 ms | Of those: broker stolen from; volume stolen from; neither |
+|---|---|---|---|---|---|---|---|
+| Trough | 0.8; 0.4; 0.7; 0.7; 2.4 | 98 | 87% | 3; 3; 1; 20; 1 | 8; 340 | 1.3% | 82%; 6%; 12% |
+| Growth | 0.7; 0.4; 0.6; 0.8; 2.5 | 91 | 88% | 3; 8; 2; 29; 1 | 8; 600 | 3.0% | 83%; 12%; 6% |
+| Peak | 0.6; 0.5; 0.7; 0.7; 2.5 | 119 | 90% | 3; 40; 2; 49; 1 | 12; 1,900 | 8.3% | 74%; 11%; 16% |
+| Replay | 0.8; 0.5; 0.7; 0.7; 2.3 | 142 | 91% | 3; 40; 2; 52; 1 | 11; 1,710 | 9.9% | 50%; 23%; 27% |
+| Backlog | 0.6; 0.5; 0.7; 0.8; 2.4 | 123 | 90% | 3; 39; 2; 52; 1 | 10; 1,780 | 9.5% | 58%; 18%; 24% |
+| Storm | 0.6; 0.5; 0.7; 0.7; 2.4 | 136 | 90% | 3; 57; 2; 58; 2 | 12; 2,010 | 12.4% | 46%; 19%; 35% |
+| Freeze | 0.7; 0.5; 0.7; 0.8; 2.4 | 134 | 93% | 3; 65; 3; 62; 2 | 15; 2,080 | 13.2% | 49%; 28%; 23% |
+| Leader loss | 0.6; 0.5; 0.7; 0.6; 2.6 | 125 | 89% | 3; 18; 1; 29; 1 | 8; 970 | 4.4% | 62%; 16%; 23% |
+| Shrinking | 0.4; 0.4; 0.6; 0.8; 2.9 | 43 | 86% | 2; 5; 1; 18; 0 | 6; 360 | 1.3% | 64%; 23%; 13% |
+| Trough again | 0.5; 0.4; 0.7; 0.9; 2.5 | 78 | 85% | 2; 2; 1; 17; 0 | 7; 240 | 0.8% | 81%; 15%; 3% |
+
+## 3. What stands in the way
+
+**Pauses: the relief now spreads, as in [machines-1](../bugs/machines-1-slow-wal-retirements-cascade.md).** The limit of half the weight was used up from second 200 to 520, by about 80 of the 120 brokers.
+From then on a congested broker again got no relief. These are the means from second 230 to 480:
+
+| Weight | Cores stolen | Brokers | MB/s in | Samples that were slow |
+|---|---|---|---|---|
+| Full | Under 0.75 | 34 | 54 | 17% |
+| Full | More | 4 | 41 | 66% |
+| Lower | Under 0.75 | **40** | **18** | 6% |
+| Lower | More | 39 | 11 | 12% |
+
+Forty healthy brokers carried a third of what the other healthy ones did. A weight falls within a second, and returns only in doublings after a backoff. The 34 at full weight then sent over 220 MB/s,
+which is their tunnel's limit, and congested in turn. Spread evenly over those 74, the same bytes are 35 MB/s each, at which 4% of the first run's samples were slow.
+
+My wrong guess after the first run was that the limit of a fifth was the whole cause. The simulation agreed, with a longest saturation of 2 s, but did not predict this.
+See [machines-7](../bugs/machines-7-relief-spreads-through-a-slow-fleet.md) for the next steps.
+
+**Moves** follow from the same: 1,260 changes of a weight, against about 440 in the simulation. The growth fell from 90,000 moves to 57,000, and the shrinking took 44,000 although it now removed 79 brokers.
+The other 86,000 were at a nearly constant fleet size, or in the storm.
+
+**Lag has two causes.** The worst generator had 2.4 cores stolen and received 79 of the 120 MB/s that it needs, which no broker can change. The 33 generators with under half a core stolen had worst lags of
+23 s at the median and 37 s at most, against 25 and 111 s. That is the size of the write pauses, which a lag includes.
+
+**These machines are near their own limit at the peak.** Plain TCP, which moves no load, delivered 8.8 of 9.0 GB/s, and had delays of 3 to 5 s within its 5 s. The run of 0.4.0 on better machines had pauses of 3.3 and 6.9 s.
+I did not run that release on these machines, so it is unknown how much of the difference is theirs.
+
+Four later commits change the relief, and one of them refills recovered brokers before the others gain a quarter. They have run only in simulation.
