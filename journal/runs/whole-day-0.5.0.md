@@ -94,7 +94,7 @@ Brokers have no disk, and a volume machine spent 0.2 cores waiting for its own. 
 1. A machine with 1.5 cores stolen sends only 60 to 130 MB/s, because its tunnel's one thread is descheduled. The broker's own CPU is no limit.
 2. The WAL is the largest of about 230 flows, and is cut first. Its socket held 3 to 4 MB, a commit took 0.5 to 1.4 s, and up to 240 MB of requests waited unread.
 3. **The controller left such brokers saturated for 30 to 60 s.** The fleet may give up a fifth of its weight. That was used up from second 150 to the end, mostly for steal time alone, even at 6 MB/s for each broker.
-4. The moves that were planned waited behind those commits, and 356 rounds were aborted. 21 WALs were taken over without any fault, each of which added its load to a few brokers.
+4. The moves that were planned waited behind those commits, and 356 rounds were aborted. 20 WALs were taken over without any fault, each of which added its load to a few brokers.
 
 The share of samples in which a broker was slow (over 20% of its requests above 250 ms) gives each machine's capacity:
 
@@ -140,7 +140,7 @@ with a limit of half the fleet's weight, and [lagging consumers](../decisions/la
 | Worst lag: light; Java; librdkafka, s | 10 | 437; 18; 54 | **450; 16; 44** |
 | Partition moves | 130,000 | 221,000, with a fleet that did not shrink | **187,000** |
 | Brokers at the end | | 104 | 41 |
-| Takeovers without a fault | | 21 | 46 |
+| Takeovers without a fault | | 20 | 46 |
 
 **Every required figure is missed. The changes helped while the fleet had spare capacity, and did not help at the peak.**
 
@@ -201,7 +201,7 @@ which is their tunnel's limit, and congested in turn. Spread evenly over those 7
 My wrong guess after the first run was that the limit of a fifth was the whole cause. The simulation agreed, with a longest saturation of 2 s, but did not predict this.
 See [machines-7](../bugs/machines-7-relief-spreads-through-a-slow-fleet.md) for the next steps.
 
-**Moves** follow from the same: 1,260 changes of a weight, against about 440 in the simulation. The growth fell from 90,000 moves to 57,000, and the shrinking took 44,000 although it now removed 79 brokers.
+**Moves** follow from the same: 1,240 changes of a weight, against about 440 in the simulation. The growth fell from 90,000 moves to 57,000, and the shrinking took 44,000 although it now removed 79 brokers.
 The other 86,000 were at a nearly constant fleet size, or in the storm.
 
 **Lag has two causes.** The worst generator had 2.4 cores stolen and received 79 of the 120 MB/s that it needs, which no broker can change. The 33 generators with under half a core stolen had worst lags of
