@@ -63,7 +63,8 @@ on four cores that rotated between rounds. The figures are means of the broker's
 | B | 5 | 10.90 | 7.66 | 1.05 | 11.3 |
 | L, S and B | 5 | 10.65 | 7.59 | 0.95 | 10.6 |
 
-**`FreqInlineSize=150` and `TypeProfileLevel=0` were chosen.** The first saves a fifth of a new broker's compilation, and the second about 0.1 s/GB, which is within the noise.
+**`FreqInlineSize=150` and `TypeProfileLevel=0` were chosen, and then removed:** the JVM refuses a start-up cache with another `TypeProfileLevel`, as `ArchiveTest` showed.
+The benchmarks of `64672697` and the second full-size day ran with both. The first saves a fifth of a new broker's compilation, and the second about 0.1 s/GB, which is within the noise.
 Netty's checks may cost 3%, but they stay: without them, a use after a release would send wrong bytes instead of failing. Lower thresholds only move the cost into the start.
 
 ### A phase for each broker

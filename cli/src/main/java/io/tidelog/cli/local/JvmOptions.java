@@ -70,10 +70,6 @@ public final class JvmOptions {
     // Callers would each compile a copy of medium-sized methods
     // (journal/decisions/cpu-roofline.md).
     options.add("-XX:InlineSmallCode=1000");
-    // These save a fifth of a new broker's compilation, and its code is no slower
-    // (journal/decisions/fleet-plateau.md).
-    options.add("-XX:FreqInlineSize=150");
-    options.add("-XX:TypeProfileLevel=0");
     // A pause delays every request, so there are few, and they use more threads.
     options.add("-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
     // Collections are seconds apart, so a survivor is long-lived, and each pause would copy it
