@@ -233,7 +233,6 @@ public final class BrokerNode implements Node {
             settings,
             heartbeatScheduler,
             scheduler,
-            log::awaitPendingCommits,
             rpcLoop.next(),
             rpcServer,
             this::getView,
@@ -255,7 +254,6 @@ public final class BrokerNode implements Node {
             new SecureRandom(),
             controller,
             this::measureLoad,
-            monitor::measureWriteDelay,
             this::prepareUpdate);
     BrokerProbes.addHandlers(rpcServer, rpcClient, session);
     BrokerInspection.addHandlers(rpcServer, brokerId, log, security.getAccessControl(), metrics);

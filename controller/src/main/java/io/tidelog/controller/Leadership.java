@@ -105,14 +105,13 @@ public final class Leadership implements AutoCloseable {
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
-    supervisor.onHeartbeat(
-        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load(), heartbeat.writeDelay());
+    supervisor.onHeartbeat(heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load());
   }
 
   /** See {@link Supervisor#offerHeartbeat}. Thread-safe. */
   public boolean offerHeartbeat(Heartbeat heartbeat) {
     return supervisor.offerHeartbeat(
-        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load(), heartbeat.writeDelay());
+        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load());
   }
 
   public void onConnectionClosed(int brokerId, long brokerEpoch) {

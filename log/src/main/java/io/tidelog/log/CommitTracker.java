@@ -118,10 +118,6 @@ final class CommitTracker {
     }
   }
 
-  void awaitLastCommit(Consumer<Boolean> onResolved) {
-    awaitCommit(lastCommitSequence, onResolved);
-  }
-
   private void resolveCommits() {
     while (!pendingCommits.isEmpty()) {
       Commit commit = pendingCommits.getFirst();

@@ -59,10 +59,6 @@ final class LoadBudget {
     return reservation;
   }
 
-  long getLimitBytes() {
-    return limitBytes;
-  }
-
   long getUsedBytes() {
     return usedBytes;
   }

@@ -52,10 +52,6 @@ final class ReaderSegmentCache {
     }
   }
 
-  long getLimitBytes() {
-    return budget.getLimitBytes();
-  }
-
   long getUsedBytes() {
     return budget.getUsedBytes();
   }

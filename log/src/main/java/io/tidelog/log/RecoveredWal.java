@@ -217,10 +217,8 @@ final class RecoveredWal extends HeldWal {
    * like damage. An empty commit asks the controller first.
    */
   private void retryRecovery(Throwable error) {
-    // Only the fence finds a replica that was declared lost and has returned.
-    Runnable nextAttempt = wal.getLostVolumeIds().isEmpty() ? this::recoverTails : this::openWal;
     if (holderConfirmed || !(error instanceof CorruptWalException)) {
-      opener.retryStep(nextAttempt, error);
+      opener.retryStep(this::recoverTails, error);
       return;
     }
     context.submitUntilDecided(
@@ -231,7 +229,7 @@ final class RecoveredWal extends HeldWal {
           if (result.status() == CommandResult.Status.STALE_EPOCH) {
             onSuperseded();
           } else {
-            opener.retryStep(nextAttempt, error);
+            opener.retryStep(this::recoverTails, error);
           }
         });
   }

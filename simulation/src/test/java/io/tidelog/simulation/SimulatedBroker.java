@@ -84,7 +84,6 @@ final class SimulatedBroker {
             cluster.getRandom(),
             controller,
             this::measureLoad,
-            () -> null,
             this::prepareUpdate);
     failures = new FailureInjector(process, cluster.getTrace());
     ClusterClock clock = SynchronizedClock.startClock(brokerId, hostId, process, controller);

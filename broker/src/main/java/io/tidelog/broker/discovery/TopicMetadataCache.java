@@ -3,9 +3,7 @@ package io.tidelog.broker.discovery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
-import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.ReservedBuffer;
-import io.tidelog.broker.network.SharedResponsePart;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.Messages;
 import io.tidelog.broker.protocol.ReportedReplicas;
@@ -135,7 +133,7 @@ final class TopicMetadataCache {
           ClusterView.EMPTY,
           Fleet.fromView(ClusterView.EMPTY, Set.of()),
           new ReportedReplicas(ClusterView.EMPTY));
-  private @Nullable SharedResponsePart allTopics;
+  private @Nullable ByteBuf allTopics;
 
   TopicMetadataCache(Format format) {
     this.format = format;
@@ -200,39 +198,32 @@ final class TopicMetadataCache {
   }
 
   /** Returns the array of all topics, which concurrent responses share. The caller releases it. */
-  synchronized ByteBuf getAllTopics(Snapshot snapshot, MemoryBudget responseMemory) {
+  synchronized ByteBuf getAllTopics(Snapshot snapshot) {
     if (snapshot.fleet != latest.fleet
         || snapshot.view.topicsByName() != latest.view.topicsByName()) {
       // The latest view may have other brokers, or a topic that the caller has not authorized.
-      var earlierTopics =
-          new SharedResponsePart(
-              encodeArray(
-                  snapshot.view.topicsByName().values().stream()
-                      .map(topic -> getTopic(snapshot, topic))
-                      .toList()));
-      ByteBuf reference = earlierTopics.createReference(responseMemory);
-      earlierTopics.releaseBytes();
-      return reference;
+      return encodeArray(
+          snapshot.view.topicsByName().values().stream()
+              .map(topic -> getTopic(snapshot, topic))
+              .toList());
     }
-    return getLatestTopics().createReference(responseMemory);
-  }
-
-  private SharedResponsePart getLatestTopics() {
     if (allTopics == null) {
       allTopics =
-          new SharedResponsePart(
-              encodeArray(
-                  latest
-                      .view
-                      .streamVisibleTopics()
-                      .map(source -> getTopic(latest, source.topic()))
-                      .toList()));
+          encodeArray(
+              latest
+                  .view
+                  .streamVisibleTopics()
+                  .map(source -> getTopic(latest, source.topic()))
+                  .toList());
     }
-    return allTopics;
+    return allTopics.retainedDuplicate();
   }
 
   synchronized int getAllTopicsSizeBytes() {
-    return getLatestTopics().getSizeBytes();
+    ByteBuf encoded = getAllTopics(latest);
+    int sizeBytes = encoded.readableBytes();
+    encoded.release();
+    return sizeBytes;
   }
 
   ByteBuf encodeArray(List<byte[]> topics) {
@@ -253,7 +244,7 @@ final class TopicMetadataCache {
 
   private void releaseAllTopics() {
     if (allTopics != null) {
-      allTopics.releaseBytes();
+      allTopics.release();
       allTopics = null;
     }
   }

@@ -187,8 +187,7 @@ final class FetchSession implements EntryTable.ChangeListener {
                 .measureGrowthBytes(
                     entry.highWatermark,
                     entry.recordBytes,
-                    coldResult.nextOffset() - entry.fetchOffset,
-                    request.connection.getTimeNs()));
+                    coldResult.nextOffset() - entry.fetchOffset));
         boolean sentWhole = entry.recordBytes == coldResult.batches().readableBytes();
         entry.getOrCreateDetails().markAsSent(coldResult);
         if (sentWhole && coldReads != null) {

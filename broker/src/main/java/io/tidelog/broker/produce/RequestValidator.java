@@ -119,8 +119,7 @@ final class RequestValidator {
       return false;
     }
     try {
-      batchValidator.validateBatch(
-          buffer, batchIndex, sizeBytes, config, topic.getMinContinuousProducerId());
+      batchValidator.validateBatch(buffer, batchIndex, sizeBytes, config);
       boolean transactional = RecordBatches.isTransactional(buffer, batchIndex);
       if (transactional && request.transactionalId == null) {
         throw new BatchRejectedException(

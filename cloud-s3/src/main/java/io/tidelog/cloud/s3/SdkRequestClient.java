@@ -38,12 +38,7 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 final class SdkRequestClient implements AutoCloseable {
   private record Connections(SdkHttpClient httpClient, List<S3Client> clientByEndpoint) {}
 
-  /**
-   * S3 accepts 1,000 keys, but a server does one durable write for each, and may send nothing until
-   * the last. With this count, a request meets object.timeout.ms on a server whose PUTs are slow,
-   * and a server that hangs is still detected after one timeout.
-   */
-  private static final int MAX_DELETED_COUNT = 32;
+  private static final int MAX_DELETED_COUNT = 1000;
 
   private final S3Clients clients;
   private final ServerTraits server;
@@ -83,9 +78,7 @@ final class SdkRequestClient implements AutoCloseable {
               .collect(Collectors.groupingBy(this::getClient))
               .forEach(
                   (client, endpointKeys) ->
-                      endpointKeys.stream()
-                          .gather(Gatherers.windowFixed(MAX_DELETED_COUNT))
-                          .forEach(batch -> deleteFromEndpoint(client, batch, deletesVersions)));
+                      deleteFromEndpoint(client, endpointKeys, deletesVersions));
           return null;
         });
   }

@@ -71,7 +71,6 @@ class ControllerSessionTest {
           new Random(1),
           client,
           () -> new BrokerLoad(List.of(), 1, 2, BrokerHealth.UNMEASURED),
-          () -> null,
           (epoch, update) -> () -> deliveries.add(new Delivery(epoch, update)));
 
   @BeforeEach

@@ -1,13 +1,10 @@
 package io.tidelog.controller.supervisor;
 
-import static io.tidelog.controller.supervisor.DegradationTimers.MIN_UNHEALTHY_REFILL_INTERVAL_MS;
-import static io.tidelog.controller.supervisor.DegradationTimers.STEP_INTERVAL_MS;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.controller.supervisor.DegradationDetector.Symptom;
 import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
@@ -17,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -29,13 +27,17 @@ final class DegradationManager {
   private static final Logger LOG = LoggerFactory.getLogger(DegradationManager.class);
   private static final int MIN_WEIGHT_PERCENT = 13;
 
-  /** Only traffic shows whether starvation has ended, and a failed trial pauses that traffic. */
-  private static final long MIN_STARVED_EVACUATION_MS = 20_000;
+  /**
+   * The initial time without a symptom after which a weight doubles, and between two reductions.
+   */
+  private static final long STEP_INTERVAL_MS = 10_000;
 
-  /** The time in which the moves of a shedding end, and the queue before them drains. */
-  private static final long SHEDDING_INTERVAL_MS = 1_500;
+  private static final long MAX_EVACUATION_MS = 80_000;
 
-  private static final double MAX_STARVED_WEIGHT = 0.25;
+  private static final long MAX_REFILL_INTERVAL_MS = 640_000;
+
+  /** Among slow brokers, the cause of a symptom tends to last, and each trial costs moves. */
+  private static final long MIN_UNHEALTHY_REFILL_INTERVAL_MS = 40_000;
 
   /** The time in which reports may still have the latency of a WAL that has been replaced. */
   private static final long REPLACEMENT_GRACE_MS = 4_000;
@@ -59,6 +61,43 @@ final class DegradationManager {
 
   private record BrokerKey(int brokerId) {}
 
+  private static final class Timers {
+    /** The time of the first report of the current symptom. */
+    @Nullable Long symptomStartMs;
+
+    /** The last symptom or change of weight. */
+    long stepStartMs;
+
+    long nextReductionMs = Long.MIN_VALUE;
+
+    /** The weight in the broker's last SetDegradation, which may be pending. */
+    int submittedWeightPercent;
+
+    /**
+     * Doubles if a latency symptom returns after an increase, so a slow broker does not oscillate.
+     */
+    long refillIntervalMs = STEP_INTERVAL_MS;
+
+    /** The time of the last increase, or null if a latency symptom has followed it. */
+    @Nullable Long increaseTimeMs;
+
+    /** Doubles with each evacuation until the broker has its full weight and awaits no host. */
+    long evacuationMs;
+
+    /** Whether the symptom of the last evacuation was partial. */
+    boolean partialFault;
+
+    void recordFailedIncrease(long nowMs) {
+      if (increaseTimeMs != null) {
+        refillIntervalMs =
+            nowMs - increaseTimeMs < MAX_REFILL_INTERVAL_MS
+                ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * refillIntervalMs)
+                : STEP_INTERVAL_MS;
+        increaseTimeMs = null;
+      }
+    }
+  }
+
   private final LeaderContext context;
   private final FailureDetector failures;
   private final TakeoverPlanner takeovers;
@@ -66,12 +105,12 @@ final class DegradationManager {
   private final FleetSlowdown slowdown;
   private final SlowWalPolicy slowWals;
   private final StealTracker stealTimes;
-  private final CongestionDetector congestion;
-  private final LoadShedder shedder;
-  private final WeightBudget budget;
   private final long stallHandlingStartMs;
   private final long confirmationMs;
-  private final Map<Integer, DegradationTimers> timersByBrokerId = new HashMap<>();
+  private final Map<Integer, Timers> timersByBrokerId = new HashMap<>();
+
+  /** Until when a slow broker waits for the weight that others may no longer need to shed. */
+  private long shortageEndMs = Long.MIN_VALUE;
 
   DegradationManager(
       LeaderContext context,
@@ -80,11 +119,7 @@ final class DegradationManager {
       DegradationDetector detector,
       TakeoverPlanner takeovers,
       SlowWalPolicy slowWals,
-      StealTracker stealTimes,
-      CongestionDetector congestion,
-      LoadShedder shedder) {
-    this.congestion = congestion;
-    this.shedder = shedder;
+      StealTracker stealTimes) {
     this.stealTimes = stealTimes;
     this.context = context;
     this.failures = failures;
@@ -92,7 +127,6 @@ final class DegradationManager {
     this.detector = detector;
     this.slowdown = slowdown;
     this.slowWals = slowWals;
-    budget = new WeightBudget(context, congestion, this::getCarriedWeight);
     stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
@@ -124,13 +158,12 @@ final class DegradationManager {
     slowdown.updateObservations();
     detector.updateSymptoms();
     stealTimes.updateEstimates();
-    congestion.updateObservations();
     timersByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
     for (Broker broker : context.getFleet().getBrokers()) {
-      if (context.isPending(new BrokerKey(broker.brokerId())) || relieveCongestion(broker)) {
+      if (context.isPending(new BrokerKey(broker.brokerId()))) {
         continue;
       }
-      DegradationTimers timers = getTimers(broker);
+      Timers timers = getTimers(broker);
       if (broker.degradation() == null && !detector.hasAwaitedHosts(broker.brokerId())) {
         timers.evacuationMs = 0;
       }
@@ -156,126 +189,21 @@ final class DegradationManager {
     }
   }
 
-  /**
-   * Acts within a second on the delays in the heartbeats, and returns whether it has. See
-   * journal/decisions/congestion-relief.md.
-   */
-  private boolean relieveCongestion(Broker broker) {
-    Wal wal = context.getFleet().findOpenWal(broker.brokerId());
-    if (wal == null) {
-      return false;
-    }
-    // With little load, a starved broker delays its clients less than further moves would.
-    boolean starved = broker.getWeight() > MAX_STARVED_WEIGHT && congestion.isStarved(wal);
-    if (!starved && !congestion.isCongested(broker)) {
-      return false;
-    }
-    long nowMs = context.getTimeMs();
-    DegradationTimers timers = getTimers(broker);
-    timers.stepStartMs = nowMs;
-    if (broker.phase() != Broker.Phase.ACTIVE
-        || !context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
-        || (broker.degradation() == null && !shedder.hasSignificantLoad(wal))
-        || detector.isFleetNetworkSlow()
-        || slowdown.isFleetSlow()) {
-      return false;
-    }
-    if (needsTakeover(broker)
-        && canEvacuate(broker)
-        && (broker.degradation() == null
-            ? budget.allowsReduction(broker, 0)
-            : budget.allowsRelief(broker, 0))) {
-      timers.recordFailedIncrease(nowMs);
-      timers.recordEvacuation(false);
-      timers.evacuationMs = Math.max(timers.evacuationMs, MIN_STARVED_EVACUATION_MS);
-      setWeight(broker, Cause.SLOW_REQUESTS, 0);
-      return true;
-    }
-    boolean severe = starved || congestion.hasSevereDelay(broker);
-    if (context.getFleet().getWritableWals(broker.brokerId()).size() > 1
-        || (!severe
-            && !stealTimes.isStealTimeHigh(broker)
-            && (slowWals.isReplacingWal(broker) || slowWals.mayBenefitFromSuccessor(wal)))) {
-      return false;
-    }
-    Symptom symptom = detector.findSymptom(broker.brokerId());
-    if (congestion.hasLastingSevereDelay(broker)
-        && symptom != null
-        && symptom.cause() == Cause.SLOW_VOLUME
-        && !shedder.hasOversizedPartition(wal)
-        && budget.allowsRelief(broker, MIN_WEIGHT_PERCENT)
-        && slowWals.retireCongestedWal(wal)) {
-      return true;
-    }
-    return nowMs - SHEDDING_INTERVAL_MS >= timers.sheddingTimeMs && shedLoad(broker, wal, severe);
-  }
-
-  /**
-   * Every step of a handoff waits for a starved thread, and a takeover needs none. But it leaves
-   * requests unanswered, so it is only for a broker that already fails its clients.
-   */
-  private boolean needsTakeover(Broker broker) {
-    return congestion.isDelayedByStarvation(broker)
-        || (stealTimes.getWeightLimitPercent(broker) < 100
-            && congestion.hasLastingSevereDelay(broker)
-            && congestion.isCongested(broker));
-  }
-
-  /**
-   * Halves the weight. A severe delay shows that half is still too much, unless the broker carried
-   * it before its last increase.
-   */
-  private boolean shedLoad(Broker broker, Wal wal, boolean severe) {
-    long nowMs = context.getTimeMs();
-    DegradationTimers timers = getTimers(broker);
-    int previousPercent = getWeightPercent(broker);
-    if (budget.awaitsRefills(broker, previousPercent / 2)) {
-      return false;
-    }
-    timers.sheddingTimeMs = nowMs;
-    int divisor = severe && timers.getIncreaseAgeMs(nowMs) > SATURATION_DELAY_MS ? 4 : 2;
-    for (int weightPercent =
-            Math.min(
-                Math.max(MIN_WEIGHT_PERCENT, previousPercent / divisor),
-                stealTimes.getWeightLimitPercent(broker));
-        weightPercent < previousPercent;
-        weightPercent *= 2) {
-      if (budget.allowsRelief(broker, weightPercent)) {
-        timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
-        timers.reliefTimeMs = nowMs;
-        Degradation previous = broker.degradation();
-        setWeight(broker, previous == null ? Cause.SLOW_REQUESTS : previous.cause(), weightPercent);
-        shedder.shedLoad(wal, weightPercent / 100.0);
-        return true;
-      }
-    }
-    // The balancer's rounds may not have reached an earlier weight yet.
-    if (broker.degradation() != null) {
-      shedder.shedLoad(wal, broker.getWeight());
-    }
-    return false;
-  }
-
-  /**
-   * Lowers the weight to its limit, or as far as the fleet's limit allows. A broker without traffic
-   * keeps it, because the start of a process causes steal time too.
-   */
-  private void applyStealLimit(Broker broker, DegradationTimers timers) {
-    Wal wal = context.getFleet().findOpenWal(broker.brokerId());
-    if (wal == null || !slowdown.hasProgress(wal)) {
-      return;
-    }
+  /** Lowers the weight to its limit, or as far as the fleet's limit allows. */
+  private void applyStealLimit(Broker broker, Timers timers) {
     for (int weightPercent = stealTimes.getWeightLimitPercent(broker);
         weightPercent < getWeightPercent(broker);
         weightPercent *= 2) {
-      if (budget.allowsReduction(broker, weightPercent)) {
-        timers.recordLatencyReduction(context.getTimeMs(), false);
+      if (isReductionWithinLimit(broker, weightPercent)) {
         timers.nextReductionMs = context.getTimeMs() + STEP_INTERVAL_MS;
+        timers.recordFailedIncrease(context.getTimeMs());
+        timers.refillIntervalMs =
+            Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
         Degradation previous = broker.degradation();
         setWeight(broker, previous == null ? Cause.SLOW_REQUESTS : previous.cause(), weightPercent);
         return;
       }
-      budget.recordShortage();
+      shortageEndMs = context.getTimeMs() + STEP_INTERVAL_MS;
     }
   }
 
@@ -325,7 +253,7 @@ final class DegradationManager {
   }
 
   /** A handoff needs the network, so a broker with a network fault is fenced and taken over. */
-  private void reduceLoad(Broker broker, Symptom symptom, DegradationTimers timers) {
+  private void reduceLoad(Broker broker, Symptom symptom, Timers timers) {
     Cause cause = symptom.cause();
     if (symptom.isNetworkFault()) {
       if (symptom.partial() && isEvacuationPending()) {
@@ -333,11 +261,13 @@ final class DegradationManager {
       }
       if (canEvacuate(broker)) {
         detector.recordEvacuation(broker.brokerId(), cause);
-        timers.recordEvacuation(symptom.partial());
+        timers.partialFault = symptom.partial();
         if (cause == Cause.PEER_NETWORK) {
           // A link that saturates is fast again without load, so every trial reaches that load.
           timers.recordFailedIncrease(context.getTimeMs());
         }
+        timers.evacuationMs =
+            Math.clamp(2 * timers.evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
         setWeight(broker, cause, 0);
       } else if (!symptom.partial() && countEvacuations() == getMaxEvacuationCount()) {
         endPartialEvacuation();
@@ -348,7 +278,7 @@ final class DegradationManager {
   }
 
   /** Replaces the broker's WAL if its volumes may be the cause, and otherwise halves its weight. */
-  private void reduceLatency(Broker broker, Cause cause, DegradationTimers timers) {
+  private void reduceLatency(Broker broker, Cause cause, Timers timers) {
     long nowMs = context.getTimeMs();
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
     if (slowWals.isReplacingWal(broker)) {
@@ -357,16 +287,11 @@ final class DegradationManager {
     if (wal == null || nowMs < timers.nextReductionMs) {
       return;
     }
-    if (nowMs - REPLACEMENT_GRACE_MS < timers.reliefTimeMs) {
-      // The report may be from before the shedding, so it counts only together with others.
-      if (cause == Cause.SLOW_VOLUME) {
-        var _ = slowWals.retireWithService(wal);
-      }
-      return;
-    }
+    long increaseAgeMs =
+        timers.increaseTimeMs == null ? Long.MAX_VALUE : nowMs - timers.increaseTimeMs;
     // A volume that was fast until the last increase is saturated, and so would a new one be.
     if (cause == Cause.SLOW_VOLUME
-        && timers.getIncreaseAgeMs(nowMs) > SATURATION_DELAY_MS
+        && increaseAgeMs > SATURATION_DELAY_MS
         && !stealTimes.isStealTimeHigh(broker)
         && slowWals.replaceSlowWal(wal)) {
       return;
@@ -381,27 +306,39 @@ final class DegradationManager {
     if (awaitsMoves || slowdown.isFleetSlow()) {
       return;
     }
-    if (!budget.allowsReduction(broker, weightPercent)) {
+    if (!isReductionWithinLimit(broker, weightPercent)) {
       if (broker.degradation() == null) {
-        budget.recordShortage();
+        shortageEndMs = nowMs + STEP_INTERVAL_MS;
       }
     } else {
-      timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
+      timers.recordFailedIncrease(nowMs);
+      if (!slowWals.isFleetHealthy(wal)) {
+        timers.refillIntervalMs =
+            Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
+      }
       timers.nextReductionMs = nowMs + STEP_INTERVAL_MS;
       setWeight(broker, cause, weightPercent);
     }
   }
 
-  /** A pending reduction counts at once, and an increase once its moves have had time. */
-  private double getCarriedWeight(Broker broker) {
-    DegradationTimers timers = getTimers(broker);
-    double weight =
-        context.isPending(new BrokerKey(broker.brokerId()))
-            ? timers.submittedWeightPercent / 100.0
-            : broker.getWeight();
-    return timers.getIncreaseAgeMs(context.getTimeMs()) < SHEDDING_INTERVAL_MS
-        ? weight / 2
-        : weight;
+  /**
+   * The fleet gives up at most a fifth of its weight, so that a healthy broker gains at most a
+   * quarter. Beyond a sixth, only brokers that have had no relief lose weight. A small fleet may
+   * give up a third of its weight, up to that of two brokers.
+   */
+  private boolean isReductionWithinLimit(Broker broker, int weightPercent) {
+    List<Broker> brokers = context.getFleet().getActiveBrokers();
+    double lostWeight = 1 - weightPercent / 100.0;
+    for (Broker other : brokers) {
+      if (other.brokerId() != broker.brokerId()) {
+        lostWeight +=
+            context.isPending(new BrokerKey(other.brokerId()))
+                ? 1 - getTimers(other).submittedWeightPercent / 100.0
+                : 1 - other.getWeight();
+      }
+    }
+    double divisor = broker.degradation() == null ? 5 : 6;
+    return lostWeight <= Math.max(brokers.size() / divisor, Math.clamp(brokers.size() / 3.0, 1, 2));
   }
 
   /** At most a third of the fleet is evacuated, and none if most brokers have a symptom. */
@@ -470,7 +407,7 @@ final class DegradationManager {
         && (symptom == null || symptom.partial());
   }
 
-  private void restoreLoad(Broker broker, Degradation degradation, DegradationTimers timers) {
+  private void restoreLoad(Broker broker, Degradation degradation, Timers timers) {
     long nowMs = context.getTimeMs();
     if (broker.isEvacuated()) {
       if (nowMs - timers.stepStartMs >= Math.max(STEP_INTERVAL_MS, timers.evacuationMs)
@@ -479,8 +416,7 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(broker, timers)
-        && !congestion.isSlow(broker)) {
+    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers)) {
       int weightPercent =
           Math.min(
               stealTimes.getRefillLimitPercent(broker),
@@ -492,12 +428,11 @@ final class DegradationManager {
     }
   }
 
-  private long getRefillIntervalMs(Broker broker, DegradationTimers timers) {
-    if (slowdown.isFleetSlow()
-        || (budget.hasUrgentDemand() && !stealTimes.isStealTimeHigh(broker))) {
+  private long getRefillIntervalMs(Timers timers) {
+    if (slowdown.isFleetSlow()) {
       return STEP_INTERVAL_MS;
     }
-    return budget.hasShortage()
+    return context.getTimeMs() < shortageEndMs
         ? Math.min(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS)
         : timers.refillIntervalMs;
   }
@@ -517,7 +452,7 @@ final class DegradationManager {
   }
 
   private void setWeight(Broker broker, Cause cause, int weightPercent) {
-    DegradationTimers timers = getTimers(broker);
+    Timers timers = getTimers(broker);
     timers.stepStartMs = context.getTimeMs();
     timers.submittedWeightPercent = weightPercent;
     Degradation degradation = weightPercent == 100 ? null : new Degradation(cause, weightPercent);
@@ -536,11 +471,11 @@ final class DegradationManager {
     }
   }
 
-  private DegradationTimers getTimers(Broker broker) {
+  private Timers getTimers(Broker broker) {
     return timersByBrokerId.computeIfAbsent(
         broker.brokerId(),
         _ -> {
-          var timers = new DegradationTimers();
+          var timers = new Timers();
           timers.stepStartMs = context.getTimeMs();
           // A new leader does not know the backoffs, and would refill all slow brokers at once.
           if (broker.degradation() != null && broker.degradation().isForLatency()) {

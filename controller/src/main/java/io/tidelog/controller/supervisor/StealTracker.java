@@ -1,7 +1,6 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.metadata.model.Broker;
-import io.tidelog.metadata.model.BrokerHealth;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -47,9 +46,7 @@ final class StealTracker {
     Map<Long, Estimate> estimates = new HashMap<>();
     for (Broker broker : context.getFleet().getActiveBrokers()) {
       LoadTracker.Report report = loads.findReport(broker);
-      if (report != null
-          && !report.health().warmingUp()
-          && !report.health().equals(BrokerHealth.UNMEASURED)) {
+      if (report != null) {
         estimates.put(broker.brokerEpoch(), addReport(getEstimate(broker), report));
       }
     }
@@ -82,10 +79,9 @@ final class StealTracker {
     return (int) Math.ceil(100 / Math.pow(2, halvingCount));
   }
 
-  /** Starts at the median, which restarted brokers would otherwise lower for all others. */
   private Estimate getEstimate(Broker broker) {
     return estimatesByBrokerEpoch.getOrDefault(
-        broker.brokerEpoch(), new Estimate(Long.MIN_VALUE, medianPercent));
+        broker.brokerEpoch(), new Estimate(Long.MIN_VALUE, 0));
   }
 
   private static Estimate addReport(Estimate estimate, LoadTracker.Report report) {

@@ -9,7 +9,6 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLosses;
-import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
@@ -77,7 +76,6 @@ public final class Supervisor implements AutoCloseable {
   private final StallReports stalls;
   private final UploadMonitor uploads;
   private final NetworkCutMonitor networkCuts;
-  private final CongestionDetector congestion;
   private final DegradationManager degradations;
   private LongPredicate mayRecoverLostWal = _ -> false;
   private final HeartbeatInbox inbox = new HeartbeatInbox();
@@ -120,8 +118,7 @@ public final class Supervisor implements AutoCloseable {
     events = new EventLog(context);
     deletions = new TopicDeletionMonitor(context);
     var progressClock = new ProgressTimer.Clock(context, deletions::getAppliedVersion);
-    var slowdown = new FleetSlowdown(context, detector, loads);
-    attempts = new HandoffAttemptMonitor(context, events, progressClock, slowdown::isImpaired);
+    attempts = new HandoffAttemptMonitor(context, events, progressClock);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
     homes = new HomePlanner(context, loads);
@@ -133,8 +130,8 @@ public final class Supervisor implements AutoCloseable {
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
+    var slowdown = new FleetSlowdown(context, detector, loads);
     var slowWals = new SlowWalPolicy(context, slowdown, symptoms, slowServices);
-    congestion = new CongestionDetector(context, loads);
     degradations =
         new DegradationManager(
             context,
@@ -143,9 +140,7 @@ public final class Supervisor implements AutoCloseable {
             symptoms,
             takeovers,
             slowWals,
-            new StealTracker(context, loads),
-            congestion,
-            new LoadShedder(context, detector, symptoms, congestion, loads, capacities));
+            new StealTracker(context, loads));
 
     followers = new FollowerPlanner(context);
 
@@ -176,15 +171,12 @@ public final class Supervisor implements AutoCloseable {
             context, detector, volumeDriver, attachments, replicas, spares, replacer, sizing);
     standbyPlanner =
         new StandbyPlanner(context, detector, volumeDriver, zones, attachments, replicas);
-    var outlook = new FleetOutlook(context);
     balancer =
-        new Balancer(
-            context, detector, loads, attempts, moveQueue, capacities, homes, slowdown, outlook);
+        new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     lossDeclarations = new LossDeclarationCheck(context, volumeManager);
-    autoscaler =
-        new Autoscaler(context, detector, symptoms, loads, capacities, homes, outlook, provisioner);
+    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);
     activity = new FleetActivity(context, detector, volumeManager, volumeDriver, moveQueue);
     nextFullTickMs = context.getTimeMs();
     fleetReconciliation =
@@ -200,32 +192,23 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Records a heartbeat. {@code load} should be present about once a second. */
-  public void onHeartbeat(
-      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+  public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
     takeHeartbeats();
-    recordHeartbeat(
-        new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
-    if (mayShowSymptom(load, writeDelay)) {
+    recordHeartbeat(new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
+    if (load != null && DegradationDetector.mayShowSymptom(load.health())) {
       activity.recordSymptom();
       endIdleTicks();
     }
-  }
-
-  private static boolean mayShowSymptom(
-      @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
-    return (load != null && DegradationDetector.mayShowSymptom(load.health()))
-        || CongestionDetector.mayShowCongestion(writeDelay);
   }
 
   /**
    * Records a heartbeat without waking the scheduler, or returns false if it needs {@link
    * #onHeartbeat}. Thread-safe.
    */
-  public boolean offerHeartbeat(
-      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
-    return !mayShowSymptom(load, writeDelay)
+  public boolean offerHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+    return (load == null || !DegradationDetector.mayShowSymptom(load.health()))
         && inbox.offerEntry(
-            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
+            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
   }
 
   private void takeHeartbeats() {
@@ -236,7 +219,6 @@ public final class Supervisor implements AutoCloseable {
     Broker broker = findRegistration(heartbeat.brokerId(), heartbeat.brokerEpoch());
     if (broker != null) {
       detector.recordContact(broker, heartbeat.timeMs());
-      congestion.recordDelay(broker, heartbeat.writeDelay(), heartbeat.timeMs());
       BrokerLoad load = heartbeat.load();
       if (load != null) {
         loads.recordReport(broker, load, heartbeat.timeMs());
@@ -308,7 +290,7 @@ public final class Supervisor implements AutoCloseable {
         return;
       }
       case BrokerCommand.RegisterBroker register -> {
-        onHeartbeat(register.brokerId(), result.value(), null, null);
+        onHeartbeat(register.brokerId(), result.value(), null);
         fleetChanged = true;
       }
       case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());

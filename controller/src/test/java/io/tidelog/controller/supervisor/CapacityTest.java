@@ -258,9 +258,7 @@ class CapacityTest {
         .getBrokers()
         .forEach(
             broker ->
-                fleet
-                    .getSupervisor()
-                    .onHeartbeat(broker.brokerId(), broker.brokerEpoch(), load, null));
+                fleet.getSupervisor().onHeartbeat(broker.brokerId(), broker.brokerEpoch(), load));
   }
 
   /** Reports 1 MiB for each of {@code partitionIds}. */
@@ -276,8 +274,7 @@ class CapacityTest {
               .onHeartbeat(
                   brokerId,
                   fleet.state.getFleet().findBroker(brokerId).brokerEpoch(),
-                  new BrokerLoad(List.of(), 0, 0, BrokerHealth.UNMEASURED, state),
-                  null);
+                  new BrokerLoad(List.of(), 0, 0, BrokerHealth.UNMEASURED, state));
         });
     fleet.scheduler.runFor(2000);
   }

@@ -3,6 +3,7 @@ package io.tidelog.history.api;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * The part of the log that is in objects. Called on network threads, so no method may block or copy
@@ -36,6 +37,8 @@ public interface History {
    *
    * @param uploadedOffset the start of the partition's first tail; the result includes every
    *     overlapping aborted transaction whose marker is below it
+   * @param reservation gets the bound of the result's size, on any thread, before a record is read.
+   *     The read fails if it returns false
    */
   CompletableFuture<ReadResult> readBatches(
       long partitionId,
@@ -43,7 +46,7 @@ public interface History {
       long endOffset,
       int maxBytes,
       long uploadedOffset,
-      ColdReadClient client);
+      IntPredicate reservation);
 
   /** Finds the first record in [startOffset, endOffset) at or after {@code timestamp}. */
   CompletableFuture<Optional<TimestampedOffset>> findOffset(

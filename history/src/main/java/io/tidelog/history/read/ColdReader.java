@@ -1,7 +1,6 @@
 package io.tidelog.history.read;
 
 import io.tidelog.cloud.object.ObjectStore;
-import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.history.context.AsyncLoops;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,17 +102,18 @@ public final class ColdReader {
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */
   public CompletableFuture<ReadResult> readBatches(
-      OffsetRange range, int maxBytes, long uploadedOffset, ColdReadClient client) {
+      OffsetRange range, int maxBytes, long uploadedOffset, IntPredicate reservation) {
     var result = new CompletableFuture<ReadResult>();
-    var requester = new Requester(false, result::isDone, client.getIngestBytesPerSecond());
     context
         .scheduler()
         .onCompletion(
             runWithIndex(
                 range,
                 uploadedOffset,
-                index -> batchReader.readBatches(index, range, maxBytes, client, requester)),
-            batches -> deliveries.submitDelivery(batches, result, requester),
+                index ->
+                    batchReader.readBatches(
+                        index, range, maxBytes, reservation, new Requester(false, result::isDone))),
+            batches -> deliveries.submitDelivery(batches, result),
             failure -> {
               unreadablePartitions.recordFailedRead(
                   range,
@@ -170,7 +171,7 @@ public final class ColdReader {
                   extents,
                   liveRange,
                   timestamp,
-                  new Requester(true, cancelled, 0))
+                  new Requester(true, cancelled))
               .findOffset(index)
               .thenApply(
                   match -> new SearchResult(match, index.logStartOffset(), index.history().root()));

@@ -2,6 +2,7 @@ package io.tidelog.history.read;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.ReadResult;
+import java.util.LinkedHashSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,24 +32,22 @@ final class DeliveryQueue {
 
   private final Scheduler scheduler;
   private final ReadRateLimit.Pacer pacer;
-  private final WeightedReadQueue<Delivery> deliveries;
+  private final LinkedHashSet<Delivery> deliveries = new LinkedHashSet<>();
   private boolean running;
 
   DeliveryQueue(Scheduler scheduler, ReadRateLimit rateLimit) {
     this.scheduler = scheduler;
-    deliveries = new WeightedReadQueue<>(rateLimit);
     pacer = rateLimit.createPacer();
   }
 
   /** Completes {@code read}. If it is cancelled first, {@code result} is released at once. */
-  void submitDelivery(ReadResult result, CompletableFuture<ReadResult> read, Requester requester) {
+  void submitDelivery(ReadResult result, CompletableFuture<ReadResult> read) {
     var delivery = new Delivery(result, read);
     if (result.batches().readableBytes() < MIN_BULK_BYTES) {
       delivery.completeRead();
       return;
     }
-    deliveries.addRead(
-        delivery, result.batches().readableBytes(), requester.ingestBytesPerSecond());
+    deliveries.add(delivery);
     var _ =
         read.whenComplete(
             (_, failure) -> {
@@ -62,7 +61,7 @@ final class DeliveryQueue {
   }
 
   private void cancelDelivery(Delivery delivery) {
-    if (deliveries.removeRead(delivery)) {
+    if (deliveries.remove(delivery)) {
       delivery.result.batches().release();
     }
   }
@@ -75,8 +74,7 @@ final class DeliveryQueue {
         scheduler.scheduleNs(delayNs, this::runDeliveries);
         return;
       }
-      Delivery delivery = deliveries.selectNextRead();
-      var _ = deliveries.removeRead(delivery);
+      Delivery delivery = deliveries.removeFirst();
       pacer.chargeBytes(delivery.result.batches().readableBytes());
       delivery.completeRead();
     }

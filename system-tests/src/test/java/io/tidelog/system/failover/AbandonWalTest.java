@@ -632,7 +632,7 @@ class AbandonWalTest {
   }
 
   @CanIgnoreReturnValue
-  static Wal abandonWalOfBroker2(FailoverFixture fixture) {
+  private static Wal abandonWalOfBroker2(FailoverFixture fixture) {
     Wal wal = fixture.getWal(2).wal();
     fixture.setVolumeStalled(wal, true);
     fixture.getBroker(2).killProcess();
