@@ -21,6 +21,7 @@ Generated by `journal/generate-index`.
 - [Replays that producers do not notice](decisions/cold-reads.md)
 - [Commit streams in the volume service](decisions/commit-streams.md)
 - [Comparing builds, and timing the stages of a Produce](decisions/comparison-benchmark.md)
+- [Relieve a slow broker from its heartbeats](decisions/congestion-relief.md)
 - [The console](decisions/console.md)
 - [Controller backup and restore](decisions/controller-backup.md)
 - [Controller consensus: Ratis over our RPC, behind a recovery gate](decisions/controller-consensus.md)
@@ -40,9 +41,11 @@ Generated by `journal/generate-index`.
 - [Which brokers a remote check expects](decisions/expected-brokers.md)
 - [Confirming by reading a fence block](decisions/fence-block.md)
 - [The rebuilt Fetch path](decisions/fetch-path.md)
+- [Move the heaviest partitions for the rates, and the light ones once](decisions/fewer-moves.md)
 - [The first design](decisions/first-design.md)
 - [The first complete version](decisions/first-version.md)
 - [Appends on flat rows, and packed descriptors](decisions/flat-append.md)
+- [Why *fleet* stays at 16 s/GB and 15 ms](decisions/fleet-plateau.md)
 - [From a takeover of one second toward 300 ms](decisions/following-standby.md)
 - [A Fetch response has only what the owner said after the request](decisions/fresh-fetch-offsets.md)
 - [Getting Java producers away from a frozen broker](decisions/frozen-broker-clients.md)
@@ -55,6 +58,7 @@ Generated by `journal/generate-index`.
 - [KafkaJS drops records when a partition moves](decisions/kafkajs.md)
 - [The Helm chart's autoscaler](decisions/kubernetes-autoscaler.md)
 - [The chart's defaults](decisions/kubernetes.md)
+- [Consumers that are behind](decisions/lagging-consumers.md)
 - [A forwarded write never runs late](decisions/late-forwarded-writes.md)
 - [Java consumers get no leader epochs](decisions/leader-epochs-of-consumers.md)
 - [A broker manages each link, and a promotion drains the relay](decisions/link-control.md)
@@ -110,9 +114,11 @@ Generated by `journal/generate-index`.
 - [The aged fault test](runs/aged-fault-test.md)
 - [Benchmarks of release 0.1.0](runs/benchmarks-0.1.0.md)
 - [Benchmarks of release 0.4.0](runs/benchmarks-0.4.0.md)
+- [Benchmarks of 0.5.0](runs/benchmarks-0.5.0.md)
 - [Benchmarks of commit 8bc73934](runs/benchmarks-8bc73934.md)
 - [Benchmarks between releases 0.1.0 and 0.4.0](runs/benchmarks-before-0.4.0.md)
 - [Benchmarks of commit e4828ed22](runs/benchmarks-e4828ed22.md)
+- [The scripts of the bugs of 0.4.0, on the merged fixes](runs/bug-scripts-0.5.0.md)
 - [Runs of clients, request limits and Ceph](runs/clients-limits-and-ceph.md)
 - [The controllers' idle CPU, elections and longest tasks](runs/controller-scale-0.4.0.md)
 - [What the fixes cost on the data path](runs/cost-of-fixes.md)
@@ -126,6 +132,7 @@ Generated by `journal/generate-index`.
 - [Does a broker hold its share on a real network?](runs/separate-machines-0.4.0.md)
 - [One broker of the cost estimate](runs/sizing-broker.md)
 - [Does the whole day run at 3 GB/s?](runs/whole-day-0.4.0.md)
+- [Where does the day at 3 GB/s lose its time?](runs/whole-day-0.5.0.md)
 - [Losing a zone on Ceph](runs/zone-loss.md)
 
 ## Reports
@@ -138,6 +145,7 @@ Generated by `journal/generate-index`.
 - [Findings from recorded clients and the earlier reports' leads (commit 5a5df216)](reports/audit-recorded-clients.md)
 - [Findings of `bucket` at f30abf4d](reports/bucket-object-store-data.md)
 - [Check of the capacity and memory fixes](reports/capacity-state-and-memory-limits.md)
+- [Independent test of limits under load](reports/ceiling-limits-under-load.md)
 - [Independent check of the tests that changed for 0.4.0](reports/changed-tests-0.4.0.md)
 - [Review of the tests that changed for 0.5.0](reports/changed-tests-0.5.0.md)
 - [The remaining defects of homed clients, on Apache Kafka](reports/client-defects-on-kafka.md)
@@ -196,9 +204,11 @@ Generated by `journal/generate-index`.
 - [AutoMQ's defects as tests](reports/peer-defects.md)
 - [Clients and connectors at 5a5df216](reports/pipelines-clients-and-connectors.md)
 - [Check of the fixes for acceptance-1, acceptance-4 and acceptance-5 (commit 96392b3d)](reports/positions-committed-offsets.md)
+- [Independent test of the fixes to memory and lagging consumers](reports/pressure-after-the-memory-fixes.md)
 - [The operator's procedures under load](reports/procedures-operations-under-load.md)
 - [Independent test of the fixes to links and the operator's commands](reports/promotion-and-procedures-after-their-fixes.md)
 - [Compacted reads, full controller disks, and commits after a loss](reports/quorum-compacted-reads-and-full-disks.md)
+- [Independent test of the speed changes](reports/rebalancing-after-the-speed-changes.md)
 - [Check of the fixes of control-2, owners-1, owners-2 and listener-1, -4 and -5 (commit 569c5832)](reports/recheck-drains-and-conditional-commands.md)
 - [Findings of `record` at 8f42828f](reports/record-requests-under-faults.md)
 - [Findings of `recovery` at 8f42828f](reports/recovery-wal-and-controller-loss.md)
@@ -259,6 +269,7 @@ Generated by `journal/generate-index`.
 - [adapters-5: kafka-python's `end_offsets()` kept failing after a move](bugs/adapters-5-kafka-python-end-offsets-kept-failing.md)
 - [adapters-8: one move keeps concurrent sends of @platformatic/kafka slow](bugs/adapters-8-one-move-keeps-concurrent-sends-platformatic.md)
 - [assignors-4: after a move and a conversion, a group refuses a member with its second assignor](bugs/assignors-4-after-move-conversion-group-refuses-member.md)
+- [ceiling-3: a joining broker gets no partition while half of the fleet replaces its WALs](bugs/ceiling-3-join-waits-for-wal-replacement.md)
 - [closing-1: a librdkafka pipeline stalled after all brokers were killed](bugs/closing-1-librdkafka-pipeline-stalled-after-all-brokers.md)
 - [core-7: moving partitions stay paused while the controllers have no leader](bugs/core-7-moving-partitions-stay-paused-while-controllers.md)
 - [detection-2: a client's power loss behind NAT evacuates a healthy broker](bugs/detection-2-client-power-loss-behind-nat-evacuates.md)
@@ -272,16 +283,19 @@ Generated by `journal/generate-index`.
 - [followup-7: the refused commit after `abandon-wal` is fatal for Java 2.1.1 and 2.4.1](bugs/followup-7-refused-commit-after-abandon-wal-fatal.md)
 - [frameworks-5: a move blocks librdkafka's abort for 60 s and ends the producer](bugs/frameworks-5-move-blocks-librdkafka-abort-60-ends.md)
 - [guards-3: Accepted topics kept every broker from starting](bugs/guards-3-accepted-topics-kept-every-broker-starting.md)
-- [homes-1: KafkaJS loses records in the rolling upgrade from 0.3.0](bugs/homes-1-kafkajs-loses-records-before-finish-upgrade.md)
 - [homes-3: librdkafka's abort was fatal after its coordinator was paused](bugs/homes-3-librdkafka-abort-fatal-after-coordinator-pause.md)
 - [interop-6: a kafka-go consumer skips records when its coordinator moves](bugs/interop-6-kafka-go-consumer-skips-records-when.md)
 - [lastrun-1: an outage fences the only instance of a static librdkafka member](bugs/lastrun-1-outage-fences-only-instance-static-librdkafka.md)
 - [ledger-5: a transaction coordinator's power loss was fatal for a librdkafka producer](bugs/ledger-5-transaction-coordinator-power-loss-fatal-librdkafka.md)
 - [linking-5: a Tidelog source's lost range makes its topic uncopyable](bugs/linking-5-source-lost-range-fails-topic.md)
 - [Slow machines paused stock producers for up to 18.5 s](bugs/machines-4-slow-machines-pause-writes.md)
+- [machines-7: relief spreads through a fleet with many slow machines](bugs/machines-7-relief-spreads-through-a-slow-fleet.md)
 - [newcomer-3: KafkaJS stops for minutes when its home loses power](bugs/newcomer-3-kafkajs-waits-for-silent-home.md)
 - [outages-4: a commit that was refused after `abandon-wal` was fatal for kafka-python and Java 2.8](bugs/outages-4-commit-refused-after-abandon-wal-fatal.md)
 - [positions-2: a librdkafka consumer never starts its partitions after its coordinator is killed](bugs/positions-2-librdkafka-consumer-never-starts-partitions-after.md)
+- [pressure-3: slow consumers of large batches stop all fast replays](bugs/pressure-3-slow-large-batches-stop-replays.md)
+- [Five seconds of CPU contention fenced a working broker](bugs/rebalancing-1-takeover-of-a-working-broker.md)
+- [rebalancing-3: after a promotion, the source drops writes with `acks=0` without an alert](bugs/rebalancing-3-fence-drops-unacknowledged-writes.md)
 - [record-2: `REBOOTSTRAP_REQUIRED` stops a Java producer whose bootstrap address no longer answers](bugs/record-2-rebootstrap-required-stops-java-producer-whose.md)
 - [revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits](bugs/revocation-2-isolated-coordinator-commits-half-transaction-while.md)
 - [rotation-2: the run lists' fixed size stops producers long before the WAL is full](bugs/rotation-2-run-lists-fixed-size-stops-producers.md)
@@ -289,7 +303,6 @@ Generated by `journal/generate-index`.
 - [soak-1: A broker ran out of direct memory after 37 minutes of faults](bugs/soak-1-idle-allocator-chunks-exhaust-direct-memory.md)
 - [storage-6: batches after the wrap of a sequence were acknowledged and not stored](bugs/storage-6-batches-after-wrap-sequence-acknowledged-not.md)
 - [successors-3: librdkafka 2.3 and 2.6 consumers stall after 50 quick moves and a kill](bugs/successors-3-librdkafka-2-3-2-6-consumers.md)
-- [undo-8: a producer that restarts its sequences in a topic's successor can lose batches in the restored topic](bugs/undo-8-sequence-restart-across-restoration.md)
 - [unlisted-19: a compacted topic fails once its copy lags beyond `delete.retention.ms`](bugs/unlisted-19-compacted-copy-fails-after-long-lag.md)
 - [unlisted-2: a promotion misses a source producer that is silent for 4 s](bugs/unlisted-2-promotion-misses-silent-producer.md)
 - [unlisted-23: a source response over 80 MiB blocks its leader's backlog](bugs/unlisted-23-oversized-response-blocks-backlog.md)
@@ -394,6 +407,11 @@ Generated by `journal/generate-index`.
 - [capacity-3: creating an idle topic stops the transactions of known producers](bugs/capacity-3-creating-idle-topic-stops-transactions-known.md)
 - [capacity-4: a broker accepts more offsets than it can recover](bugs/capacity-4-broker-accepts-more-offsets-than-recover.md)
 - [capacity-5: one stalled volume blocks the reloads of healthy WALs](bugs/capacity-5-one-stalled-volume-blocks-reloads-healthy.md)
+- [catch-up-1: consumers that catch up delay producers by hundreds of milliseconds](bugs/catch-up-1-catch-up-delays-producers.md)
+- [catch-up-2: a large response on another thread empties the hot cache](bugs/catch-up-2-large-response-empties-the-hot-cache.md)
+- [catch-up-3: beside a replay, the consumer of a busy partition never catches up](bugs/catch-up-3-replay-starves-a-busy-partition.md)
+- [ceiling-1: consumers that lag into the WAL during an object store outage almost stop](bugs/ceiling-1-lagging-wal-reads-collapse.md)
+- [ceiling-2: several lagging consumers of one hot partition can lose their read-ahead](bugs/ceiling-2-consumers-of-one-partition-lose-read-ahead.md)
 - [checker-1, leads-1: a forwarded request runs long after its retry succeeded](bugs/checker-1-forwarded-request-runs-late.md)
 - [checker-2, routing-2: a resumed broker keeps its connections, and deletes later records](bugs/checker-2-fenced-broker-keeps-connections.md)
 - [checker-3, routing-3: a resumed reader deletes a re-created topic](bugs/checker-3-resumed-reader-deletes-topic.md)
@@ -457,6 +475,8 @@ Generated by `journal/generate-index`.
 - [core-8: replays that waited for objects stopped other consumers](bugs/core-8-replays-waited-objects-stopped-other-consumers.md)
 - [core-9: producers that waited for a full WAL blocked large offset commits](bugs/core-9-producers-waited-full-wal-blocked-large.md)
 - [datapath-1: A drained broker halted instead of exiting](bugs/datapath-1-drained-broker-halted.md)
+- [The autoscaler's count fell during a rise, lagged behind a step, and stayed high in the trough](bugs/day-autoscaler-count-missed-the-load.md)
+- [deletion-timeout: a DELETE of 1,000 keys had the timeout of one small request](bugs/deletion-timeout-bulk-delete-had-one-timeout.md)
 - [departures-1: a Java Admin client took one broker's answers for another's](bugs/departures-1-java-admin-client-took-one-broker.md)
 - [design-1: An index update exceeded the size of a command](bugs/design-1-index-update-exceeded-command-limit.md)
 - [design-2: The view and its copy exceeded the reserved heap](bugs/design-2-views-exceeded-reserved-heap.md)
@@ -551,6 +571,7 @@ Generated by `journal/generate-index`.
 - [history-7: merges kept a quiet partition's records beyond retention.ms](bugs/history-7-merges-kept-quiet-partition-records-beyond.md)
 - [history-8: merges kept a quiet partition from key compaction](bugs/history-8-merges-kept-quiet-partition-key-compaction.md)
 - [history-9: partitions that waited for an object blocked another of their Fetch](bugs/history-9-partitions-waited-object-blocked-another-fetch.md)
+- [homes-1: KafkaJS loses records in the rolling upgrade from 0.3.0](bugs/homes-1-kafkajs-loses-records-before-finish-upgrade.md)
 - [homes-4: after a refused batch, an owner's failure loses or reorders valid batches without idempotence](bugs/homes-4-refused-batch-disables-assigned-sequences.md)
 - [homes-6, replication-6: a home's empty Fetch response repeats an earlier high watermark](bugs/homes-6-empty-fetch-repeats-high-watermark.md)
 - [hop-1: a batch overtakes an earlier one that a closed tunnel holds](bugs/hop-1-batch-overtakes-held-batch.md)
@@ -686,6 +707,8 @@ Generated by `journal/generate-index`.
 - [pipelines-6: Streams ended when its transaction timed out just before the commit](bugs/pipelines-6-streams-ended-when-transaction-timed-out.md)
 - [positions-1: a KIP-848 consumer failed permanently if it joined while a classic group changed its assignor](bugs/positions-1-kip-848-consumer-failed-permanently-if.md)
 - [positions-3: an application's own version was taken for that of a corrected librdkafka](bugs/positions-3-application-own-version-taken-corrected-librdkafka.md)
+- [pressure-1: a share group's cold reads bypass their budget, and the broker halts](bugs/pressure-1-share-cold-reads-bypass-budget.md)
+- [pressure-2: a share consumer with a slow handler never receives a cold partition](bugs/pressure-2-slow-share-member-misses-cold-partition.md)
 - [procedures-1: `status --check` passed while a WAL with only sealed tails was unreadable](bugs/procedures-1-status-check-passed-while-wal-only.md)
 - [procedures-1, procedures-2: a remote `status --check` passed for nodes that it had not checked](bugs/procedures-1-status-passes-for-unchecked-nodes.md)
 - [procedures-2: in containers with a mounted boot id, one wrong clock of three stopped retention](bugs/procedures-2-containers-mounted-boot-id-one-wrong.md)
@@ -711,7 +734,9 @@ Generated by `journal/generate-index`.
 - [reading-5: a service's restart discards an almost empty overflow WAL](bugs/reading-5-restart-discards-overflow-wal.md)
 - [reading-6: A consumer outside the hot cache reads little more than its partition receives](bugs/reading-6-cold-responses-ignore-the-requests-limits.md)
 - [reading-7: a stalled successor stalls its healthy predecessor](bugs/reading-7-stalled-successor-stalls-predecessor.md)
+- [reading-8: the aborted moves of a slow source were blamed on their targets](bugs/reading-8-slow-source-blamed-on-targets.md)
 - [reading-9: a promotion skips the last DeleteRecords](bugs/reading-9-promotion-skips-log-start.md)
+- [rebalancing-2: a second link copied a promotion's fence](bugs/rebalancing-2-second-link-copied-the-fence.md)
 - [rebootstrap-race: a Java client could lose a frozen broker from its metadata before its rebootstrap](bugs/rebootstrap-race.md)
 - [recheck-1: a queued retry of a config change undid later ones](bugs/recheck-1-queued-retry-config-change-undid-later.md)
 - [recheck-2: kafka-python assumed an old broker if an isolation ended during its probes](bugs/recheck-2-kafka-python-assumed-old-broker-if.md)
@@ -790,10 +815,12 @@ Generated by `journal/generate-index`.
 - [saturation-5: Six slow consumers block all producers](bugs/saturation-5-slow-consumers-block-producers.md)
 - [saturation-6: Slow lagging consumers delay tail consumers](bugs/saturation-6-slow-consumers-delay-tail-consumers.md)
 - [saturation-7: Slow consumers are closed forever](bugs/saturation-7-slow-consumers-are-closed-forever.md)
+- [saturation-8: one slow broker moved partitions between healthy ones](bugs/saturation-8-one-slow-broker-moved-others.md)
 - [services-1: after a graceful stop of the fleet, the first broker took every partition](bugs/services-1-after-graceful-stop-fleet-first-broker.md)
 - [services-3: the mirror was replaced every 35 s onto a service that failed its I/O](bugs/services-3-mirror-replaced-every-35-onto-service.md)
 - [services-4: a restore waited 135 s for a service that had no volume of the mirror](bugs/services-4-restore-waited-135-service-no-volume.md)
 - [services-5: concurrent takeovers exceeded a restarted broker's limit together](bugs/services-5-concurrent-takeovers-exceeded-restarted-broker-limit.md)
+- [shared-metadata: one shared Metadata response was charged to each of its connections](bugs/shared-metadata-charged-for-each-connection.md)
 - [Searches, rewrites and previews allocated a stored Snappy block whole](bugs/snappy-blocks.md)
 - [soak-2: A volume service halted during its stop](bugs/soak-2-volume-service-halts-during-its-stop.md)
 - [specs-1: a link misses a diverged source](bugs/specs-1-link-misses-diverged-source.md)
@@ -848,6 +875,7 @@ Generated by `journal/generate-index`.
 - [undo-5, settings-1: the grace period followed the shortest erase deadline that any broker had reported](bugs/undo-5-grace-period-followed-the-shortest-deadline.md)
 - [undo-6: a deleted topic's erasure started a whole grace period late](bugs/undo-6-erasure-of-a-deleted-topic-started-late.md)
 - [undo-7: `undelete` enabled compaction without saying so](bugs/undo-7-an-undo-enabled-compaction.md)
+- [undo-8: a producer that restarts its sequences in a topic's successor can lose batches in the restored topic](bugs/undo-8-sequence-restart-across-restoration.md)
 - [unlisted-1: a forced promotion loses acknowledged relayed writes](bugs/unlisted-1-forced-promotion-loses-relayed-writes.md)
 - [unlisted-11: an ACL that the source has revoked stays, and opens topics that are not linked](bugs/unlisted-11-revoked-acl-stays.md)
 - [unlisted-12: a link's credentials are stored unencrypted](bugs/unlisted-12-link-credentials-unencrypted.md)

@@ -1,7 +1,7 @@
 # adapters-1: KafkaJS and Sarama consumers skip the first records of a partition
 
 **State:** open, because KafkaJS skips more at a join than on Kafka: 41 to 44 of 200 records against 7 to 12. Fixed for moves, resizes and the failures of other brokers than the home.
-**Test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`, `HomeBrokerTest`
+**Test:** `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`, `HomeBrokerTest`. `kafkaJsSkipsNoMoreRecordsAtAJoinThanOnKafka` is an expected failure
 
 ## The longer gap at a join
 
@@ -43,5 +43,3 @@ The change was dropped.
 | Any way to avoid the join after a leader error | A coordinator's move, a failure or another member still causes one |
 | Answer the second ListOffsets with the first one's offset | The request names no group, and other clients would get a wrong end offset |
 | Answer OffsetFetch with the earlier position | The coordinator does not know it, or whether the client starts at the earliest offset. It would report a commit that nobody made |
-
-**Test,** expected to fail: `StaleMetadataTest.kafkaJsConsumerKeepsItsUncommittedPositionThroughAMove`.

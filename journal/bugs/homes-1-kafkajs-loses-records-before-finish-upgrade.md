@@ -1,6 +1,7 @@
 # homes-1: KafkaJS loses records in the rolling upgrade from 0.3.0
 
-**State:** open for the step from 0.3.0 to 0.4.0, which no later code can fix.
+**State:** fixed for a home of this release. No later code can fix the exit of a broker of 0.3.0 or 0.4.0.
+**Test:** `HomeExitTest`
 
 **Found by** the [independent test of homes](../reports/homes-and-sequences.md). Three brokers and the other nodes were restarted one at a time with `7de8522a`.
 KafkaJS 2.2.4 sent 12 records per call to six partitions, one call at a time.
@@ -33,4 +34,16 @@ The first broker to restart drains while all brokers run 0.3.0. Its partitions m
 sees. The controllers could only let it exit without a move, which is a disconnection too. This release therefore has no rolling upgrade from 0.3.0: all nodes stop first.
 
 Homes are active throughout the upgrade from 0.4.0. In one such run of the same script, no idempotent record of 185,724 was lost, and 60 of 263,244 with `acks: 0`.
-The cause of those 60 was not traced; that run includes the exit of a home of 0.4.0.
+
+## The loss at a home's planned exit
+
+The upgrade was not the cause. Restarts of one release lost records too, always whole calls of 12: the exit closed the socket and the forwarder, and so discarded
+what was unread, what was not yet forwarded, and what the client wrote before it noticed the close.
+
+**Fix.** The home closes its ports, and then only its own direction of such a connection. It forwards what arrives until the client closes too, or for a second,
+and waits up to 5 s for those batches. A client that never reads its socket does not notice, and still loses what it sends just after that second.
+
+| 20 KafkaJS producers with `acks: 0`, six restarts of three brokers, one run each | Lost |
+|---|---|
+| Before | 48 of 352,992 |
+| Now | 0 of 368,592 |

@@ -1,7 +1,7 @@
 # linking-5: a Tidelog source's lost range makes its topic uncopyable
 
 **State:** open.
-**Test:** none. `linking/source-lost-range.py` of the bug reports still shows it
+**Test:** `LinkFailureTest.copiesTheRecordsBehindALostRangeOfTheSource`, an expected failure
 
 **Found by:** A tester of links, at `d57fd0fe`.
 

@@ -67,6 +67,17 @@ In the last two, steal time lowered the weight within about a second, but gave n
 
 ## What remains
 
-A WAL's connection that loses bandwidth gives every client about 0.5 s of latency until its broker has shed load, and librdkafka turns 10 s of that into pauses of 5 to 8 s.
-Without steal time, a weight changes after at least 2 s of symptoms. The next plan followed up to 4.5 s later, and its moves took several seconds more. The untried steps are steal time in the volume services' reports, moves from a slow broker
-that wait for no fleet-wide plan, and a WAL window that is bounded by delay.
+The leader now [acts on the heartbeats](../decisions/congestion-relief.md) within a second, and may give up half of the fleet's weight. On one machine, a lighter variant of `saturation/cpu-starved-broker.py` of the bug reports
+paused Java for 1.6 to 3.2 s and librdkafka for 2.2 to 4.5 s, in one run each of two earlier versions. The unchanged script had 9.6 and 37 s before, and has not run on the final version.
+A handoff from a saturated link still waits for the WAL's window, which shares that link with the Fetch responses.
+
+## One starved broker, with the congestion relief
+
+Six brokers carried 10 MB/s each, and seven busy loops shared one broker's core for 45 s. The commits alternated on ten idle cores without steal time, and every run verified.
+
+| Commit | Longest write pause of Java, s | Of librdkafka | Of a light producer | Moves between healthy brokers |
+|---|---|---|---|---|
+| `61296259` | 4.6, 6.5, 3.5 | 24.4, 33.9, 16.6 | 2.3, 3.6, 1.8 | 43, 45, 20 |
+| `d6fb0ed9` | 2.0, 1.4, 2.5 | 3.4, 3.3, 3.3 | 2.8, 2.7, 2.2 | 5, 4, 2 |
+
+librdkafka misses the target of 3 s. Its last 0.4 s are not traced. For a fleet with many slow machines, see [machines-7](machines-7-relief-spreads-through-a-slow-fleet.md).

@@ -46,3 +46,7 @@ whenever a request takes over about 140 ms, also in the hot cache. After the pea
 It had both fixes, and every record verified. Its generators had 5 cores and its topics a retention of 7 days, so it does not isolate the fixes, and no lag could fail it by expiry.
 The longest lag was 188 s, and lags still followed the generators' steal time. The median was 7 s for the 47 generators under 0.08 cores, whose worst was 70 s. It was 19 s for the next 11, and 64 s for the 14 from 0.25 to 1 core.
 I did not trace the 70 s.
+
+## The light consumer's own limit
+
+It now ignores its interval while it is behind, as stock consumers do (`BenchmarkTest.ignoresTheFetchIntervalWhileBehind`). [The decision](../decisions/lagging-consumers.md) has the runs, and the causes of the next day's lags.

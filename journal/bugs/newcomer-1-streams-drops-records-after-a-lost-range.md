@@ -1,6 +1,6 @@
 # newcomer-1: after a lossy restore, an exactly-once Streams job dropped new records
 
-**State:** fixed.
+**State:** fixed, with an open remainder.
 
 **Test:** `AbandonWalTest.replaysACompactedTopicOnceAndStartsAfterALostBeginning`, with the client ids of Streams.
 
@@ -15,5 +15,7 @@ which aborts its thread's transaction, and later commits the other tasks' input 
 They have applied no lost record, so the error only made them rebuild the same state. See [the decision](../decisions/lost-ranges-and-streams.md).
 
 **Remainder.** A checkpoint inside a range has lost records in its store, and gets the error once, as after a truncation on Kafka. That can trigger the same reaction.
+Without the error, the store would keep records that its changelog lacks. A fatal error would make an exactly-once job wipe its stores, but would stop any other job at each start.
+`StreamsAfterLossTest` is marked as an intermittent expected failure. In its one run, all 12 tasks were corrupted and no record was dropped, so the remainder has not been seen.
 
 **Script.** `newcomer/streams-after-restore.py` held in 2 of 2 runs.

@@ -1,7 +1,7 @@
 # newcomer-3: KafkaJS stops for minutes when its home loses power
 
 **State:** open. It is a client defect that no response can repair.
-**Test:** none. `newcomer/kafkajs-lost-home.py` of the bug reports shows it in over two minutes.
+**Test:** `HomeBrokerTest.kafkaJsLeavesASilentHomeAfterItsRequestTimeout`, an expected failure that runs only with `-Dtidelog.test.intermittent=true`.
 
 **Found by** the tester who followed the manual, on `d57fd0fe`. The producer stopped for 249 s, and the manual said 30 s.
 

@@ -14,3 +14,4 @@ reached 157 MB/s after 45 s, and lagged by 54 s.
 
 **Cost.** In the first run they read 510 to 700 MB/s, and the producers' p99 of each second rose from about 23 ms to between 23 and 55. At 25 MB/s with the default volume, it was 15 to 34 ms before
 and 17 to 34 ms during a catch-up at 346 MB/s. Clients shared the broker's cores, with up to 16% of steal time, so these runs do not show whether the target of 20 ms holds.
+The responses have since [left the log's thread](catch-up-1-catch-up-delays-producers.md).

@@ -7,10 +7,11 @@ All timings are from a shared machine with steal time, so none shows a p99. "Not
 | [Late forwarded writes](late-forwarded-writes.md) | One more round trip for each forwarded write but Produce: median commit 3.5, 3.9, 4.5 ms before, and 4.0, 4.1, 5.7 after. The direct path's three volatile reads are below the noise | A write in flight at the start of a cut waits for the client's timeout instead of 8 s. A fenced home or a paused reader drops the `acks=0` batches that it holds | An appended field and the RPC `broker.cancelTunnel.v1` |
 | Held batches (unlisted-3, unlisted-8) | | A full WAL blocks a homed `acks=0` connection. A home's exit takes 0.25 to 1 s longer | |
 | checker-6 | | A KafkaJS admin that has named a topic sees only homes and coordinators | |
-| Fresh offsets (homes-6, leads-7, checker-5, engine-1) | One more round trip for each homed response, and three messages for each idle owner. A reader's polls list all partitions. **Not measured** | A silent owner delays a homed consumer's other partitions for up to 8 s. A Fetch without a session waits up to 2 s for a handoff | |
+| Fresh offsets (homes-6, leads-7, checker-5, engine-1) | One more round trip for each homed response, and three messages for each idle owner. A reader's polls list all partitions. One pair of runs at each of two rates showed no added latency for homes, and 7 and 27% more CPU, against 10 and 18% for direct clients. Readers are not measured | A silent owner delays a homed consumer's other partitions for up to 8 s. A Fetch without a session waits up to 2 s for a handoff | |
 | routing-1, reading-4 | Beyond the budget, one connection at a time reads large responses | Clients get 7/8 of the open files, less their tunnels | |
 | leads-2, leads-3, leads-6 | A deletion without a match is a command | A broker with neither controllers nor WAL answers no heartbeat | An entry that 0.4.0 ignores |
 | [Direct memory and catch-up](direct-memory-plan.md) | CPU per GB after and before: bulk 0.99, fanout 1.01, both within 0.94 to 1.09. **During a catch-up at 510 to 700 MB/s on 8 shared cores, the producers' p99 rose from 22-26 ms to 23-55 ms** | Smaller caches below 6 GiB: 143 instead of 256 MiB at 1.5 GiB | |
+| pressure-1, pressure-2 | With a large `max.message.bytes`, fewer cold reads of share groups run at once. Not measured | Their unused results can hold a quarter of that budget for 60 s | |
 | [Relayed writes and promotions](link-proofs.md) | Not slower in one run | No writes during a backlog. A dead source replica delays a promotion until Kafka fences it. A paused or failed copy grows without retention | Appended fields |
 | Linked positions and ACLs | | After a promotion, a group without a commit waits 30 s for a lost source | An entry of 8 bytes for each ACL. Encrypted credentials need level 3 |
 | maintenance-1, -2, -3 | `declare-lost` takes 0.5 to 9 s longer | Data is kept longer while a node is down. Cloned data directories count as one disk | Appended fields, and the file `disk-id` |
@@ -18,3 +19,11 @@ All timings are from a shared machine with steal time, so none shows a p99. "Not
 | [Disk space in outages](disk-space-in-outages.md) | A link and a rename more for each update of a volume's state. Not measured | On a tight disk, a WAL keeps two replicas until the store returns | A spare file for each volume, which 0.4.0 deletes |
 | Positions of deleted topics | Two or three hash look-ups for each committed topic. Not measured | While a transaction has a position in a deleted topic, its group cannot commit in that topic's successor | |
 | [undelete-3](../bugs/undelete-3-restoration-under-another-name-loses-records.md) | | `undelete --as` is gone | |
+| deletion-timeout | 1,000 deletions take 4.3 s instead of 2.5 s on an idle Ceph | | |
+| homes-1, for `acks=0` | A home's exit can take 6 s instead of 1 s | | |
+| undo-8 | franz-go producers older than such a restoration take 128 bytes for each partition | A true retry from before the deletion is stored again | An appended field |
+| maintenance-2 | Up to 1 s for each attempt, only when too few replicas remain | | |
+| unlisted-2 | Three more requests to the source | The source's topics refuse writes, and drop those with `acks=0` without an alert (rebalancing-3) | |
+| [Congestion relief](congestion-relief.md) | More moves and takeovers among slow machines (machines-7) | **Weaker promises:** the fleet gives up half of its weight instead of a fifth (M31), and slow requests can evacuate a broker (M26, rebalancing-1) | An appended field in heartbeats |
+| [Fewer moves](fewer-moves.md) | Plans leave up to 5% of imbalance instead of about 1%. A drain can wait 1.5 s for the others of its step | Partition counts are uneven during an autoscaled resize (M21) | |
+| [Lagging consumers](lagging-consumers.md) | One more thread for every two network threads. One more round trip for a partition's first read of a volume | The hot cache can exceed its budget by one segment | Appended fields |

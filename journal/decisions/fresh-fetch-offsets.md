@@ -23,6 +23,8 @@ Only the chosen options were built. The others were rejected from the clients' b
 
 **Wrong guess:** that the error after those 8 s harms only its partition. KafkaJS discarded every such response, so [it alone gets the omission](../bugs/tunnels-3-failed-owner-stops-kafkajs.md).
 
+In [one pair of runs at each of two rates](../runs/benchmarks-0.5.0.md#homes), the round trip added no visible latency.
+
 Records that exceed `max.bytes` are now fetched again, and the owner that was served least recently goes first.
 
 ## Memory

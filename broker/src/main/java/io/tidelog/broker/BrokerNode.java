@@ -233,6 +233,7 @@ public final class BrokerNode implements Node {
             settings,
             heartbeatScheduler,
             scheduler,
+            log::awaitPendingCommits,
             rpcLoop.next(),
             rpcServer,
             this::getView,
@@ -254,6 +255,7 @@ public final class BrokerNode implements Node {
             new SecureRandom(),
             controller,
             this::measureLoad,
+            monitor::measureWriteDelay,
             this::prepareUpdate);
     BrokerProbes.addHandlers(rpcServer, rpcClient, session);
     BrokerInspection.addHandlers(rpcServer, brokerId, log, security.getAccessControl(), metrics);

@@ -135,6 +135,7 @@ public final class KafkaListener implements AutoCloseable {
             apis.getTopicCreator(),
             detector,
             new HomeSelector(settings),
+            server.getResources().responseMemory(),
             reader == null ? null : reader.hotPartitionIds());
 
     var directory =

@@ -45,8 +45,8 @@ public final class RpcPeerClient implements PeerClient {
   }
 
   /**
-   * Passes the requests that {@code server} receives to {@code log}, on its scheduler. A handoff
-   * between two WALs of {@code brokerId} takes the same path without the network.
+   * Passes the requests that {@code server} receives to {@code log}, on its scheduler. A request of
+   * {@code brokerId} to itself takes the same path without the network.
    */
   void serveRequests(int brokerId, RpcServer server, Scheduler scheduler, BrokerLog log) {
     var local = new LocalLog(brokerId, scheduler, log);
@@ -70,9 +70,7 @@ public final class RpcPeerClient implements PeerClient {
   public CompletableFuture<PeerResponse> sendRequest(
       Broker broker, PeerRequest request, long timeoutMs) {
     LocalLog local = localLog;
-    if (local != null
-        && local.brokerId() == broker.brokerId()
-        && request instanceof PeerRequest.TransferStates) {
+    if (local != null && local.brokerId() == broker.brokerId()) {
       return local.handleRequest(request).orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
     }
     RpcClient client = request instanceof PeerRequest.TransferStates ? handoffClient : readClient;

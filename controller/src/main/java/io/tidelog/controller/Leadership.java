@@ -105,13 +105,14 @@ public final class Leadership implements AutoCloseable {
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
-    supervisor.onHeartbeat(heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load());
+    supervisor.onHeartbeat(
+        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load(), heartbeat.writeDelay());
   }
 
   /** See {@link Supervisor#offerHeartbeat}. Thread-safe. */
   public boolean offerHeartbeat(Heartbeat heartbeat) {
     return supervisor.offerHeartbeat(
-        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load());
+        heartbeat.brokerId(), heartbeat.brokerEpoch(), heartbeat.load(), heartbeat.writeDelay());
   }
 
   public void onConnectionClosed(int brokerId, long brokerEpoch) {

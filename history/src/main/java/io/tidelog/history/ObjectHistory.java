@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.ClusterClock;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -110,9 +110,9 @@ public final class ObjectHistory implements History, AutoCloseable {
       long endOffset,
       int maxBytes,
       long uploadedOffset,
-      IntPredicate reservation) {
+      ColdReadClient client) {
     return reader.readBatches(
-        new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset, reservation);
+        new OffsetRange(partitionId, offset, endOffset), maxBytes, uploadedOffset, client);
   }
 
   @Override

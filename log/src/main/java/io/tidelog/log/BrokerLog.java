@@ -270,6 +270,13 @@ public final class BrokerLog implements Log {
     return result;
   }
 
+  /** Completes once the appends so far are resolved, and writes nothing. Thread-safe. */
+  public CompletableFuture<Boolean> awaitPendingCommits() {
+    var result = new CompletableFuture<Boolean>();
+    scheduler.execute(() -> commitTracker.awaitLastCommit(result::complete));
+    return result;
+  }
+
   @Override
   public ClusterView getView() {
     return view;

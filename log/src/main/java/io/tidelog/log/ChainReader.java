@@ -3,6 +3,7 @@ package io.tidelog.log;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -92,9 +92,9 @@ public final class ChainReader {
   }
 
   public CompletableFuture<ReadResult> readBatches(
-      long offset, long endOffset, int maxBytes, IntPredicate reservation) {
+      long offset, long endOffset, int maxBytes, ColdReadClient client) {
     var result = new CompletableFuture<ReadResult>();
-    runStep(result, () -> readLink(offset, endOffset, maxBytes, reservation, result));
+    runStep(result, () -> readLink(offset, endOffset, maxBytes, client, result));
     return result;
   }
 
@@ -114,7 +114,7 @@ public final class ChainReader {
       long offset,
       long endOffset,
       int maxBytes,
-      IntPredicate reservation,
+      ColdReadClient client,
       CompletableFuture<ReadResult> result) {
     Link link = findLink(offset, endOffset, result);
     if (link == null) {
@@ -126,7 +126,7 @@ public final class ChainReader {
         partition.getAbortedTransactions(Math.max(offset, link.uploadedOffset()), link.endOffset());
     // The log applies a view before it removes the transactions that the view shows as uploaded.
     if (!link.equals(findLink(offset, endOffset, result))) {
-      readLink(offset, endOffset, maxBytes, reservation, result);
+      readLink(offset, endOffset, maxBytes, client, result);
       return;
     }
     Tail tail = link.tail();
@@ -143,7 +143,7 @@ public final class ChainReader {
                       link.endOffset(),
                       maxBytes,
                       link.uploadedOffset(),
-                      reservation)),
+                      client)),
           // Key compaction may have removed a marker within the result since the read began.
           read ->
               completeRead(
@@ -161,15 +161,21 @@ public final class ChainReader {
             new TailKey(partitionId, tail.leaderEpoch()),
             offset,
             link.endOffset(),
-            maxBytes),
+            maxBytes,
+            source instanceof OwnerSource && client.skipsVolume()),
         PeerResponse.TailBatches.class,
-        read ->
-            completeRead(
-                result,
-                new ReadResult(
-                    Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
-                recent),
-        () -> readLink(offset, endOffset, maxBytes, reservation, result),
+        read -> {
+          client.recordNextSegment(tail.walEpoch(), read.nextSegmentNumber());
+          if (read.batches().length == 0) {
+            result.cancel(false);
+            return;
+          }
+          completeRead(
+              result,
+              new ReadResult(Unpooled.wrappedBuffer(read.batches()), read.nextOffset(), List.of()),
+              recent);
+        },
+        () -> readLink(offset, endOffset, maxBytes, client, result),
         result);
   }
 

@@ -118,6 +118,10 @@ final class CommitTracker {
     }
   }
 
+  void awaitLastCommit(Consumer<Boolean> onResolved) {
+    awaitCommit(lastCommitSequence, onResolved);
+  }
+
   private void resolveCommits() {
     while (!pendingCommits.isEmpty()) {
       Commit commit = pendingCommits.getFirst();

@@ -68,7 +68,7 @@ final class HandoffSender {
   private static final int MAX_TRANSFER_TAIL_COUNT = 256;
 
   // A tail that takes no appends loses nothing by being frozen early or for long.
-  private static final int WRITABLE_TRANSFER_COUNT = 3;
+  private static final int WRITABLE_TRANSFER_COUNT = 8;
   private static final int UNWRITABLE_TRANSFER_COUNT = 16;
   private static final long WRITABLE_TIMEOUT_MS = 1_000;
   private static final long UNWRITABLE_TIMEOUT_MS = 3_000;
@@ -138,8 +138,8 @@ final class HandoffSender {
       }
       if (!moves.isEmpty()) {
         transferCount++;
-
-        source.runAfterAppends(() -> sendStates(target.getKey(), moves));
+        long freezeTimeNs = context.scheduler.getTimeNs();
+        source.runAfterAppends(() -> sendStates(target.getKey(), moves, freezeTimeNs));
       }
     }
   }
@@ -166,7 +166,7 @@ final class HandoffSender {
     return moves;
   }
 
-  private void sendStates(long targetWalEpoch, List<Move> moves) {
+  private void sendStates(long targetWalEpoch, List<Move> moves, long freezeTimeNs) {
     List<PeerRequest.TransferredState> states = new ArrayList<>();
     boolean mayDeferBatches =
         ActiveFeatureLevel.getLevel(context.getView().entries()) >= FeatureLevel.DEFERRED_BATCHES;
@@ -194,8 +194,13 @@ final class HandoffSender {
     }
     var request =
         new PeerRequest.TransferStates(targetWalEpoch, context.getView().version(), states);
-    long baseTimeoutMs = source.isWritable() ? WRITABLE_TIMEOUT_MS : unwritableTimeoutMs;
     long startTimeNs = context.scheduler.getTimeNs();
+    // A link that has delayed the last appends delays the transfer too, and needs it the most.
+    long appendDelayMs = TimeUnit.NANOSECONDS.toMillis(startTimeNs - freezeTimeNs);
+    long baseTimeoutMs =
+        source.isWritable()
+            ? WRITABLE_TIMEOUT_MS + Math.min(WRITABLE_TIMEOUT_MS, 2 * appendDelayMs)
+            : unwritableTimeoutMs;
     long timeoutMs =
         baseTimeoutMs
             + states.stream().mapToLong(state -> state.state().length).sum()

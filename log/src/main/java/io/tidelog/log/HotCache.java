@@ -176,12 +176,14 @@ final class HotCache {
 
   /**
    * Tail consumers keep two segments, and a quarter of the budget unless earlier WALs already
-   * exceed the budget by that much.
+   * exceed the budget by that much. One pinned segment does not count: a response on another thread
+   * pins many for a moment, and evicting all of them would free nothing.
    */
   private boolean needsEviction(int additionalBytes) {
     long earlierWalBytes = context.getSegmentBytes() - cachedBytes - pinnedBytes;
     long guaranteedBytes = budgetBytes / 4 - Math.max(0, earlierWalBytes - budgetBytes);
-    return context.getSegmentBytes() + additionalBytes > budgetBytes
+    return context.getSegmentBytes() - Math.min(pinnedBytes, segmentSizeBytes) + additionalBytes
+            > budgetBytes
         && cachedBytes + additionalBytes > Math.max(2L * segmentSizeBytes, guaranteedBytes);
   }
 

@@ -59,6 +59,10 @@ final class LoadBudget {
     return reservation;
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   long getUsedBytes() {
     return usedBytes;
   }

@@ -3,6 +3,7 @@ package io.tidelog.log;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
@@ -23,7 +24,6 @@ import io.tidelog.metadata.model.TopicLink;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -356,8 +356,8 @@ final class OwnedPartition implements LeaderPartition {
 
   @Override
   public CompletableFuture<ReadResult> readCold(
-      long offset, long endOffset, int maxBytes, IntPredicate reservation) {
-    return new ChainReader(context, this).readBatches(offset, endOffset, maxBytes, reservation);
+      long offset, long endOffset, int maxBytes, ColdReadClient client) {
+    return new ChainReader(context, this).readBatches(offset, endOffset, maxBytes, client);
   }
 
   @Override

@@ -19,10 +19,20 @@ public sealed interface PeerRequest {
   /** A partition's encoded state, keyed by the attempt's leader epoch. */
   record TransferredState(TailKey key, byte[] state) {}
 
-  /** Reads at least one batch of a tail, from {@code offset} and below {@code endOffset}. */
+  /**
+   * Reads at least one batch of a tail, from {@code offset} and below {@code endOffset}.
+   *
+   * @param skipsVolume whether batches that are not in the hot cache may be answered with only
+   *     their segment number
+   */
   @Tag(2)
-  record ReadTail(long walEpoch, TailKey key, long offset, long endOffset, int maxBytes)
-      implements PeerRequest {}
+  record ReadTail(
+      long walEpoch, TailKey key, long offset, long endOffset, int maxBytes, boolean skipsVolume)
+      implements PeerRequest {
+    public ReadTail(long walEpoch, TailKey key, long offset, long endOffset, int maxBytes) {
+      this(walEpoch, key, offset, endOffset, maxBytes, false);
+    }
+  }
 
   /** Searches [startOffset, endOffset) of a tail, as {@link RecordBatches#findOffset} does. */
   @Tag(3)

@@ -16,8 +16,15 @@ public sealed interface PeerResponse {
   @Tag(2)
   record StatesStored() implements PeerResponse {}
 
+  /**
+   * Batches of a tail, which are empty only for a request with skipsVolume.
+   *
+   * @param nextSegmentNumber the segment that has nextOffset, if the batches were read from the
+   *     volume and more follow; otherwise 0
+   */
   @Tag(3)
-  record TailBatches(byte[] batches, long nextOffset) implements PeerResponse {}
+  record TailBatches(byte[] batches, long nextOffset, long nextSegmentNumber)
+      implements PeerResponse {}
 
   @Tag(4)
   record TailOffset(@Nullable TimestampedOffset match) implements PeerResponse {}

@@ -52,6 +52,10 @@ final class ReaderSegmentCache {
     }
   }
 
+  long getLimitBytes() {
+    return budget.getLimitBytes();
+  }
+
   long getUsedBytes() {
     return budget.getUsedBytes();
   }

@@ -217,8 +217,10 @@ final class RecoveredWal extends HeldWal {
    * like damage. An empty commit asks the controller first.
    */
   private void retryRecovery(Throwable error) {
+    // Only the fence finds a replica that was declared lost and has returned.
+    Runnable nextAttempt = wal.getLostVolumeIds().isEmpty() ? this::recoverTails : this::openWal;
     if (holderConfirmed || !(error instanceof CorruptWalException)) {
-      opener.retryStep(this::recoverTails, error);
+      opener.retryStep(nextAttempt, error);
       return;
     }
     context.submitUntilDecided(
@@ -229,7 +231,7 @@ final class RecoveredWal extends HeldWal {
           if (result.status() == CommandResult.Status.STALE_EPOCH) {
             onSuperseded();
           } else {
-            opener.retryStep(this::recoverTails, error);
+            opener.retryStep(nextAttempt, error);
           }
         });
   }

@@ -27,14 +27,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Provides the segments of one WAL from its hot cache, or else from a replica. One load runs at a
  * time, so that the broker's own WAL writes keep their share of the host's bandwidth. Only the
- * flushes of a writer's backlog load beside the readers, which would halve their rate. Readers get
- * the newest segment first. A load starts once the broker's budget for its purpose has granted its
- * memory. Confined to the log's thread.
+ * flushes of a writer's backlog load beside the readers, which would halve their rate. Readers
+ * mostly get the oldest segment first, so that they gather and share each load. A load starts once
+ * the broker's budget for its purpose has granted its memory. Confined to the log's thread.
  */
 final class SegmentLoader implements SegmentSource {
   private static final int READ_PARALLELISM = 2;
   private static final int FAST_READ_PARALLELISM = 8;
   private static final long INITIAL_TIMEOUT_MS = 10_000;
+
+  /** One in this many of the readers' loads is the newest, for the consumers near the tail. */
+  private static final int NEWEST_LOAD_INTERVAL = 4;
+
+  /** The readers' cache holds this many windows of the segments that one read may use. */
+  private static final int CACHED_WINDOW_COUNT = 4;
 
   /** A segment that has not been read yet. Each of the results gets a reference to its buffer. */
   private record Load(long number, int sizeBytes, List<CompletableFuture<SegmentBatches>> results) {
@@ -69,6 +75,7 @@ final class SegmentLoader implements SegmentSource {
   private @Nullable ReservedLoad nextReaderLoad;
 
   private long firstNeededNumber;
+  private long readerLoadCount;
   private boolean loadingForReaders;
   private boolean loadingForUpload;
   private boolean uploadIsNext;
@@ -115,6 +122,16 @@ final class SegmentLoader implements SegmentSource {
         readerLoads.computeIfAbsent(number, _ -> createLoad(run)).addResult();
     startNextLoad();
     return result;
+  }
+
+  /** Windows are aligned, so that partitions that advance by one read stay in the same segments. */
+  @Override
+  public long computeReadEndNumber(long number) {
+    long windowSegmentCount =
+        Math.max(
+            1,
+            context.readerSegments.getLimitBytes() / CACHED_WINDOW_COUNT / ring.segmentSizeBytes());
+    return (number / windowSegmentCount + 1) * windowSegmentCount;
   }
 
   @Override
@@ -213,7 +230,11 @@ final class SegmentLoader implements SegmentSource {
       return;
     }
     if (nextReaderLoad == null && !readerLoads.isEmpty()) {
-      Load load = readerLoads.lastEntry().getValue();
+      Load load =
+          (++readerLoadCount % NEWEST_LOAD_INTERVAL == 0
+                  ? readerLoads.lastEntry()
+                  : readerLoads.firstEntry())
+              .getValue();
       nextReaderLoad =
           new ReservedLoad(
               load, context.readerSegments.reserveMemory(load.sizeBytes(), this::scheduleNextLoad));

@@ -18,6 +18,11 @@ interface SegmentSource {
   /** Returns the segment of {@code run}, on the log's thread. The caller releases its buffer. */
   CompletableFuture<SegmentBatches> acquireForRead(SegmentRun run);
 
+  /** Returns the end of the segments that one read may use, if it starts in {@code number}. */
+  default long computeReadEndNumber(long number) {
+    return number + 1;
+  }
+
   /** Equals {@link #acquireForRead} for a segment that is in memory or reserved. */
   CompletableFuture<SegmentBatches> acquireForUpload(long number);
 

@@ -1,11 +1,13 @@
 package io.tidelog.log;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.log.api.BatchRange;
 import io.tidelog.wal.CorruptWalException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -52,7 +54,8 @@ final class TailReader {
                 tail,
                 request.offset(),
                 request.endOffset(),
-                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES)));
+                Math.min(request.maxBytes(), MAX_RESPONSE_BYTES),
+                request.skipsVolume()));
   }
 
   CompletableFuture<PeerResponse> searchTail(PeerRequest.SearchTail request) {
@@ -86,7 +89,7 @@ final class TailReader {
   }
 
   private CompletableFuture<PeerResponse> readBatches(
-      WalTail tail, long offset, long endOffset, int maxBytes) {
+      WalTail tail, long offset, long endOffset, int maxBytes, boolean skipsVolume) {
     var reader = new HotCacheReader(context);
     var range = new BatchRange();
     HotCache cache = hotCache;
@@ -96,16 +99,79 @@ final class TailReader {
       return CompletableFuture.supplyAsync(
           () -> copyHotBatches(reader, cache, range), selectCopyWorker(range.getSizeBytes()));
     }
-    SegmentRun run = tail.streamRuns(offset, endOffset).findFirst().orElseThrow();
-    return scanSegment(
-        run,
-        selectCopyWorker(run.sizeBytes()),
-        segment ->
-            copyBatches(
-                segment.buffer(),
-                segment.findBatches(tail.key, offset, endOffset).toArray(),
-                offset,
-                maxBytes));
+    List<CompletableFuture<PeerResponse.TailBatches>> parts = new ArrayList<>();
+    List<SegmentRun> runs = selectRuns(tail, offset, endOffset, maxBytes);
+    long firstNumber = runs.getFirst().segmentNumber();
+    if (skipsVolume && firstNumber > 0 && !segments.isInMemory(firstNumber)) {
+      return CompletableFuture.completedFuture(
+          new PeerResponse.TailBatches(new byte[0], offset, firstNumber));
+    }
+    long nextSegmentNumber =
+        runs.getFirst().sizeBytes() > maxBytes
+            ? firstNumber
+            : tail.streamRuns(runs.getLast().endOffset(), endOffset)
+                .mapToLong(SegmentRun::segmentNumber)
+                .findFirst()
+                .orElse(0);
+    for (SegmentRun run : runs) {
+      long startOffset = Math.max(offset, run.startOffset());
+      parts.add(
+          scanSegment(
+              run,
+              selectCopyWorker(run.sizeBytes()),
+              segment ->
+                  copyBatches(
+                      segment.buffer(),
+                      segment.findBatches(tail.key, startOffset, endOffset).toArray(),
+                      startOffset,
+                      maxBytes)));
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .handle((_, _) -> joinParts(parts, nextSegmentNumber));
+  }
+
+  /**
+   * Returns the first run, and those that follow it on the volume and fit whole. With many
+   * partitions a run has only a few batches, which would not pay for a request.
+   */
+  private List<SegmentRun> selectRuns(WalTail tail, long offset, long endOffset, int maxBytes) {
+    Iterator<SegmentRun> following = tail.streamRuns(offset, endOffset).iterator();
+    List<SegmentRun> runs = new ArrayList<>(List.of(following.next()));
+    long endNumber = segments.computeReadEndNumber(runs.getFirst().segmentNumber());
+    long sizeBytes = runs.getFirst().sizeBytes();
+    while (following.hasNext()) {
+      SegmentRun run = following.next();
+      sizeBytes += run.sizeBytes();
+      if (run.segmentNumber() >= endNumber
+          || sizeBytes > maxBytes
+          || segments.isInMemory(run.segmentNumber())) {
+        break;
+      }
+      runs.add(run);
+    }
+    return runs;
+  }
+
+  /** Throws if the first part failed, and otherwise returns the parts before any failed one. */
+  private static PeerResponse joinParts(
+      List<CompletableFuture<PeerResponse.TailBatches>> parts, long nextSegmentNumber) {
+    PeerResponse.TailBatches last = parts.getFirst().join();
+    List<byte[]> arrays = new ArrayList<>(List.of(last.batches()));
+    for (CompletableFuture<PeerResponse.TailBatches> part : parts.subList(1, parts.size())) {
+      if (part.isCompletedExceptionally()
+          || RecordBatches.getBaseOffset(Unpooled.wrappedBuffer(part.join().batches()), 0)
+              != last.nextOffset()) {
+        break;
+      }
+      last = part.join();
+      arrays.add(last.batches());
+    }
+    return new PeerResponse.TailBatches(
+        arrays.size() == 1
+            ? last.batches()
+            : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(arrays.toArray(byte[][]::new))),
+        last.nextOffset(),
+        nextSegmentNumber);
   }
 
   private Executor selectCopyWorker(int maxSizeBytes) {
@@ -123,14 +189,14 @@ final class TailReader {
               range,
               (segment, index, sizeBytes) ->
                   output.writeBytes(segment.getBuffer(), index, sizeBytes))
-          ? new PeerResponse.TailBatches(output.array(), range.getNextOffset())
+          ? new PeerResponse.TailBatches(output.array(), range.getNextOffset(), 0)
           : new PeerResponse.Refused("The batches left the hot cache during the read");
     } finally {
       reader.unpinSegments();
     }
   }
 
-  private static PeerResponse copyBatches(
+  private static PeerResponse.TailBatches copyBatches(
       ByteBuf buffer, int[] indexes, long offset, int maxBytes) {
     if (indexes.length == 0) {
       throw new CorruptWalException("A segment lacks the batches that its tail's state lists");
@@ -151,7 +217,7 @@ final class TailReader {
       output.writeBytes(buffer, indexes[batch], RecordBatches.getSizeBytes(buffer, indexes[batch]));
     }
     return new PeerResponse.TailBatches(
-        output.array(), RecordBatches.getEndOffset(buffer, indexes[batchCount - 1]));
+        output.array(), RecordBatches.getEndOffset(buffer, indexes[batchCount - 1]), 0);
   }
 
   /** Throws unless the batches are intact and consecutive, and the first has {@code offset}. */

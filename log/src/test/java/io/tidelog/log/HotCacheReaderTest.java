@@ -15,12 +15,14 @@ import io.tidelog.metadata.model.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,23 @@ class HotCacheReaderTest {
     pinned.forEach(each -> each.getBuffer().release());
     cache.reclaimBuffers();
     assertFalse(cache.isExhausted());
+  }
+
+  @Test
+  void evictsOneSegmentForANewOneWhileAResponsePinsMany() {
+    createCache(16 * SEGMENT_SIZE_BYTES);
+    IntStream.range(0, 100).forEach(_ -> openSegment());
+    List<HotSegment> cached =
+        LongStream.rangeClosed(0, segment.id)
+            .mapToObj(cache::findById)
+            .filter(Objects::nonNull)
+            .toList();
+    cached.forEach(each -> assertTrue(each.tryPin()));
+
+    openSegment();
+    cached.forEach(each -> each.getBuffer().release());
+
+    assertEquals(1, cached.stream().filter(each -> cache.findById(each.id) == null).count());
   }
 
   @Test

@@ -279,6 +279,18 @@ class LinkFailureTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "linking-5")
+  void copiesTheRecordsBehindALostRangeOfTheSource() {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(3);
+    waitUntilCopied();
+    source.lostOffset = source.endOffset++;
+    appendRecords(3);
+    cluster.getScheduler().runFor(10_000);
+    assertEquals(source.endOffset, findPartition().getHighWatermark());
+  }
+
+  @Test
   @ExpectedFailure(bug = "unlisted-6")
   void aForcedPromotionKeepsATransactionWhole() {
     startLink(Map.of(), Map.of(), 0);

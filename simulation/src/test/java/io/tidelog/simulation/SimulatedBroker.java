@@ -84,6 +84,7 @@ final class SimulatedBroker {
             cluster.getRandom(),
             controller,
             this::measureLoad,
+            () -> null,
             this::prepareUpdate);
     failures = new FailureInjector(process, cluster.getTrace());
     ClusterClock clock = SynchronizedClock.startClock(brokerId, hostId, process, controller);

@@ -187,6 +187,7 @@ final class SimulatedSource {
         Errors error = checkLeader(brokerId, log, topic.topicId(), partition.currentLeaderEpoch());
         if (error == Errors.NONE
             && (partition.fetchOffset() < log.startOffset
+                || partition.fetchOffset() == log.lostOffset
                 || partition.fetchOffset() > log.endOffset)) {
           error = Errors.OFFSET_OUT_OF_RANGE;
         }

@@ -30,6 +30,9 @@ final class SourceLog {
   /** Whether Fetch gets no records, as if its responses were delayed. */
   boolean withholdsBatches;
 
+  /** Fetch refuses this offset, as a Tidelog source refuses a lost range. */
+  long lostOffset = -1;
+
   private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
   private final Map<Long, ArrayDeque<RecordBatch>> recentBatchesByProducerId = new HashMap<>();
@@ -140,6 +143,9 @@ final class SourceLog {
     Long floorOffset = batchesByOffset.floorKey(offset);
     for (MemoryRecords batch :
         batchesByOffset.tailMap(floorOffset == null ? offset : floorOffset).values()) {
+      if (offset < lostOffset && batch.firstBatch().baseOffset() > lostOffset) {
+        break;
+      }
       if (batch.firstBatch().nextOffset() > offset) {
         int sizeBytes =
             bytes.isReadable()

@@ -1,7 +1,9 @@
 package io.tidelog.wal;
 
 import io.tidelog.cloud.volume.BlockVolume;
+import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeHost;
+import io.tidelog.common.Completions;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.Wal;
 import java.util.Collection;
@@ -9,7 +11,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -23,9 +28,17 @@ import java.util.function.Predicate;
 public final class WalStore implements AutoCloseable {
   private record TrustedMarkers(ReplicaMarkers markers, boolean trusted) {}
 
+  private static final long RETURN_TIMEOUT_MS = 1_000;
+
   private final WalLayout layout;
   private final Scheduler scheduler;
   private final List<WalReplica> replicas;
+
+  /**
+   * Those that are declared lost, and that the latest {@link #fenceReplicas} has needed and found.
+   */
+  private final Set<WalReplica> returnedReplicas = ConcurrentHashMap.newKeySet();
+
   private volatile Wal wal;
   private volatile boolean endUnverified;
 
@@ -104,7 +117,52 @@ public final class WalStore implements AutoCloseable {
   public CompletableFuture<?> fenceReplicas(Wal revoked) {
     updateWal(revoked);
     replicas.forEach(replica -> replica.requireFence(revoked.holderEpoch()));
+    returnedReplicas.clear();
+    if (revoked.getLostVolumeIds().isEmpty()) {
+      return pollFences();
+    }
+    return pollFences()
+        .thenApply(Map::size)
+        .exceptionallyCompose(
+            error ->
+                VolumeException.hasKind(
+                        Completions.unwrapFailure(error), VolumeException.Kind.NOT_FOUND)
+                    ? CompletableFuture.completedFuture(0)
+                    : CompletableFuture.failedFuture(error))
+        .thenCompose(
+            fencedCount ->
+                fencedCount >= getReadQuorum()
+                    ? CompletableFuture.completedFuture(null)
+                    : findReturnedReplicas().thenCompose(_ -> pollFences()));
+  }
+
+  private CompletableFuture<Map<WalReplica, Boolean>> pollFences() {
     return pollReadQuorum(replica -> replica.awaitFence().thenApply(_ -> true));
+  }
+
+  /**
+   * Too few replicas remain, so a declaration may have named an intact one. One that accepts the
+   * fence takes part in all later polls, like any replica that has restarted.
+   */
+  private CompletableFuture<Void> findReturnedReplicas() {
+    List<WalReplica> declared = replicas.stream().filter(this::isLost).toList();
+    List<CompletableFuture<Void>> fences = declared.stream().map(WalReplica::awaitFence).toList();
+    var answered = CompletableFuture.allOf(fences.toArray(CompletableFuture[]::new));
+    scheduler.execute(() -> scheduler.scheduleMs(RETURN_TIMEOUT_MS, () -> answered.complete(null)));
+    return answered.handle(
+        (_, _) -> {
+          for (int index = 0; index < declared.size(); index++) {
+            if (fences.get(index).state() == Future.State.SUCCESS) {
+              returnedReplicas.add(declared.get(index));
+            }
+          }
+          return null;
+        });
+  }
+
+  private boolean isLost(WalReplica replica) {
+    return wal.getLostVolumeIds().contains(replica.getVolumeId())
+        && !returnedReplicas.contains(replica);
   }
 
   /** Reads the markers of any read quorum, which may show an old start of the state ring. */
@@ -159,7 +217,7 @@ public final class WalStore implements AutoCloseable {
         ReplicaPoll.Policy.ALL_REPLICAS, operation, answers -> answers.size() >= getReadQuorum());
   }
 
-  /** Polls the replicas that no operator has declared lost, and the dropped ones last. */
+  /** Polls the replicas that are not lost, and the dropped ones last. */
   <T> CompletableFuture<Map<WalReplica, T>> pollReplicas(
       ReplicaPoll.Policy policy,
       Function<WalReplica, CompletableFuture<T>> operation,
@@ -167,7 +225,7 @@ public final class WalStore implements AutoCloseable {
     Wal current = wal;
     List<WalReplica> candidates =
         replicas.stream()
-            .filter(replica -> !current.getLostVolumeIds().contains(replica.getVolumeId()))
+            .filter(replica -> !isLost(replica))
             .sorted(
                 Comparator.comparing(
                     replica -> current.getDroppedVolumeIds().contains(replica.getVolumeId())))

@@ -137,6 +137,32 @@ class EndVoteTest {
     assertEquals(END_POSITION, end.resultNow());
   }
 
+  /** The operator has named replica 0, but replica 1 has lost its disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAWronglyDeclaredReplicaIfTooFewRemain(boolean declaresBoth) {
+    fixture.readerVolumes.forEach(SteppedVolume::markAsRestarted);
+    Set<String> lostIds = declaresBoth ? Set.of("0", "1") : Set.of("0");
+    wal = wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), lostIds, lostIds, Set.of()));
+    if (!declaresBoth) {
+      injectFault(1, Fault.MISSING);
+    }
+    CompletableFuture<Long> end = recoverRing(dataRing);
+    fixture.runReplicas(declaresBoth ? new int[] {0, 2} : new int[] {0, 1, 2});
+
+    assertEquals(END_POSITION, end.resultNow());
+  }
+
+  @Test
+  void reportsTheLossIfNoDeclaredReplicaAnswers() {
+    Set<String> lostIds = Set.of("0", "1");
+    wal = wal.withReplicas(new Wal.Replicas(wal.getVolumeIds(), lostIds, lostIds, Set.of()));
+    CompletableFuture<Long> end = recoverRing(dataRing);
+    fixture.runReplicas(2);
+
+    assertInstanceOf(CorruptWalException.class, end.exceptionNow());
+  }
+
   @Test
   void copiesTheLastFrameToASecondReplica() {
     CompletableFuture<Long> end = recoverRing(dataRing);

@@ -14,6 +14,7 @@ import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientState;
 import io.tidelog.broker.network.EncodingHandler;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.ResponseBody;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.MalformedRequestException;
@@ -82,6 +83,7 @@ public final class MetadataHandler implements EncodingHandler {
   private final LeaderProbes leaderProbes;
   private final UnresponsiveBrokerDetector detector;
   private final HomeSelector homeSelector;
+  private final MemoryBudget responseMemory;
   private final @Nullable Supplier<Set<Long>> hotPartitionIds;
 
   /** Only a reader has {@code hotPartitionIds}. The brokers of its view are the readers. */
@@ -91,9 +93,11 @@ public final class MetadataHandler implements EncodingHandler {
       ApiRegistry.AutomaticTopicCreator topicCreator,
       UnresponsiveBrokerDetector detector,
       HomeSelector homeSelector,
+      MemoryBudget responseMemory,
       @Nullable Supplier<Set<Long>> hotPartitionIds) {
     this.hotPartitionIds = hotPartitionIds;
     this.homeSelector = homeSelector;
+    this.responseMemory = responseMemory;
     this.viewSupplier = viewSupplier;
     this.access = access;
     this.topicCreator = topicCreator;
@@ -285,7 +289,7 @@ public final class MetadataHandler implements EncodingHandler {
                     client.getListenerName(),
                     throttleTimeMs),
                 topics == null
-                    ? cache.getAllTopics(snapshot)
+                    ? cache.getAllTopics(snapshot, responseMemory)
                     : cache.encodeArray(
                         topics.get().map(topic -> addOperations(context, body, topic)).toList()),
                 encodeSuffix(context, body, rebootstrap)));

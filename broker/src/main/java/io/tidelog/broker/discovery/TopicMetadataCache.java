@@ -3,7 +3,9 @@ package io.tidelog.broker.discovery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.ReservedBuffer;
+import io.tidelog.broker.network.SharedResponsePart;
 import io.tidelog.broker.protocol.ClusterNodes;
 import io.tidelog.broker.protocol.Messages;
 import io.tidelog.broker.protocol.ReportedReplicas;
@@ -133,7 +135,7 @@ final class TopicMetadataCache {
           ClusterView.EMPTY,
           Fleet.fromView(ClusterView.EMPTY, Set.of()),
           new ReportedReplicas(ClusterView.EMPTY));
-  private @Nullable ByteBuf allTopics;
+  private @Nullable SharedResponsePart allTopics;
 
   TopicMetadataCache(Format format) {
     this.format = format;
@@ -198,32 +200,39 @@ final class TopicMetadataCache {
   }
 
   /** Returns the array of all topics, which concurrent responses share. The caller releases it. */
-  synchronized ByteBuf getAllTopics(Snapshot snapshot) {
+  synchronized ByteBuf getAllTopics(Snapshot snapshot, MemoryBudget responseMemory) {
     if (snapshot.fleet != latest.fleet
         || snapshot.view.topicsByName() != latest.view.topicsByName()) {
       // The latest view may have other brokers, or a topic that the caller has not authorized.
-      return encodeArray(
-          snapshot.view.topicsByName().values().stream()
-              .map(topic -> getTopic(snapshot, topic))
-              .toList());
+      var earlierTopics =
+          new SharedResponsePart(
+              encodeArray(
+                  snapshot.view.topicsByName().values().stream()
+                      .map(topic -> getTopic(snapshot, topic))
+                      .toList()));
+      ByteBuf reference = earlierTopics.createReference(responseMemory);
+      earlierTopics.releaseBytes();
+      return reference;
     }
+    return getLatestTopics().createReference(responseMemory);
+  }
+
+  private SharedResponsePart getLatestTopics() {
     if (allTopics == null) {
       allTopics =
-          encodeArray(
-              latest
-                  .view
-                  .streamVisibleTopics()
-                  .map(source -> getTopic(latest, source.topic()))
-                  .toList());
+          new SharedResponsePart(
+              encodeArray(
+                  latest
+                      .view
+                      .streamVisibleTopics()
+                      .map(source -> getTopic(latest, source.topic()))
+                      .toList()));
     }
-    return allTopics.retainedDuplicate();
+    return allTopics;
   }
 
   synchronized int getAllTopicsSizeBytes() {
-    ByteBuf encoded = getAllTopics(latest);
-    int sizeBytes = encoded.readableBytes();
-    encoded.release();
-    return sizeBytes;
+    return getLatestTopics().getSizeBytes();
   }
 
   ByteBuf encodeArray(List<byte[]> topics) {
@@ -244,7 +253,7 @@ final class TopicMetadataCache {
 
   private void releaseAllTopics() {
     if (allTopics != null) {
-      allTopics.release();
+      allTopics.releaseBytes();
       allTopics = null;
     }
   }

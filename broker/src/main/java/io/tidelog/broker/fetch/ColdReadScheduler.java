@@ -7,13 +7,16 @@ import io.tidelog.broker.compatibility.ClientTrait;
 import io.tidelog.broker.network.Connection;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.partition.PartitionDirectory;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.log.api.PartitionReader;
 import io.tidelog.metadata.model.Partition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,29 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class ColdReadScheduler {
+  private record Client(
+      ColdReadAccount.Reservation reservation,
+      long ingestBytesPerSecond,
+      boolean skipsVolume,
+      EntryDetails details)
+      implements ColdReadClient {
+    @Override
+    public boolean reserveBytes(int sizeBytes) {
+      return reservation.reserveBytes(sizeBytes);
+    }
+
+    @Override
+    public long getIngestBytesPerSecond() {
+      return ingestBytesPerSecond;
+    }
+
+    @Override
+    public void recordNextSegment(long walEpoch, long segmentNumber) {
+      details.nextSegment =
+          segmentNumber == 0 ? null : new EntryDetails.WalSegment(walEpoch, segmentNumber);
+    }
+  }
+
   /** The size of a read among many. Larger ones would leave memory for fewer at a time. */
   private static final int MIN_SHARE_BYTES = 2 << 20;
 
@@ -50,7 +76,7 @@ final class ColdReadScheduler {
   private boolean readBlocked;
   private boolean resultFull;
 
-  /** The entries of the latest evaluation whose read of a tail had no memory, in their order. */
+  /** The entries of the latest evaluation whose read of a tail has not started, in their order. */
   private final ArrayDeque<FetchEntry> deferredEntries = new ArrayDeque<>();
 
   ColdReadScheduler(PartitionDirectory directory, FetchRequest request, Executor worker) {
@@ -97,7 +123,9 @@ final class ColdReadScheduler {
     deferredEntries.clear();
   }
 
-  /** Starts a read unless one is running, the last one has failed, or memory is short. */
+  /**
+   * Starts a read of objects unless one is running, the last one has failed, or memory is short.
+   */
   void startColdRead(FetchEntry entry) {
     EntryDetails details = entry.getOrCreateDetails();
     if (details.nextRead != null || (details.coldRead != null && details.coldRead.hasFailed())) {
@@ -107,9 +135,44 @@ final class ColdReadScheduler {
       readRunning = true;
     } else if (details.coldReadFailed) {
       failedEntries.add(entry);
-    } else if (!startFirstRead(entry) && isInTail(entry, entry.fetchOffset)) {
+    } else if (isInTail(entry, entry.fetchOffset)) {
       deferredEntries.add(entry);
+    } else {
+      startFirstRead(entry);
     }
+  }
+
+  /**
+   * Starts the reads of tails that {@link #startColdRead} has seen, from the oldest segment of each
+   * WAL on. A volume is read in whole segments, which only partitions that advance together share.
+   */
+  void startTailReads() {
+    if (deferredEntries.isEmpty()) {
+      return;
+    }
+    Map<Long, Long> oldestNumberByWal = new HashMap<>();
+    for (FetchEntry entry : deferredEntries) {
+      EntryDetails.WalSegment segment = entry.getOrCreateDetails().nextSegment;
+      if (segment != null) {
+        oldestNumberByWal.merge(segment.walEpoch(), segment.number(), Math::min);
+      }
+    }
+    for (FetchEntry entry : deferredEntries) {
+      EntryDetails details = entry.getOrCreateDetails();
+      EntryDetails.WalSegment segment = details.nextSegment;
+      details.tailReadRank =
+          segment == null
+              ? -1
+              : segment.number()
+                  - oldestNumberByWal.getOrDefault(segment.walEpoch(), segment.number());
+    }
+    List<FetchEntry> ordered =
+        deferredEntries.stream()
+            .sorted(Comparator.comparingLong(entry -> entry.getOrCreateDetails().tailReadRank))
+            .toList();
+    deferredEntries.clear();
+    deferredEntries.addAll(ordered);
+    startDeferredReads();
   }
 
   /**
@@ -231,13 +294,17 @@ final class ColdReadScheduler {
     readRunning = true;
     PartitionReader partition = requireNonNull(entry.partition);
     long endOffset = entry.getEndOffset(request);
+    // The order of many reads needs their segments, which a read in any order would have to load.
+    details.skipsVolume = inTail && details.nextSegment == null && deferredEntries.size() > 1;
+    var client =
+        new Client(reservation, (long) details.ingestBytesPerSecond, details.skipsVolume, details);
     return new ColdRead(
         EmptyBatchSkipper.readRecords(
             startOffset,
             endOffset,
             request.hasTrait(ClientTrait.REWINDS_AFTER_EMPTY_BATCHES, entry),
             worker,
-            offset -> partition.readCold(offset, endOffset, maxBytes, reservation::reserveBytes)),
+            offset -> partition.readCold(offset, endOffset, maxBytes, client)),
         reservation,
         endOffset,
         endOffset <= entry.lastStableOffset,

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * Confined to the connection's network loop.
  */
 final class EntryDetails {
+  record WalSegment(long walEpoch, long number) {}
+
+  private static final double INITIAL_INGEST_BYTES_PER_SECOND = 8 << 20;
+  private static final double INGEST_TIME_CONSTANT_NS = 1e9;
+
   /** The start of the lost range at which reads stop, or Long.MAX_VALUE. */
   long firstLostOffset = Long.MAX_VALUE;
 
@@ -36,6 +41,15 @@ final class EntryDetails {
 
   long coldRetryTimeNs;
 
+  /** Where the next read of a volume probably starts. The thread that ends a read sets it. */
+  volatile @Nullable WalSegment nextSegment;
+
+  /** Whether the latest read only looks for nextSegment, unless its batches are in memory. */
+  boolean skipsVolume;
+
+  /** The order of that read among those of the session, in the latest evaluation. */
+  long tailReadRank;
+
   /** The memory that the latest cold read needed, or 0 if that is unknown. */
   int requiredColdBytes;
 
@@ -48,15 +62,35 @@ final class EntryDetails {
   /** The high watermark at the last response with cold records, or -1. */
   private long sentHighWatermark = -1;
 
+  private long sentTimeNs;
+
+  /**
+   * The partition's recent ingest. Until it is measured it counts as high, so that a consumer that
+   * has just left the hot cache does not wait behind a replay.
+   */
+  double ingestBytesPerSecond = INITIAL_INGEST_BYTES_PER_SECOND;
+
   /**
    * Estimates what was appended to the partition since the previous call, for a response with
    * {@code sentBytes} that are {@code offsetCount} offsets. It is at most {@code sentBytes},
-   * because a higher read rate is of no use to a consumer that is slower than its partition.
+   * because a higher read rate is of no use to a consumer that is slower than its partition. Also
+   * updates {@link #ingestBytesPerSecond}, without that limit.
    */
-  long measureGrowthBytes(long highWatermark, int sentBytes, long offsetCount) {
-    long grownCount = sentHighWatermark < 0 ? 0 : highWatermark - sentHighWatermark;
+  long measureGrowthBytes(long highWatermark, int sentBytes, long offsetCount, long nowNs) {
+    double grownBytes = 0;
+    if (sentHighWatermark >= 0) {
+      grownBytes =
+          (double) sentBytes
+              * (double) Math.max(0, highWatermark - sentHighWatermark)
+              / (double) Math.max(1, offsetCount);
+      double elapsedNs = (double) Math.max(1, nowNs - sentTimeNs);
+      ingestBytesPerSecond +=
+          (grownBytes * 1e9 / elapsedNs - ingestBytesPerSecond)
+              * -Math.expm1(-elapsedNs / INGEST_TIME_CONSTANT_NS);
+    }
     sentHighWatermark = highWatermark;
-    return (long) (sentBytes * Math.clamp((double) grownCount / Math.max(1, offsetCount), 0, 1));
+    sentTimeNs = nowNs;
+    return (long) Math.min(sentBytes, grownBytes);
   }
 
   /** Follows a change of the fetch offset. */
@@ -83,7 +117,10 @@ final class EntryDetails {
       nextRead = null;
     }
     if (coldRead != null) {
-      coldReadFailed = coldRead.hasFailed() && !coldRead.getReservation().wasRefused();
+      coldReadFailed =
+          coldRead.hasFailed()
+              && !coldRead.getReservation().wasRefused()
+              && !(skipsVolume && nextSegment != null);
       requiredColdBytes = coldRead.getReservation().getRequiredBytes();
       coldRead.discardResult();
       coldRead = null;

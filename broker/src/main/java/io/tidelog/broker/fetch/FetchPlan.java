@@ -20,6 +20,10 @@ import org.apache.kafka.common.protocol.Errors;
 final class FetchPlan {
   private static final long MEMORY_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  // A response takes about 1 ms for each MiB, and each step of a commit on its loop would wait.
+  private static final int MIN_LAGGING_BULK_BYTES = 512 << 10;
+  private static final int MIN_BULK_BYTES = 4 << 20;
+
   private final HotReader hotReader;
   private final FetchEvaluator evaluator;
 
@@ -122,6 +126,11 @@ final class FetchPlan {
     return coldBytes > 0;
   }
 
+  /** Returns whether the response is large, and its consumer is or was behind. */
+  boolean isBulk() {
+    return recordBytes >= (truncated || hasColdRecords() ? MIN_LAGGING_BULK_BYTES : MIN_BULK_BYTES);
+  }
+
   boolean isAwaitingOwnership() {
     return awaitingOwnership;
   }
@@ -149,6 +158,7 @@ final class FetchPlan {
 
   private void continueColdReads(
       ColdReadScheduler coldReads, FetchRequest request, List<FetchEntry> entries) {
+    coldReads.startTailReads();
     coldReads.setColdEntryCount(coldReadCount);
     coldReads.retryFailedReads();
     if (coldBytes > 0 && recordBytes < request.minBytes && !truncated) {

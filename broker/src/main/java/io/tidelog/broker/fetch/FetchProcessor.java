@@ -67,6 +67,9 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
   /** The end of maxWaitMs. Unlike deadlineNs, it also applies to a minBytes of 0. */
   private long readDeadlineNs;
 
+  /** Whether the request is complete, and is to be evaluated again and answered on a bulk loop. */
+  private boolean awaitingMove;
+
   private boolean awaitingFenceCheck;
   private long fenceDeadlineNs;
   private long lastResponseNs;
@@ -161,8 +164,16 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
       }
       return false;
     }
-    writeResponse(output, entries, throttleMs, nowNs);
-    return true;
+    awaitingMove = loop.plan.isBulk() && connection.enterBulkLoop();
+    if (!awaitingMove) {
+      writeResponse(output, entries, throttleMs, nowNs);
+    }
+    return !awaitingMove;
+  }
+
+  @Override
+  public boolean allowsMove() {
+    return awaitingMove;
   }
 
   @Override
@@ -190,6 +201,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   @Override
   public void onJoinedLoop() {
+    awaitingMove = false;
     loop = service.getLoop(connection);
     sessionIndex = loop.addSession(this);
     session.entries.restoreSubscriptions(loop.subscriptions, sessionIndex);

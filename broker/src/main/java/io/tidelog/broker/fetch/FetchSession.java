@@ -187,7 +187,8 @@ final class FetchSession implements EntryTable.ChangeListener {
                 .measureGrowthBytes(
                     entry.highWatermark,
                     entry.recordBytes,
-                    coldResult.nextOffset() - entry.fetchOffset));
+                    coldResult.nextOffset() - entry.fetchOffset,
+                    request.connection.getTimeNs()));
         boolean sentWhole = entry.recordBytes == coldResult.batches().readableBytes();
         entry.getOrCreateDetails().markAsSent(coldResult);
         if (sentWhole && coldReads != null) {

@@ -11,6 +11,7 @@ import io.tidelog.controller.client.ControllerSession;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.rpc.RpcServer;
 import java.util.Collection;
 import java.util.HashSet;
@@ -34,12 +35,16 @@ public final class BrokerMonitor implements AutoCloseable {
 
   private static final int PROBED_CONNECTION_COUNT = 16;
 
+  /** A congested broker may complete no Produce request in several reports. */
+  private static final int MAX_IDLE_REPORT_COUNT = 10;
+
   private final Scheduler scheduler;
   private final TaskDelayProbe taskDelays = new TaskDelayProbe();
   private final StealMeter stealMeter = new StealMeter();
   private final ClientPathSampler clientPaths =
       new ClientPathSampler(TcpStatistics::readStatistics);
   private final Executor logExecutor;
+  private final WriteDelayProbe writeDelays;
   private final PeerPathProber peers;
   private final Collection<Channel> clientChannels;
   private final PrometheusRegistry metrics;
@@ -47,6 +52,7 @@ public final class BrokerMonitor implements AutoCloseable {
       new ClientPathSampler.ClientPaths(Map.of(), Map.of());
   private @Nullable CounterSample previousSample;
   private boolean hasRequests;
+  private int idleReportCount = MAX_IDLE_REPORT_COUNT;
   private long tickCount;
 
   @GuardedBy("this")
@@ -57,6 +63,7 @@ public final class BrokerMonitor implements AutoCloseable {
       Settings settings,
       Scheduler scheduler,
       Executor logExecutor,
+      Supplier<CompletableFuture<?>> awaitPendingCommits,
       EventLoop rpcLoop,
       RpcServer rpcServer,
       Supplier<ClusterView> viewSupplier,
@@ -66,6 +73,12 @@ public final class BrokerMonitor implements AutoCloseable {
     this.scheduler = scheduler;
     this.metrics = metrics;
     this.logExecutor = logExecutor;
+    writeDelays =
+        new WriteDelayProbe(
+            System::nanoTime,
+            awaitPendingCommits,
+            WriteDelayProbe.createCpuWaitReader(logExecutor),
+            CounterSample::readCpuTimePerCoreNs);
     peers = new PeerPathProber(settings, rpcLoop, rpcServer, viewSupplier);
   }
 
@@ -95,7 +108,20 @@ public final class BrokerMonitor implements AutoCloseable {
                 latestPaths);
     previousSample = sample;
     hasRequests = health.requestsPerSecond() > 0;
+    idleReportCount =
+        health.produceRequestsPerSecond() > 0
+            ? 0
+            : Math.min(MAX_IDLE_REPORT_COUNT, idleReportCount + 1);
     return health;
+  }
+
+  /** Returns the delay since the previous call, or null without recent Produce traffic. */
+  public synchronized @Nullable WriteDelay measureWriteDelay() {
+    if (closed || idleReportCount == MAX_IDLE_REPORT_COUNT) {
+      writeDelays.discardProbes();
+      return null;
+    }
+    return writeDelays.measureDelay();
   }
 
   /** See {@link PeerPathProber#checkHalfOpenConnection}. */

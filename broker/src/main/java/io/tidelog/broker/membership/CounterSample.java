@@ -38,6 +38,10 @@ record CounterSample(long timeNs, long cpuTimeNs, MetricSnapshots metrics) {
                     .anyMatch(name::startsWith)));
   }
 
+  static long readCpuTimePerCoreNs() {
+    return OPERATING_SYSTEM.getProcessCpuTime() / Runtime.getRuntime().availableProcessors();
+  }
+
   /** Returns the rates and latencies since {@code previous}, with the other given measurements. */
   BrokerHealth computeHealth(
       CounterSample previous,

@@ -47,6 +47,9 @@ public final class ClientState {
 
   final CompletableFuture<Void> closure = new CompletableFuture<>();
 
+  /** Completes after {@link #closure}, once no request outlives the connection. */
+  final CompletableFuture<Void> lastRequestEnd = new CompletableFuture<>();
+
   private final InetSocketAddress address;
   private final String listenerName;
   private final LostRangeTracker lostRanges = new LostRangeTracker();
@@ -66,6 +69,7 @@ public final class ClientState {
   private volatile @Nullable RequestHeader lastHeader;
   private volatile boolean forwarded;
   private volatile boolean homed;
+  private volatile boolean hasForwardedProduce;
   private volatile boolean awaitsForwardedProduce;
   private volatile boolean usesCoordinator;
   private volatile boolean consumer;
@@ -283,6 +287,11 @@ public final class ClientState {
 
   public void recordForwardedProduce(short acks) {
     awaitsForwardedProduce = acks != 0;
+    hasForwardedProduce = true;
+  }
+
+  boolean hasForwardedProduce() {
+    return hasForwardedProduce;
   }
 
   /** Returns whether the latest Produce request was forwarded, and gets a response. */

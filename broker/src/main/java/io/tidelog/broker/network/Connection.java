@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.tidelog.broker.limits.RateLimitedLogger;
 import io.tidelog.broker.protocol.CostlyRequestException;
@@ -82,6 +83,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean finishing;
 
   private boolean closeScheduled;
+  private boolean outputClosed;
 
   private boolean activeSinceCheck = true;
   private boolean requestStartedSinceCheck = true;
@@ -220,6 +222,11 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     wakeUp();
   }
 
+  /** Precedes a large response to a consumer that is behind. Returns whether a move begins. */
+  public boolean enterBulkLoop() {
+    return mover.enterBulkLoop();
+  }
+
   /** Closes the connection once the current event has been processed. */
   public void closeChannel(String reason) {
     if (!closed) {
@@ -249,6 +256,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     finishing = true;
     pendingResponses.endWaits();
     wakeUp();
+  }
+
+  /**
+   * Ends the stream to the client, and starts its Produce requests until it closes too. A full
+   * close would discard those with acks=0 that it sends before it has noticed.
+   */
+  void closeOutput() {
+    outputClosed = true;
+    var _ = ((DuplexChannel) channel).shutdownOutput();
   }
 
   /** See {@link RequestProcessor#prefetchState}. */
@@ -414,6 +430,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     input.releasePendingInput();
     pendingResponses.cancelRequests(/* keepOutliving= */ false);
     processors.removeProcessors();
+    client.lastRequestEnd.complete(null);
   }
 
   private void processEvents(ByteBuf source) {
@@ -443,7 +460,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (targetLoop != null
         && isProcessing()
-        && pendingResponses.isEmpty()
+        && pendingResponses.allowsMove()
         && !output.isDraining()
         && !betweenLoops) {
       betweenLoops = true;
@@ -485,7 +502,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
       if (source.readableBytes() < requiredBytes) {
         return true;
       }
-      if (closedCharge != null && apiKey != ApiKeys.PRODUCE) {
+      if ((closedCharge != null || outputClosed) && apiKey != ApiKeys.PRODUCE) {
         source.skipBytes(requiredBytes);
       } else if (!tryStartRequest(apiKey, source, requiredBytes)) {
         return false;

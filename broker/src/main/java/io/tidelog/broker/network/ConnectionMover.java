@@ -5,10 +5,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Passes a connection from one {@link NetworkLoop} to another, and decides when it leaves the
- * isolation loop. Confined to the loop that has the connection.
+ * isolation loop or a bulk loop. Confined to the loop that has the connection.
  */
 final class ConnectionMover {
-  /** How long after its last costly request a connection stays on the isolation loop. */
+  /** How long after its last costly request or bulk response a connection stays on such a loop. */
   private static final long ISOLATION_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final Connection connection;
@@ -31,6 +31,20 @@ final class ConnectionMover {
     return true;
   }
 
+  /** Moves the connection to a bulk loop, or keeps it isolated. Returns whether a move begins. */
+  boolean enterBulkLoop() {
+    costlyRequestNs = connection.getTimeNs();
+    // A move would end a homed client's fetch session.
+    NetworkLoop bulkLoop =
+        connection.isMoving() || connection.getClient().isHomed()
+            ? null
+            : connection.getLoop().selectBulkLoop();
+    if (bulkLoop != null) {
+      connection.moveToLoop(bulkLoop);
+    }
+    return bulkLoop != null;
+  }
+
   void checkIsolation(long nowNs) {
     NetworkLoop returnLoop = connection.getLoop().getReturnLoop();
     if (returnLoop != null && nowNs - costlyRequestNs > ISOLATION_NS) {
@@ -38,7 +52,7 @@ final class ConnectionMover {
     }
   }
 
-  /** The connection has no request in progress. Without {@code open}, its channel has closed. */
+  /** The connection's requests allow a move. Without {@code open}, its channel has closed. */
   void startMove(NetworkLoop target, boolean open) {
     if (!open) {
       transferConnection(target, false);

@@ -60,6 +60,7 @@ final class DispatchedRequest {
   private volatile boolean holdsLargeResponse;
   private volatile long responseTimeNs;
   private volatile int throttleTimeMs;
+  private volatile long sharedBytes;
 
   DispatchedRequest(
       RequestExecutors executors, EncodingHandler handler, ClientState client, long arrivalTimeNs) {
@@ -95,6 +96,11 @@ final class DispatchedRequest {
 
   int getThrottleTimeMs() {
     return throttleTimeMs;
+  }
+
+  /** Returns how much of the response is a {@link SharedResponsePart}. */
+  long getSharedBytes() {
+    return sharedBytes;
   }
 
   /** Drops the response, and also the request unless it is {@link #essential}. */
@@ -191,6 +197,7 @@ final class DispatchedRequest {
             : executors.quota.chargeThreadTime(
                 requestContext, client.unchargedThreadTimeNs.getAndSet(0));
     long sizeBytes = body.unsharedBytes();
+    sharedBytes = body.sizeBytes() - sizeBytes;
     if (body.sizeBytes() <= SMALL_RESPONSE_BYTES) {
       completeResponse(RequestCodec.frameResponse(header, encodeBody(header, body), () -> {}));
       return;

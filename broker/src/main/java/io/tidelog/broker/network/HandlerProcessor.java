@@ -54,7 +54,7 @@ public final class HandlerProcessor implements RequestProcessor {
           // A timer, unlike a task, runs only after the write and after a poll of the sockets.
           connection.getLoop().getScheduler().scheduleNs(0, () -> request.written.complete(null));
         }
-        output.addResponse(response);
+        output.addResponse(response, request.getSharedBytes());
         return true;
       }
 

@@ -37,6 +37,8 @@ public final class NetworkLoop {
   private boolean checkScheduled;
   private @Nullable NetworkLoop isolationLoop;
   private @Nullable NetworkLoop returnLoop;
+  private List<NetworkLoop> bulkLoops = List.of();
+  private int bulkMoveCount;
 
   /** {@code scheduler} must run its tasks on {@code eventLoop}. */
   public NetworkLoop(int index, EventLoop eventLoop, Scheduler scheduler) {
@@ -92,7 +94,22 @@ public final class NetworkLoop {
     return requireNonNullElse(isolationLoop, this);
   }
 
-  /** Returns where connections without costly requests go, if this is the isolation loop. */
+  /**
+   * Makes this loop's consumers move to {@code targets} while they are behind. Precedes any use.
+   */
+  void setBulkLoops(List<NetworkLoop> targets) {
+    bulkLoops = targets;
+    targets.forEach(target -> target.returnLoop = requireNonNullElse(target.returnLoop, this));
+  }
+
+  /** Returns each bulk loop in turn, or null if consumers that are behind stay on this loop. */
+  @Nullable NetworkLoop selectBulkLoop() {
+    return bulkLoops.isEmpty()
+        ? null
+        : bulkLoops.get(Math.floorMod(bulkMoveCount++, bulkLoops.size()));
+  }
+
+  /** Returns where connections go afterwards, if this is the isolation loop or a bulk loop. */
   @Nullable NetworkLoop getReturnLoop() {
     return returnLoop;
   }

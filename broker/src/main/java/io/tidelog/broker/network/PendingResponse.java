@@ -24,6 +24,13 @@ public interface PendingResponse {
   /** Ends a voluntary wait, because a request of another API is queued behind this one. */
   default void endWait() {}
 
+  /**
+   * Returns whether the connection may change its loop before this, its only request, is answered.
+   */
+  default boolean allowsMove() {
+    return false;
+  }
+
   /** Returns whether the request continues after a close. It must then write no response. */
   default boolean outlivesConnection() {
     return false;

@@ -24,6 +24,11 @@ final class PendingResponses {
     return latest == null;
   }
 
+  /** Returns whether the connection may change its loop now. */
+  boolean allowsMove() {
+    return latest == null || (earlierCount == 0 && latest.allowsMove());
+  }
+
   @Nullable PendingResponse findLatest() {
     return latest;
   }

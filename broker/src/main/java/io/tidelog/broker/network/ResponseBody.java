@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A response whose buffer has not been allocated yet, so that it can wait for memory.
  *
  * @param sizeBytes the approximate size
- * @param unsharedBytes the memory that {@code encoder} allocates
+ * @param unsharedBytes the memory that {@code encoder} allocates. The rest of {@code sizeBytes} is
+ *     a {@link SharedResponsePart}
  * @param encoder is called at most once, with the throttle time in milliseconds; its caller
  *     releases the buffer
  * @param onDequeued runs when the socket takes the response, or its request is cancelled

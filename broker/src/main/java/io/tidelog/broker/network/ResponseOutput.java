@@ -47,6 +47,9 @@ public final class ResponseOutput {
   private @Nullable ChannelFuture lastWrite;
   private long queuedBytes;
 
+  /** The part of {@code queuedBytes} that is charged as a {@link SharedResponsePart}. */
+  private long queuedSharedBytes;
+
   /** Whether the window may hold an exemption. Other small responses do not load the window. */
   private boolean hasAdmission;
 
@@ -97,6 +100,15 @@ public final class ResponseOutput {
   public void addResponse(ByteBuf response) {
     queueBuffer();
     queueWrite(response);
+  }
+
+  /** As the other overload, with {@code sharedBytes} in a {@link SharedResponsePart}. */
+  void addResponse(ByteBuf response, long sharedBytes) {
+    // TLS copies the bytes when they are flushed.
+    if (!connection.isEncrypted()) {
+      queuedSharedBytes += Math.min(sharedBytes, response.readableBytes());
+    }
+    addResponse(response);
   }
 
   /** Returns whether the socket has not yet accepted all bytes of the last flush. */
@@ -160,9 +172,10 @@ public final class ResponseOutput {
       }
       return sentBytes;
     }
-    long sizeBytes = queuedBytes;
+    long sizeBytes = queuedBytes - queuedSharedBytes;
     lastWrite = null;
     queuedBytes = 0;
+    queuedSharedBytes = 0;
     channel.flush();
     if (write.isDone()) {
       endTransfer(sentBytes, 0);

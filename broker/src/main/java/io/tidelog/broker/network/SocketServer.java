@@ -37,7 +37,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +59,11 @@ public final class SocketServer implements AutoCloseable {
 
   /** The accepted connections that wait for their loop, and that no other limit counts yet. */
   private static final int MAX_UNADMITTED_COUNT = 512;
+
+  private static final long CLIENT_CLOSE_TIMEOUT_MS = 1000;
+
+  /** Covers a move of the partitions whose batches a home holds at its exit. */
+  private static final long FORWARDING_TIMEOUT_MS = 5000;
 
   /** A busy loop would accept only a few connections in each pass over its sockets. */
   private final EventLoopGroup acceptor = Transport.createGroup("kafka-acceptor", 1);
@@ -205,25 +209,46 @@ public final class SocketServer implements AutoCloseable {
   }
 
   /**
-   * Lets the forwarded batches of homed producers complete before this node exits, for up to a
-   * second. Their clients would repeat them at another home, with new sequences. A producer with
-   * acks=0 repeats nothing, and would lose what it sent meanwhile. Blocks, so it must not run on an
-   * event loop.
+   * Closes the ports, and lets the forwarded batches of homed producers complete before this node
+   * exits. Their clients would repeat them at another home with new sequences, or with acks=0 not
+   * at all. Blocks, so it must not run on an event loop.
    */
   public void closeHomedProducers() {
-    Predicate<ClientState> isSelected = ClientState::awaitsForwardedProduce;
-    var closures =
-        listClients().stream()
-            .filter(isSelected)
-            .map(client -> client.closure)
-            .toArray(CompletableFuture[]::new);
+    closeHomedProducers(CLIENT_CLOSE_TIMEOUT_MS, FORWARDING_TIMEOUT_MS);
+  }
+
+  void closeHomedProducers(long clientCloseTimeoutMs, long forwardingTimeoutMs) {
+    closeListeners();
+    List<ClientState> producers =
+        listClients().stream().filter(ClientState::hasForwardedProduce).toList();
     forEachConnection(
         connection -> {
-          if (isSelected.test(connection.getClient())) {
+          if (connection.getClient().awaitsForwardedProduce()) {
             connection.closeAfterResponses();
+          } else if (connection.getClient().hasForwardedProduce()) {
+            connection.closeOutput();
           }
         });
-    CompletableFuture.allOf(closures).completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+    awaitAll(producers.stream().map(client -> client.closure), clientCloseTimeoutMs);
+    forEachConnection(
+        connection -> {
+          if (connection.getClient().hasForwardedProduce()) {
+            connection.closeWithoutLogging();
+          }
+        });
+    awaitAll(producers.stream().map(client -> client.lastRequestEnd), forwardingTimeoutMs);
+  }
+
+  private static void awaitAll(Stream<CompletableFuture<Void>> futures, long timeoutMs) {
+    CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, timeoutMs, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private void closeListeners() {
+    Stream.concat(serverChannels.stream(), Stream.ofNullable(bootstrapChannel))
+        .filter(Channel::isOpen)
+        .forEach(channel -> channel.close().syncUninterruptibly());
   }
 
   /** Gives each client its notice before it returns, so that no later response precedes that. */
@@ -252,8 +277,7 @@ public final class SocketServer implements AutoCloseable {
 
   @Override
   public void close() {
-    Stream.concat(serverChannels.stream(), Stream.ofNullable(bootstrapChannel))
-        .forEach(channel -> channel.close().syncUninterruptibly());
+    closeListeners();
     Transport.closeGroup(acceptor);
     loops.awaitRegistrations();
     clientChannels.close().awaitUninterruptibly();

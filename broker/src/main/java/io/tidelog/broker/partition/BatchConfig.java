@@ -1,5 +1,6 @@
 package io.tidelog.broker.partition;
 
+import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import java.util.HashMap;
 import java.util.List;
@@ -46,5 +47,11 @@ public record BatchConfig(
     Map<String, String> configs = new HashMap<>(topic.resolveConfigs());
     configs.keySet().removeIf(key -> KEY_PREFIXES.stream().noneMatch(key::startsWith));
     return configs;
+  }
+
+  /** Returns the {@code max.message.bytes} of the partition's topic, or 0 if it does not exist. */
+  public static int findMaxMessageSize(ClusterView view, long partitionId) {
+    Topic topic = view.findTopic(partitionId);
+    return topic == null ? 0 : parseConfig(selectConfigs(topic)).maxMessageSize();
   }
 }

@@ -26,6 +26,7 @@ public final class WireTopic {
   private final int partitionCount;
   private final boolean internal;
   private final long minProducerId;
+  private final long minContinuousProducerId;
   private final @Nullable BatchConfig config;
 
   private final TrafficCounters counters;
@@ -61,6 +62,7 @@ public final class WireTopic {
     partitionCount = topic == null ? 0 : topic.partitionCount();
     internal = topic != null && topic.isInternal();
     minProducerId = topic == null || topic.link() == null ? 0 : topic.link().minProducerId();
+    minContinuousProducerId = topic == null ? 0 : topic.minContinuousProducerId();
     this.config = config;
   }
 
@@ -92,6 +94,11 @@ public final class WireTopic {
   /** Returns the least id that cannot also be one of the source of the topic's link. */
   public long getMinProducerId() {
     return minProducerId;
+  }
+
+  /** See {@link Topic#minContinuousProducerId}. */
+  public long getMinContinuousProducerId() {
+    return minContinuousProducerId;
   }
 
   /** Returns the settings of a known topic. */

@@ -94,27 +94,38 @@ final class BatchValidator {
             != (buffer.getShort(index + ATTRIBUTES_OFFSET) & COMPRESSION_MASK);
   }
 
+  /** As the other overload, for a topic that was never restored. */
+  void validateBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
+    validateBatch(buffer, index, sizeBytes, config, /* minContinuousProducerId= */ 0);
+  }
+
   /**
    * Validates a batch, and sets its maximum timestamp and attributes in place.
    *
    * @throws BatchRejectedException with the error that Kafka reports
    */
-  void validateBatch(ByteBuf buffer, int index, int sizeBytes, BatchConfig config) {
+  void validateBatch(
+      ByteBuf buffer, int index, int sizeBytes, BatchConfig config, long minContinuousProducerId) {
     validateEnvelope(buffer, index, sizeBytes, config);
     CompressionType compression = getCompressionType(buffer, index);
     validateHeader(buffer, index);
+    long producerId = RecordBatches.getProducerId(buffer, index);
+    boolean mayHaveRestarted =
+        SequencePolicy.mayHaveRestartedElsewhere(client, producerId, minContinuousProducerId);
     boolean needsDigest =
-        RecordBatches.getProducerId(buffer, index) >= 0
-            && SequencePolicy.mayReuseSequence(
-                client, RecordBatches.getBaseSequence(buffer, index));
+        producerId >= 0
+            && (mayHaveRestarted
+                || SequencePolicy.mayReuseSequence(
+                    client, RecordBatches.getBaseSequence(buffer, index)));
     cursor.resetHash(needsDigest);
     long maxTimestamp = validateRecords(buffer, index, sizeBytes, compression, config);
     digest =
         needsDigest
             ? BatchDigests.createDigest(
                 cursor.computeHash(),
-                SequencePolicy.needsRetainedDigest(
-                    client, RecordBatches.isTransactional(buffer, index)))
+                mayHaveRestarted
+                    || SequencePolicy.needsRetainedDigest(
+                        client, RecordBatches.isTransactional(buffer, index)))
             : BatchDigests.NONE;
     // Key compaction would take the batch's base timestamp for the expiry of its tombstones.
     RecordBatches.clearFlag(buffer, index, RecordBatches.DELETE_HORIZON_FLAG);

@@ -50,6 +50,9 @@ final class ProduceEntry {
   /** See {@link BatchDigests}. */
   long digest;
 
+  /** See {@link WireTopic#getMinContinuousProducerId}. */
+  long minContinuousProducerId;
+
   boolean transactional;
 
   /** The leader epoch for which the transaction is being verified or has been. */
@@ -84,6 +87,7 @@ final class ProduceEntry {
     baseOffset = decided ? commands.getBaseOffset(index) : -1;
     logStartOffset = decided ? commands.getLogStartOffset(index) : -1;
     digest = BatchDigests.NONE;
+    minContinuousProducerId = topic.getMinContinuousProducerId();
     resumed = false;
     leaderEpoch = RetryTracker.NO_LEADER_EPOCH;
     oldest = false;

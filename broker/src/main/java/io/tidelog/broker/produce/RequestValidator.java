@@ -119,7 +119,8 @@ final class RequestValidator {
       return false;
     }
     try {
-      batchValidator.validateBatch(buffer, batchIndex, sizeBytes, config);
+      batchValidator.validateBatch(
+          buffer, batchIndex, sizeBytes, config, topic.getMinContinuousProducerId());
       boolean transactional = RecordBatches.isTransactional(buffer, batchIndex);
       if (transactional && request.transactionalId == null) {
         throw new BatchRejectedException(

@@ -43,6 +43,16 @@ final class SequencePolicy {
   }
 
   /**
+   * Returns whether the producer may have sent sequence 0 to another topic of this name, before
+   * this one was restored. Any of its sequences may then be a used one.
+   */
+  static boolean mayHaveRestartedElsewhere(
+      ClientProfile client, long producerId, long minContinuousProducerId) {
+    return Long.compareUnsigned(producerId, minContinuousProducerId) < 0
+        && client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO);
+  }
+
+  /**
    * Returns whether the partition must keep the digest of a batch whose sequence may be reused. The
    * checksum of sequence 0 takes no memory, but lasts only until the producer's first marker.
    */
@@ -101,12 +111,14 @@ final class SequencePolicy {
     if (!reusesAnySequence && history.followsRefusedRestart(batch)) {
       return Decision.RETRY;
     }
-    if (!mayReuseSequence(client, batch.baseSequence)) {
+    boolean mayHaveRestarted =
+        mayHaveRestartedElsewhere(client, batch.producerId, batch.minContinuousProducerId);
+    if (!mayHaveRestarted && !mayReuseSequence(client, batch.baseSequence)) {
       return retryDecision;
     }
     boolean restarts = reusesAnySequence || client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO);
     // Once a producer has reused a sequence, an earlier sequence no longer proves a retry.
-    boolean hasReused = history.hasReusedSequence(batch);
+    boolean hasReused = mayHaveRestarted || history.hasReusedSequence(batch);
     boolean newRecords =
         switch (batch.duplicateEvidence) {
           case SAME_CHECKSUM -> false;

@@ -27,6 +27,13 @@ final class BatchSource {
   private static final int MAX_COLD_READ_BYTES = 4 << 20;
   private static final int MAX_CHUNK_COUNT = 4;
   private static final long CHUNK_LIFETIME_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Applies while memory is plentiful. A member with a slow handler gets its other partitions'
+   * records while the read runs, and polls again only once it has handled them.
+   */
+  private static final long MAX_CHUNK_LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
+
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ShareContext context;
@@ -136,10 +143,15 @@ final class BatchSource {
 
   /** Releases the chunks that are idle, and those that end at or below {@code offset}. */
   void releaseChunks(long nowNs, long offset) {
+    MemoryBudget memory = context.coldReadMemory();
+    long lifetimeNs =
+        memory.getUsedBytes() < memory.getLimitBytes() / 4
+            ? MAX_CHUNK_LIFETIME_NS
+            : CHUNK_LIFETIME_NS;
     chunks.removeIf(
         chunk -> {
           boolean unused =
-              nowNs - chunk.lastUseNs > CHUNK_LIFETIME_NS || chunk.result.nextOffset() <= offset;
+              nowNs - chunk.lastUseNs > lifetimeNs || chunk.result.nextOffset() <= offset;
           if (unused) {
             chunk.release();
           }
@@ -219,7 +231,11 @@ final class BatchSource {
       return;
     }
     int maxBytes = Math.clamp(freeBytes / 16, MIN_COLD_READ_BYTES, MAX_COLD_READ_BYTES);
-    memory.addUsage(maxBytes);
+    // A result has at least one whole batch.
+    int chargedBytes =
+        Math.max(
+            maxBytes, context.maxBatchBytesByPartitionId().applyAsInt(partition.getPartitionId()));
+    memory.addUsage(chargedBytes);
     CompletableFuture<ReadResult> read = partition.readCold(offset, limitOffset, maxBytes);
     runningRead = read;
     context
@@ -227,11 +243,11 @@ final class BatchSource {
         .onCompletion(
             read,
             result -> {
-              memory.addUsage(-maxBytes);
+              memory.addUsage(-chargedBytes);
               addChunk(new Chunk(offset, readCommitted, result));
             },
             failure -> {
-              memory.addUsage(-maxBytes);
+              memory.addUsage(-chargedBytes);
               if (runningRead != null) {
                 runningRead = null;
                 retryTimeNs = context.scheduler().getTimeNs() + RETRY_DELAY_NS;

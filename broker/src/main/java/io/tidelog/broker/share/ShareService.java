@@ -15,6 +15,7 @@ import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.ListenerResources;
 import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.ResponseBody;
+import io.tidelog.broker.partition.BatchConfig;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.partition.TrafficMetrics;
 import io.tidelog.broker.security.BrokerSecurity;
@@ -95,6 +96,10 @@ public final class ShareService implements AutoCloseable {
             scheduler,
             log.createHotReader(),
             resources.coldReadMemory(),
+            partitionId ->
+                Math.min(
+                    resources.maxRequestBytes(),
+                    BatchConfig.findMaxMessageSize(log.getView(), partitionId)),
             stateClient::applyUpdates);
     sessions =
         new ShareSessions(

@@ -13,6 +13,7 @@ import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.util.AbstractList;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,7 @@ class BrokerMonitorTest {
               settings,
               scheduler,
               _ -> useCount.incrementAndGet(),
+              () -> CompletableFuture.completedFuture(true),
               rpcLoop.next(),
               server,
               () -> ClusterView.EMPTY,

@@ -41,6 +41,7 @@ class ConnectionMoveTest {
   private final ListenerResources resources =
       ListenerResources.createFromSettings(settings, new PrometheusRegistry());
   private final AtomicInteger moveCount = new AtomicInteger();
+  private final AtomicInteger pendingMoveCount = new AtomicInteger();
   private final AtomicInteger directRequestCount = new AtomicInteger();
   private final CountDownLatch closedConnections = new CountDownLatch(CLIENT_COUNT);
 
@@ -91,6 +92,7 @@ class ConnectionMoveTest {
 
     closedConnections.await();
     assertTrue(moveCount.get() > 100, "moveCount=" + moveCount);
+    assertTrue(pendingMoveCount.get() > 20, "pendingMoveCount=" + pendingMoveCount);
     assertEquals(CLIENT_COUNT * REQUEST_COUNT, directRequestCount.get());
     assertEquals(
         0, resources.requestMemory().getUsedBytes() + resources.responseMemory().getUsedBytes());
@@ -126,7 +128,10 @@ class ConnectionMoveTest {
         .array();
   }
 
-  /** Answers a request with its own bytes, and moves its connection after every 37th. */
+  /**
+   * Answers a request with its own bytes. Its connection moves after every 37th, and within every
+   * 53rd.
+   */
   private final class EchoProcessor implements RequestProcessor {
     private final Connection connection;
 
@@ -146,9 +151,24 @@ class ConnectionMoveTest {
       }
       byte[] request =
           ByteBufUtil.getBytes(reader.getBuffer(), reader.getStartIndex(), reader.getSizeBytes());
-      return output -> {
-        output.getWriter(false).getBuffer().writeInt(request.length).writeBytes(request);
-        return true;
+      return new PendingResponse() {
+        private boolean awaitingMove;
+
+        @Override
+        public boolean tryWrite(ResponseOutput output) {
+          if (correlationId % 53 == 0 && !awaitingMove && connection.enterBulkLoop()) {
+            awaitingMove = true;
+            pendingMoveCount.incrementAndGet();
+            return false;
+          }
+          output.getWriter(false).getBuffer().writeInt(request.length).writeBytes(request);
+          return true;
+        }
+
+        @Override
+        public boolean allowsMove() {
+          return awaitingMove;
+        }
       };
     }
 

@@ -11,6 +11,7 @@ import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.ClientStates;
 import io.tidelog.broker.network.KafkaRequest;
+import io.tidelog.broker.network.MemoryBudget;
 import io.tidelog.broker.network.ResponseBody;
 import io.tidelog.common.Address;
 import io.tidelog.common.settings.Settings;
@@ -64,6 +65,7 @@ class MetadataOperationsTest {
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
             new UnresponsiveBrokerDetector(0, view, Runnable::run, _ -> {}),
             new HomeSelector(new Settings(Map.of())),
+            new MemoryBudget(1 << 20),
             /* hotPartitionIds= */ null);
     KafkaRequest request = createRequest(allTopics);
     handler.handleRequest(request, request.client()).join();
@@ -99,6 +101,7 @@ class MetadataOperationsTest {
             new ApiRegistry.AutomaticTopicCreator(() -> false, null),
             new UnresponsiveBrokerDetector(0, oldView, Runnable::run, _ -> {}),
             new HomeSelector(new Settings(Map.of())),
+            new MemoryBudget(1 << 20),
             /* hotPartitionIds= */ null);
     KafkaRequest request = createRequest(allTopics);
     request

@@ -31,18 +31,21 @@ import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One partition whose records are all cold, and a coordinator that can refuse writes. */
 class SharePartitionTest {
   private static final PartitionKey KEY = new PartitionKey(new Uuid(1, 2), 0);
   private static final long LOST_OFFSET_COUNT = 1L << 30;
+  private static final int MAX_BATCH_BYTES = 900_000;
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final MemoryBudget memory = new MemoryBudget(1 << 20);
   private final MemoryBudget responseMemory = new MemoryBudget(1 << 20);
   private final ShareContext context =
-      new ShareContext(scheduler, createFake(HotReader.class), memory, this::applyUpdates);
+      new ShareContext(
+          scheduler, createFake(HotReader.class), memory, _ -> MAX_BATCH_BYTES, this::applyUpdates);
   private final List<ByteBuf> batches = new ArrayList<>();
   private ReadablePartition.Status status = ReadablePartition.Status.ACTIVE;
   private long highWatermark;
@@ -154,6 +157,33 @@ class SharePartitionTest {
 
     assertEquals(Errors.NONE, scheduler.awaitResult(acceptRecord(LOST_OFFSET_COUNT)));
     assertEquals(highWatermark, stored.startOffset());
+  }
+
+  @Test
+  void chargesARunningColdReadForTheLargestBatch() {
+    addBatch(0, 3);
+    openPartition();
+
+    partition.acquireRecords(new Acquisition("member", 100, 1 << 20, true));
+
+    assertEquals(MAX_BATCH_BYTES, memory.getUsedBytes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "500000, 0"})
+  void keepsAColdReadForASlowMemberUnlessMemoryIsScarce(long otherBytes, int expectedCount) {
+    addBatch(0, 3);
+    openPartition();
+    partition.acquireRecords(new Acquisition("member", 100, 1 << 20, true));
+    memory.addUsage(otherBytes);
+    scheduler.runFor(25_000);
+    var acquisition = new Acquisition("member", 100, 1 << 20, true);
+
+    partition.acquireRecords(acquisition);
+
+    acquisition.releaseBatches();
+    memory.addUsage(-otherBytes);
+    assertEquals(expectedCount, acquisition.getRecordCount());
   }
 
   private void addBatch(long baseOffset, int recordCount) {

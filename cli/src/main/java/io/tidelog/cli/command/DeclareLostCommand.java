@@ -38,7 +38,7 @@ public final class DeclareLostCommand implements Runnable {
           "The service's index in `tidelog volumes list`. Its volumes' ids start with vol-INDEX-.")
   private int serviceIndex;
 
-  @Option(names = "--confirm", description = "Declares the loss. This cannot be undone.")
+  @Option(names = "--confirm", description = "Declares the loss.")
   private boolean confirmed;
 
   @Option(
@@ -78,7 +78,7 @@ public final class DeclareLostCommand implements Runnable {
             () -> {},
             System.err::println);
         System.out.printf(
-            "Declared %d volumes of volume service %d lost. Start it again only with an empty disk.%n",
+            "Declared %d volumes of volume service %d lost. If its disk is intact after all, start it: recoveries that need it read it.%n",
             volumeIds.size(), serviceIndex);
       } else {
         System.out.printf(

@@ -75,6 +75,8 @@ public final class JvmOptions {
     // Collections are seconds apart, so a survivor is long-lived, and each pause would copy it
     // again.
     options.add("-XX:MaxTenuringThreshold=1");
+    // The classes of a first replay would otherwise start a marking cycle, with three pauses.
+    options.add("-XX:MetaspaceSize=256m");
     // The JVM would refuse an initial size above the operator's own limit.
     if (settings.getValue(ProcessSettings.JVM_OPTIONS).stream()
         .noneMatch(option -> option.startsWith("-Xmx"))) {

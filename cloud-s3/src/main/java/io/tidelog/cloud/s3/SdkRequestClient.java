@@ -38,7 +38,12 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 final class SdkRequestClient implements AutoCloseable {
   private record Connections(SdkHttpClient httpClient, List<S3Client> clientByEndpoint) {}
 
-  private static final int MAX_DELETED_COUNT = 1000;
+  /**
+   * S3 accepts 1,000 keys, but a server does one durable write for each, and may send nothing until
+   * the last. With this count, a request meets object.timeout.ms on a server whose PUTs are slow,
+   * and a server that hangs is still detected after one timeout.
+   */
+  private static final int MAX_DELETED_COUNT = 32;
 
   private final S3Clients clients;
   private final ServerTraits server;
@@ -78,7 +83,9 @@ final class SdkRequestClient implements AutoCloseable {
               .collect(Collectors.groupingBy(this::getClient))
               .forEach(
                   (client, endpointKeys) ->
-                      deleteFromEndpoint(client, endpointKeys, deletesVersions));
+                      endpointKeys.stream()
+                          .gather(Gatherers.windowFixed(MAX_DELETED_COUNT))
+                          .forEach(batch -> deleteFromEndpoint(client, batch, deletesVersions)));
           return null;
         });
   }

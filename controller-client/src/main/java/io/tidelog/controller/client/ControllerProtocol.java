@@ -5,6 +5,7 @@ import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.rpc.RpcMethod;
@@ -79,8 +80,16 @@ public final class ControllerProtocol {
   /** The encoded result, or the reason why the query is invalid. */
   public record QueryResponse(byte[] result, @Nullable String error) {}
 
-  /** Shows that a broker is running. {@code load} is null if it was not measured again. */
-  public record Heartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {}
+  /**
+   * Shows that a broker is running. {@code load} is null if it was not measured again, and {@code
+   * writeDelay} without Produce traffic.
+   */
+  public record Heartbeat(
+      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+    public Heartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+      this(brokerId, brokerEpoch, load, null);
+    }
+  }
 
   /**
    * A long poll for the changes after {@code knownVersion}, or for the full state if that is 0. The

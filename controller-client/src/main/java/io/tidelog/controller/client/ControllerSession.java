@@ -10,6 +10,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerConfiguration;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterUpdate;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,6 +88,7 @@ public final class ControllerSession implements AutoCloseable {
   private final RandomGenerator random;
   private final SessionClient client;
   private final Supplier<BrokerLoad> measureLoad;
+  private final Supplier<@Nullable WriteDelay> measureWriteDelay;
   private final Listener listener;
   private final ViewFreshness viewFreshness;
   private volatile long brokerEpoch = NO_EPOCH;
@@ -112,6 +115,7 @@ public final class ControllerSession implements AutoCloseable {
       RandomGenerator random,
       SessionClient client,
       Supplier<BrokerLoad> measureLoad,
+      Supplier<@Nullable WriteDelay> measureWriteDelay,
       Listener listener) {
     this.identity = identity;
     this.scheduler = scheduler;
@@ -121,6 +125,7 @@ public final class ControllerSession implements AutoCloseable {
     this.client = client;
     viewFreshness = new ViewFreshness(client::hasControllerContact);
     this.measureLoad = measureLoad;
+    this.measureWriteDelay = measureWriteDelay;
     this.listener = listener;
   }
 
@@ -210,7 +215,8 @@ public final class ControllerSession implements AutoCloseable {
     }
     long sendTimeNs = scheduler.getTimeNs();
     heartbeatScheduler.onCompletion(
-        client.sendHeartbeat(new Heartbeat(identity.brokerId(), epoch, load)),
+        client.sendHeartbeat(
+            new Heartbeat(identity.brokerId(), epoch, load, measureWriteDelay.get())),
         _ -> {
           viewFreshness.recordHeartbeat(sendTimeNs, scheduler.getTimeNs());
           scheduleNext.run();

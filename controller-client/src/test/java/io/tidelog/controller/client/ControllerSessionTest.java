@@ -71,6 +71,7 @@ class ControllerSessionTest {
           new Random(1),
           client,
           () -> new BrokerLoad(List.of(), 1, 2, BrokerHealth.UNMEASURED),
+          () -> null,
           (epoch, update) -> () -> deliveries.add(new Delivery(epoch, update)));
 
   @BeforeEach

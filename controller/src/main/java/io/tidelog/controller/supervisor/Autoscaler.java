@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * another size. The count rises at once, ahead of a steady rise of the traffic, and falls in steps
  * toward the highest demand of the last delay. Accepted traffic understates the demand during a
  * fault, so the count does not fall then. A large fleet always has some impaired brokers, which
- * only count as further demand. It never falls below a broker that has coordinators or is the home
- * of a client. Confined to the supervisor's scheduler.
+ * only count as further demand, as does a lowered weight. It never falls below a broker that has
+ * coordinators or is the home of a client. Confined to the supervisor's scheduler.
  */
 final class Autoscaler {
   private static final Logger LOG = LoggerFactory.getLogger(Autoscaler.class);
@@ -48,6 +48,7 @@ final class Autoscaler {
   private final FailureDetector detector;
   private final CapacityEstimator capacities;
   private final HomePlanner homes;
+  private final FleetOutlook outlook;
   private final Provisioner provisioner;
 
   private final long downDelayMs;
@@ -69,7 +70,9 @@ final class Autoscaler {
       LoadTracker loads,
       CapacityEstimator capacities,
       HomePlanner homes,
+      FleetOutlook outlook,
       Provisioner provisioner) {
+    this.outlook = outlook;
     this.homes = homes;
     this.detector = detector;
     this.capacities = capacities;
@@ -112,11 +115,14 @@ final class Autoscaler {
   /** Must be called once a second. */
   void reconcileBrokerCount() {
     long nowMs = context.getTimeMs();
-    double demand =
+    Load smoothedDemand = loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity());
+    double forecastDemand = forecast.updateForecast(computeLatestDemand());
+    double currentDemand =
         Math.max(
-            loads.getTotalLoad().divideByUnit(loads.getBrokerCapacity()).computeMaxMagnitude(),
-            Math.max(
-                capacities.computeBrokerDemand(), forecast.updateForecast(computeLatestDemand())));
+            Math.max(smoothedDemand.partitions(), capacities.computeBrokerDemand()),
+            forecast.getConfirmedDemand());
+    double demand =
+        Math.max(currentDemand, Math.max(smoothedDemand.computeMaxRate(), forecastDemand));
     int coordinatorBrokerCount = homes.getCoordinatorBrokerCount();
     FleetTable fleet = context.getFleet();
     List<Broker> brokers = fleet.getActiveBrokers();
@@ -124,23 +130,24 @@ final class Autoscaler {
     // steps.
     desiredBrokerCount =
         Math.min(desiredBrokerCount, Math.max(context.getMaxBrokerCount(), brokers.size()));
-    double lostCapacity = brokers.stream().mapToDouble(this::computeLostCapacity).sum();
     int demandWithHeadroom =
-        clampBrokerCount(
-            Math.max(demand * SCALE_DOWN_HEADROOM + lostCapacity, coordinatorBrokerCount));
+        Math.max(computeCountWithHeadroom(demand), clampBrokerCount(coordinatorBrokerCount));
     recentDemands.removeIf(
         earlier ->
             earlier.brokerCount() <= demandWithHeadroom || nowMs - earlier.timeMs() > downDelayMs);
     recentDemands.add(new Demand(nowMs, demandWithHeadroom));
     long impairedCount =
         countNewUploadFailures()
-            + brokers.stream().filter(broker -> computeLostCapacity(broker) > 0).count();
+            + brokers.stream()
+                .filter(broker -> broker.isEvacuated() || isDelayingProducers(broker))
+                .count();
     int toleratedCount = brokers.size() >= MIN_TOLERANT_BROKER_COUNT ? brokers.size() / 3 : 0;
     if (impairedCount > toleratedCount || hasBlockingFault()) {
       // A reduction that has not been carried out is withdrawn.
       desiredBrokerCount = Math.max(desiredBrokerCount, clampBrokerCount(brokers.size()));
       nextStepTimeMs = nowMs + downDelayMs;
     } else if (nowMs >= nextStepTimeMs
+        && !forecast.isRising()
         && recentDemands.getFirst().brokerCount() < desiredBrokerCount
         && fleet.getBrokers().stream()
             .noneMatch(broker -> broker.phase() == Broker.Phase.DRAINING)) {
@@ -150,10 +157,15 @@ final class Autoscaler {
       nextStepTimeMs = nowMs + downDelayMs;
     }
     int retainedCount = Math.max(coordinatorBrokerCount, homes.listBrokersUpToLastHome().size());
-    double missingCount = brokers.stream().mapToDouble(this::computeMissingCapacity).sum();
+    double missingCount =
+        brokers.stream().limit(desiredBrokerCount).mapToDouble(this::computeMissingCapacity).sum();
     desiredBrokerCount =
         Math.max(
             desiredBrokerCount, clampBrokerCount(Math.max(demand + missingCount, retainedCount)));
+    outlook.recordCounts(
+        desiredBrokerCount,
+        Math.max(computeCountWithHeadroom(currentDemand), retainedCount),
+        forecast.isRising());
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;
@@ -167,6 +179,19 @@ final class Autoscaler {
             allowNextCall.run();
           });
     }
+  }
+
+  /** Counts the lost capacity of only the brokers that would remain, which are the lowest ids. */
+  private int computeCountWithHeadroom(double demand) {
+    double missingCapacity = demand * SCALE_DOWN_HEADROOM;
+    int count = 0;
+    for (Broker broker : context.getFleet().getActiveBrokers()) {
+      if (missingCapacity > 0) {
+        missingCapacity -= 1 - computeLostCapacity(broker);
+        count++;
+      }
+    }
+    return clampBrokerCount(count + Math.max(0, missingCapacity));
   }
 
   /** Returns the broker count that the traffic of the latest reports needs. */

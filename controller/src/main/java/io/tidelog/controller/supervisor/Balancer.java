@@ -1,7 +1,5 @@
 package io.tidelog.controller.supervisor;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Wal;
@@ -9,12 +7,11 @@ import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.CoordinatorCapacity;
 import io.tidelog.metadata.state.FleetTable;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +28,7 @@ final class Balancer {
   private static final double MIN_LOAD_CHANGE = 0.06;
 
   private static final long PERSISTENCE_MS = 5_000;
+  private static final long URGENT_PLAN_INTERVAL_MS = 2_000;
   private static final long FOLLOW_UP_MS = 30_000;
 
   /**
@@ -60,8 +58,8 @@ final class Balancer {
   /** The time after the last registration from which empty targets get their final share. */
   private static final long FILL_DELAY_MS = 2_000;
 
-  /** The part of the mean partition count from which a new target needs no further fill. */
-  private static final double FILLED_FRACTION = 0.9;
+  /** The longest that a drain waits for the others of the same step of the autoscaler. */
+  private static final long DRAIN_DELAY_MS = 1_500;
 
   private static final long FILL_INTERVAL_MS = 1_000;
   private static final long COORDINATOR_PLAN_INTERVAL_MS = 5_000;
@@ -83,8 +81,18 @@ final class Balancer {
   private final ImbalanceDetector imbalances;
   private final HomePlanner homes;
   private final FleetSlowdown slowdown;
+  private final FleetOutlook outlook;
 
-  private Map<Long, Double> knownWeightsByWalEpoch = Map.of();
+  /** Of the targets. A successor WAL is no change, because it receives the same partitions. */
+  private Map<Integer, Double> knownWeightsByBrokerId = Map.of();
+
+  /** Whether a broker has joined or left the targets since the last full plan. */
+  private boolean resized;
+
+  /** Whether a target has lost weight since the last full plan. */
+  private boolean weightLowered;
+
+  private long drainStartMs = NEVER;
   private @Nullable BalancePlanner runningPlanner;
 
   /** Whether the targets have changed since the current plan began. */
@@ -98,9 +106,6 @@ final class Balancer {
   /** Since when some target has not been ready, or some move in progress. */
   private long unsettledTimeMs = NEVER;
 
-  /** The WALs that a fill found empty, and that have yet to get their share. */
-  private final Set<Long> unfilledWalEpochs = new HashSet<>();
-
   private final long balancingStartMs;
 
   /** Until when an imbalance needs no confirmation, because it is the remainder of a resize. */
@@ -112,6 +117,7 @@ final class Balancer {
   private long lastTargetChangeTimeMs;
   private int activeBrokerCount;
   private long nextFillTimeMs;
+  private long nextUrgentPlanTimeMs = Long.MIN_VALUE;
   private long nextCoordinatorPlanTimeMs;
   private long imbalanceDeadlineMs = NEVER;
 
@@ -123,7 +129,9 @@ final class Balancer {
       MoveQueue queue,
       CapacityEstimator capacities,
       HomePlanner homes,
-      FleetSlowdown slowdown) {
+      FleetSlowdown slowdown,
+      FleetOutlook outlook) {
+    this.outlook = outlook;
     this.slowdown = slowdown;
     this.homes = homes;
     this.context = context;
@@ -153,14 +161,18 @@ final class Balancer {
     boolean balancing =
         context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
             && nowMs >= balancingStartMs;
+    boolean awaitsDrains = outlook.awaitsDrains();
+    drainStartMs = draining.isEmpty() ? NEVER : Math.min(drainStartMs, nowMs);
+    Shares shares = createShares(0);
     ImbalanceDetector.Imbalance imbalance =
-        balancing ? imbalances.updateImbalance(capacities.createTargets(workingWals)) : null;
+        balancing ? imbalances.updateImbalance(createTargets(workingWals), shares) : null;
     List<Wal> readyWals = targetWals.stream().filter(this::isReady).toList();
     boolean settled = readyWals.size() == targetWals.size() && queue.isIdle();
     unsettledTimeMs = settled ? NEVER : Math.min(unsettledTimeMs, nowMs);
-    List<WalLoad> targets =
-        capacities.createTargets(workingWals.stream().filter(this::isReady).toList());
-    if (targets.isEmpty() || 2 * readyWals.size() <= targetWals.size()) {
+    List<WalLoad> targets = createTargets(workingWals.stream().filter(this::isReady).toList());
+    if (targets.isEmpty()
+        || 2 * readyWals.size() <= targetWals.size()
+        || (awaitsDrains && !draining.isEmpty() && nowMs - drainStartMs < DRAIN_DELAY_MS)) {
       return;
     }
     if (draining.isEmpty() && queue.hasPlannedMoves() && nowMs >= planExpiryMs) {
@@ -174,7 +186,8 @@ final class Balancer {
     }
     if (runningPlanner != null
         || queue.hasPlannedMoves()
-        || (!settled && nowMs - unsettledTimeMs < SETTLING_TIMEOUT_MS)) {
+        || context.isPending(queue)
+        || (!settled && !weightLowered && nowMs - unsettledTimeMs < SETTLING_TIMEOUT_MS)) {
       return;
     }
     if (draining.isEmpty() && !isPlanDue(imbalance, nowMs)) {
@@ -187,25 +200,73 @@ final class Balancer {
       }
       return;
     }
-    boolean resizing = !draining.isEmpty() || targetChangeTimeMs != NEVER;
-    followUpEndMs = resizing ? nowMs + FOLLOW_UP_MS : followUpEndMs;
-    targetChangeTimeMs = NEVER;
-    imbalanceDeadlineMs = NEVER;
-    unfilledWalEpochs.clear();
-    BalancePlanner.Scope balancingScope =
-        resizing || requireNonNull(imbalance).isDominatedByCount()
-            ? BalancePlanner.Scope.FULL
-            : BalancePlanner.Scope.CORRECTION;
+    followUpEndMs = resized || !draining.isEmpty() ? nowMs + FOLLOW_UP_MS : followUpEndMs;
+    clearTargetChanges();
+    nextUrgentPlanTimeMs = nowMs + URGENT_PLAN_INTERVAL_MS;
     startPlanner(
         new BalancePlanner(
             context,
             loads,
             targets,
-            draining,
-            balancing ? balancingScope : BalancePlanner.Scope.DRAIN_ONLY),
+            draining.stream().map(walEpoch -> createDrainingWal(walEpoch, workingWals)).toList(),
+            shares,
+            balancing),
         planCoordinatorDrains(draining, targets),
         draining,
         imbalance);
+  }
+
+  private void clearTargetChanges() {
+    targetChangeTimeMs = NEVER;
+    imbalanceDeadlineMs = NEVER;
+    resized = false;
+    weightLowered = false;
+  }
+
+  private Shares createShares(int reservedRateShareCount) {
+    int expectedCount = outlook.getExpectedBrokerCount();
+    boolean shrinking = expectedCount < activeBrokerCount;
+    return new Shares(
+        reservedRateShareCount,
+        shrinking ? 0 : expectedCount - knownWeightsByBrokerId.size(),
+        shrinking);
+  }
+
+  /** A lost weight lowers only the share of the rates, unless those are too low to plan with. */
+  private List<WalLoad> createTargets(List<Wal> wals) {
+    List<WalLoad> targets = capacities.createTargets(wals);
+    List<Broker> brokers = context.getFleet().getActiveBrokers();
+    boolean weighsCounts = !loads.areRatesSignificant(Math.max(1, wals.size()));
+    int keptCount = outlook.getExpectedBrokerCount();
+    int minRemovedId =
+        keptCount < brokers.size() ? brokers.get(keptCount).brokerId() : Integer.MAX_VALUE;
+    for (int index = 0; index < wals.size(); index++) {
+      Wal wal = wals.get(index);
+      WalLoad target = targets.get(index);
+      target.degraded = context.getFleet().getHolder(wal).getWeight() < 1;
+      target.symptomatic = queue.hasSymptom(wal);
+      target.avoidedWalEpochs = listAvoidedTargets(wal.walEpoch(), wals);
+      target.receivesCount =
+          wal.holderBrokerId() < minRemovedId && (weighsCounts || !target.degraded);
+    }
+    return targets;
+  }
+
+  private WalLoad createDrainingWal(long walEpoch, List<Wal> workingWals) {
+    var wal = new WalLoad(walEpoch, 1, 0);
+    wal.draining = true;
+    wal.avoidedWalEpochs = listAvoidedTargets(walEpoch, workingWals);
+    return wal;
+  }
+
+  /** If moves to over half of the other targets have failed, the source is the cause. */
+  private Set<Long> listAvoidedTargets(long sourceWalEpoch, List<Wal> wals) {
+    Set<Long> failed = attempts.getFailedTargets(sourceWalEpoch);
+    return failed.isEmpty()
+            || 2L * failed.size()
+                > wals.stream().filter(wal -> wal.walEpoch() != sourceWalEpoch).count()
+        ? Set.of()
+        : failed;
   }
 
   /** The load of a silent broker, or of one whose WAL is being replaced, is about to change. */
@@ -253,23 +314,10 @@ final class Balancer {
     boolean takingOver =
         context.getFleet().getWals().stream()
             .anyMatch(wal -> !wal.isWritable() && context.getOwnedCount(wal) > 0);
-    wals.stream()
-        .filter(wal -> context.getOwnedCount(wal) == 0)
-        .forEach(wal -> unfilledWalEpochs.add(wal.walEpoch()));
-    double filledCount = FILLED_FRACTION * loads.getTotalLoad().partitions() / activeBrokerCount;
-    unfilledWalEpochs.removeIf(
-        walEpoch ->
-            context.getFleet().findWal(walEpoch) == null
-                || context.getUserPartitionCount(walEpoch) > filledCount);
-    if (!takingOver && !unfilledWalEpochs.isEmpty()) {
-      List<WalLoad> targets = new ArrayList<>(capacities.createTargets(wals));
-      targets.forEach(target -> target.unfilled = unfilledWalEpochs.contains(target.walEpoch));
-      for (int index = knownWeightsByWalEpoch.size(); index < activeBrokerCount; index++) {
-        targets.add(new WalLoad(-index, 1, Long.MAX_VALUE));
-      }
+    if (!takingOver) {
+      Shares shares = createShares(activeBrokerCount - knownWeightsByBrokerId.size());
       startPlanner(
-          new BalancePlanner(
-              context, loads, targets, List.of(), BalancePlanner.Scope.UNFILLED_TARGETS),
+          new BalancePlanner(context, loads, createTargets(wals), List.of(), shares, true),
           List.of(),
           List.of(),
           null);
@@ -282,13 +330,15 @@ final class Balancer {
       activeBrokerCount = brokerCount;
       nextFillTimeMs = nowMs + FILL_DELAY_MS;
     }
-    Map<Long, Double> weights =
-        targetWals.stream()
-            .collect(
-                Collectors.toMap(
-                    Wal::walEpoch, wal -> context.getFleet().getHolder(wal).getWeight()));
-    if (!weights.equals(knownWeightsByWalEpoch)) {
-      knownWeightsByWalEpoch = weights;
+    Map<Integer, Double> weights = new HashMap<>();
+    for (Wal wal : targetWals) {
+      double weight = context.getFleet().getHolder(wal).getWeight();
+      weights.put(wal.holderBrokerId(), weight);
+      weightLowered |= weight < knownWeightsByBrokerId.getOrDefault(wal.holderBrokerId(), 0.0);
+    }
+    if (!weights.equals(knownWeightsByBrokerId)) {
+      resized |= !weights.keySet().equals(knownWeightsByBrokerId.keySet());
+      knownWeightsByBrokerId = weights;
       planOutdated = true;
       lastTargetChangeTimeMs = nowMs;
       targetChangeTimeMs = Math.min(targetChangeTimeMs, nowMs);
@@ -323,18 +373,21 @@ final class Balancer {
 
   private boolean isPlanDue(ImbalanceDetector.@Nullable Imbalance imbalance, long nowMs) {
     if (imbalance == null) {
-      targetChangeTimeMs = NEVER;
-      imbalanceDeadlineMs = NEVER;
+      clearTargetChanges();
       return false;
     }
     if (targetChangeTimeMs != NEVER) {
-      int joiningCount = activeBrokerCount - knownWeightsByWalEpoch.size();
+      int joiningCount = activeBrokerCount - knownWeightsByBrokerId.size();
       long delayMs = nowMs - targetChangeTimeMs;
       return joiningCount == 0
+          || weightLowered
           || nowMs - lastTargetChangeTimeMs >= JOIN_TIMEOUT_MS
           || delayMs >= MAX_JOIN_DELAY_MS
           || ((5 * joiningCount <= activeBrokerCount || delayMs >= PRESSURE_JOIN_DELAY_MS)
               && isUnderPressure());
+    }
+    if (imbalance.urgent() && nowMs >= nextUrgentPlanTimeMs) {
+      return true;
     }
     imbalanceDeadlineMs =
         imbalanceDeadlineMs == NEVER ? nowMs + PERSISTENCE_MS : imbalanceDeadlineMs;

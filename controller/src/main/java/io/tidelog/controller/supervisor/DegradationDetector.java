@@ -33,7 +33,7 @@ final class DegradationDetector {
   private static final int MIN_PRODUCE_REQUESTS_PER_SECOND = 4;
 
   /** Latencies are compared with those of brokers that have at least this fraction of the load. */
-  private static final double MIN_COMPARABLE_LOAD = 0.7;
+  static final double MIN_COMPARABLE_LOAD = 0.7;
 
   /** From this utilization, the CPU and not the volume explains slow writes. */
   private static final int SATURATED_CPU_PERCENT = 80;
@@ -278,13 +278,7 @@ final class DegradationDetector {
           && report != null
           && context.getTimeMs() - report.timeMs() < MAX_REPORT_AGE_MS) {
         Wal wal = context.getFleet().findOpenWal(broker.brokerId());
-        double utilization =
-            wal == null
-                ? 0
-                : loads
-                    .getWalLoad(wal.walEpoch())
-                    .divideByUnit(loads.getBrokerCapacity())
-                    .computeMaxRate();
+        double utilization = wal == null ? 0 : loads.getUtilization(wal);
         samples.add(new Sample(broker, wal, report, utilization));
       }
     }

@@ -1,10 +1,13 @@
 package io.tidelog.controller.supervisor;
 
+import static io.tidelog.controller.supervisor.DegradationTimers.MIN_UNHEALTHY_REFILL_INTERVAL_MS;
+import static io.tidelog.controller.supervisor.DegradationTimers.STEP_INTERVAL_MS;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidelog.controller.supervisor.DegradationDetector.Symptom;
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
 import io.tidelog.metadata.model.Wal;
@@ -14,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -27,17 +29,13 @@ final class DegradationManager {
   private static final Logger LOG = LoggerFactory.getLogger(DegradationManager.class);
   private static final int MIN_WEIGHT_PERCENT = 13;
 
-  /**
-   * The initial time without a symptom after which a weight doubles, and between two reductions.
-   */
-  private static final long STEP_INTERVAL_MS = 10_000;
+  /** Only traffic shows whether starvation has ended, and a failed trial pauses that traffic. */
+  private static final long MIN_STARVED_EVACUATION_MS = 20_000;
 
-  private static final long MAX_EVACUATION_MS = 80_000;
+  /** The time in which the moves of a shedding end, and the queue before them drains. */
+  private static final long SHEDDING_INTERVAL_MS = 1_500;
 
-  private static final long MAX_REFILL_INTERVAL_MS = 640_000;
-
-  /** Among slow brokers, the cause of a symptom tends to last, and each trial costs moves. */
-  private static final long MIN_UNHEALTHY_REFILL_INTERVAL_MS = 40_000;
+  private static final double MAX_STARVED_WEIGHT = 0.25;
 
   /** The time in which reports may still have the latency of a WAL that has been replaced. */
   private static final long REPLACEMENT_GRACE_MS = 4_000;
@@ -61,43 +59,6 @@ final class DegradationManager {
 
   private record BrokerKey(int brokerId) {}
 
-  private static final class Timers {
-    /** The time of the first report of the current symptom. */
-    @Nullable Long symptomStartMs;
-
-    /** The last symptom or change of weight. */
-    long stepStartMs;
-
-    long nextReductionMs = Long.MIN_VALUE;
-
-    /** The weight in the broker's last SetDegradation, which may be pending. */
-    int submittedWeightPercent;
-
-    /**
-     * Doubles if a latency symptom returns after an increase, so a slow broker does not oscillate.
-     */
-    long refillIntervalMs = STEP_INTERVAL_MS;
-
-    /** The time of the last increase, or null if a latency symptom has followed it. */
-    @Nullable Long increaseTimeMs;
-
-    /** Doubles with each evacuation until the broker has its full weight and awaits no host. */
-    long evacuationMs;
-
-    /** Whether the symptom of the last evacuation was partial. */
-    boolean partialFault;
-
-    void recordFailedIncrease(long nowMs) {
-      if (increaseTimeMs != null) {
-        refillIntervalMs =
-            nowMs - increaseTimeMs < MAX_REFILL_INTERVAL_MS
-                ? Math.min(MAX_REFILL_INTERVAL_MS, 2 * refillIntervalMs)
-                : STEP_INTERVAL_MS;
-        increaseTimeMs = null;
-      }
-    }
-  }
-
   private final LeaderContext context;
   private final FailureDetector failures;
   private final TakeoverPlanner takeovers;
@@ -105,12 +66,12 @@ final class DegradationManager {
   private final FleetSlowdown slowdown;
   private final SlowWalPolicy slowWals;
   private final StealTracker stealTimes;
+  private final CongestionDetector congestion;
+  private final LoadShedder shedder;
+  private final WeightBudget budget;
   private final long stallHandlingStartMs;
   private final long confirmationMs;
-  private final Map<Integer, Timers> timersByBrokerId = new HashMap<>();
-
-  /** Until when a slow broker waits for the weight that others may no longer need to shed. */
-  private long shortageEndMs = Long.MIN_VALUE;
+  private final Map<Integer, DegradationTimers> timersByBrokerId = new HashMap<>();
 
   DegradationManager(
       LeaderContext context,
@@ -119,7 +80,11 @@ final class DegradationManager {
       DegradationDetector detector,
       TakeoverPlanner takeovers,
       SlowWalPolicy slowWals,
-      StealTracker stealTimes) {
+      StealTracker stealTimes,
+      CongestionDetector congestion,
+      LoadShedder shedder) {
+    this.congestion = congestion;
+    this.shedder = shedder;
     this.stealTimes = stealTimes;
     this.context = context;
     this.failures = failures;
@@ -127,6 +92,7 @@ final class DegradationManager {
     this.detector = detector;
     this.slowdown = slowdown;
     this.slowWals = slowWals;
+    budget = new WeightBudget(context, congestion, this::getCarriedWeight);
     stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
@@ -158,12 +124,13 @@ final class DegradationManager {
     slowdown.updateObservations();
     detector.updateSymptoms();
     stealTimes.updateEstimates();
+    congestion.updateObservations();
     timersByBrokerId.keySet().removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
     for (Broker broker : context.getFleet().getBrokers()) {
-      if (context.isPending(new BrokerKey(broker.brokerId()))) {
+      if (context.isPending(new BrokerKey(broker.brokerId())) || relieveCongestion(broker)) {
         continue;
       }
-      Timers timers = getTimers(broker);
+      DegradationTimers timers = getTimers(broker);
       if (broker.degradation() == null && !detector.hasAwaitedHosts(broker.brokerId())) {
         timers.evacuationMs = 0;
       }
@@ -189,21 +156,126 @@ final class DegradationManager {
     }
   }
 
-  /** Lowers the weight to its limit, or as far as the fleet's limit allows. */
-  private void applyStealLimit(Broker broker, Timers timers) {
+  /**
+   * Acts within a second on the delays in the heartbeats, and returns whether it has. See
+   * journal/decisions/congestion-relief.md.
+   */
+  private boolean relieveCongestion(Broker broker) {
+    Wal wal = context.getFleet().findOpenWal(broker.brokerId());
+    if (wal == null) {
+      return false;
+    }
+    // With little load, a starved broker delays its clients less than further moves would.
+    boolean starved = broker.getWeight() > MAX_STARVED_WEIGHT && congestion.isStarved(wal);
+    if (!starved && !congestion.isCongested(broker)) {
+      return false;
+    }
+    long nowMs = context.getTimeMs();
+    DegradationTimers timers = getTimers(broker);
+    timers.stepStartMs = nowMs;
+    if (broker.phase() != Broker.Phase.ACTIVE
+        || !context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
+        || (broker.degradation() == null && !shedder.hasSignificantLoad(wal))
+        || detector.isFleetNetworkSlow()
+        || slowdown.isFleetSlow()) {
+      return false;
+    }
+    if (needsTakeover(broker)
+        && canEvacuate(broker)
+        && (broker.degradation() == null
+            ? budget.allowsReduction(broker, 0)
+            : budget.allowsRelief(broker, 0))) {
+      timers.recordFailedIncrease(nowMs);
+      timers.recordEvacuation(false);
+      timers.evacuationMs = Math.max(timers.evacuationMs, MIN_STARVED_EVACUATION_MS);
+      setWeight(broker, Cause.SLOW_REQUESTS, 0);
+      return true;
+    }
+    boolean severe = starved || congestion.hasSevereDelay(broker);
+    if (context.getFleet().getWritableWals(broker.brokerId()).size() > 1
+        || (!severe
+            && !stealTimes.isStealTimeHigh(broker)
+            && (slowWals.isReplacingWal(broker) || slowWals.mayBenefitFromSuccessor(wal)))) {
+      return false;
+    }
+    Symptom symptom = detector.findSymptom(broker.brokerId());
+    if (congestion.hasLastingSevereDelay(broker)
+        && symptom != null
+        && symptom.cause() == Cause.SLOW_VOLUME
+        && !shedder.hasOversizedPartition(wal)
+        && budget.allowsRelief(broker, MIN_WEIGHT_PERCENT)
+        && slowWals.retireCongestedWal(wal)) {
+      return true;
+    }
+    return nowMs - SHEDDING_INTERVAL_MS >= timers.sheddingTimeMs && shedLoad(broker, wal, severe);
+  }
+
+  /**
+   * Every step of a handoff waits for a starved thread, and a takeover needs none. But it leaves
+   * requests unanswered, so it is only for a broker that already fails its clients.
+   */
+  private boolean needsTakeover(Broker broker) {
+    return congestion.isDelayedByStarvation(broker)
+        || (stealTimes.getWeightLimitPercent(broker) < 100
+            && congestion.hasLastingSevereDelay(broker)
+            && congestion.isCongested(broker));
+  }
+
+  /**
+   * Halves the weight. A severe delay shows that half is still too much, unless the broker carried
+   * it before its last increase.
+   */
+  private boolean shedLoad(Broker broker, Wal wal, boolean severe) {
+    long nowMs = context.getTimeMs();
+    DegradationTimers timers = getTimers(broker);
+    int previousPercent = getWeightPercent(broker);
+    if (budget.awaitsRefills(broker, previousPercent / 2)) {
+      return false;
+    }
+    timers.sheddingTimeMs = nowMs;
+    int divisor = severe && timers.getIncreaseAgeMs(nowMs) > SATURATION_DELAY_MS ? 4 : 2;
+    for (int weightPercent =
+            Math.min(
+                Math.max(MIN_WEIGHT_PERCENT, previousPercent / divisor),
+                stealTimes.getWeightLimitPercent(broker));
+        weightPercent < previousPercent;
+        weightPercent *= 2) {
+      if (budget.allowsRelief(broker, weightPercent)) {
+        timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
+        timers.reliefTimeMs = nowMs;
+        Degradation previous = broker.degradation();
+        setWeight(broker, previous == null ? Cause.SLOW_REQUESTS : previous.cause(), weightPercent);
+        shedder.shedLoad(wal, weightPercent / 100.0);
+        return true;
+      }
+    }
+    // The balancer's rounds may not have reached an earlier weight yet.
+    if (broker.degradation() != null) {
+      shedder.shedLoad(wal, broker.getWeight());
+    }
+    return false;
+  }
+
+  /**
+   * Lowers the weight to its limit, or as far as the fleet's limit allows. A broker without traffic
+   * keeps it, because the start of a process causes steal time too.
+   */
+  private void applyStealLimit(Broker broker, DegradationTimers timers) {
+    Wal wal = context.getFleet().findOpenWal(broker.brokerId());
+    if (wal == null || !slowdown.hasProgress(wal)) {
+      return;
+    }
     for (int weightPercent = stealTimes.getWeightLimitPercent(broker);
         weightPercent < getWeightPercent(broker);
         weightPercent *= 2) {
-      if (isReductionWithinLimit(broker, weightPercent)) {
+      if (budget.allowsReduction(broker, weightPercent)) {
+        timers.recordLatencyReduction(context.getTimeMs(), false);
         timers.nextReductionMs = context.getTimeMs() + STEP_INTERVAL_MS;
-        timers.recordFailedIncrease(context.getTimeMs());
-        timers.refillIntervalMs =
-            Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
         Degradation previous = broker.degradation();
         setWeight(broker, previous == null ? Cause.SLOW_REQUESTS : previous.cause(), weightPercent);
         return;
       }
-      shortageEndMs = context.getTimeMs() + STEP_INTERVAL_MS;
+      budget.recordShortage();
     }
   }
 
@@ -253,7 +325,7 @@ final class DegradationManager {
   }
 
   /** A handoff needs the network, so a broker with a network fault is fenced and taken over. */
-  private void reduceLoad(Broker broker, Symptom symptom, Timers timers) {
+  private void reduceLoad(Broker broker, Symptom symptom, DegradationTimers timers) {
     Cause cause = symptom.cause();
     if (symptom.isNetworkFault()) {
       if (symptom.partial() && isEvacuationPending()) {
@@ -261,13 +333,11 @@ final class DegradationManager {
       }
       if (canEvacuate(broker)) {
         detector.recordEvacuation(broker.brokerId(), cause);
-        timers.partialFault = symptom.partial();
+        timers.recordEvacuation(symptom.partial());
         if (cause == Cause.PEER_NETWORK) {
           // A link that saturates is fast again without load, so every trial reaches that load.
           timers.recordFailedIncrease(context.getTimeMs());
         }
-        timers.evacuationMs =
-            Math.clamp(2 * timers.evacuationMs, STEP_INTERVAL_MS, MAX_EVACUATION_MS);
         setWeight(broker, cause, 0);
       } else if (!symptom.partial() && countEvacuations() == getMaxEvacuationCount()) {
         endPartialEvacuation();
@@ -278,7 +348,7 @@ final class DegradationManager {
   }
 
   /** Replaces the broker's WAL if its volumes may be the cause, and otherwise halves its weight. */
-  private void reduceLatency(Broker broker, Cause cause, Timers timers) {
+  private void reduceLatency(Broker broker, Cause cause, DegradationTimers timers) {
     long nowMs = context.getTimeMs();
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
     if (slowWals.isReplacingWal(broker)) {
@@ -287,11 +357,16 @@ final class DegradationManager {
     if (wal == null || nowMs < timers.nextReductionMs) {
       return;
     }
-    long increaseAgeMs =
-        timers.increaseTimeMs == null ? Long.MAX_VALUE : nowMs - timers.increaseTimeMs;
+    if (nowMs - REPLACEMENT_GRACE_MS < timers.reliefTimeMs) {
+      // The report may be from before the shedding, so it counts only together with others.
+      if (cause == Cause.SLOW_VOLUME) {
+        var _ = slowWals.retireWithService(wal);
+      }
+      return;
+    }
     // A volume that was fast until the last increase is saturated, and so would a new one be.
     if (cause == Cause.SLOW_VOLUME
-        && increaseAgeMs > SATURATION_DELAY_MS
+        && timers.getIncreaseAgeMs(nowMs) > SATURATION_DELAY_MS
         && !stealTimes.isStealTimeHigh(broker)
         && slowWals.replaceSlowWal(wal)) {
       return;
@@ -306,39 +381,27 @@ final class DegradationManager {
     if (awaitsMoves || slowdown.isFleetSlow()) {
       return;
     }
-    if (!isReductionWithinLimit(broker, weightPercent)) {
+    if (!budget.allowsReduction(broker, weightPercent)) {
       if (broker.degradation() == null) {
-        shortageEndMs = nowMs + STEP_INTERVAL_MS;
+        budget.recordShortage();
       }
     } else {
-      timers.recordFailedIncrease(nowMs);
-      if (!slowWals.isFleetHealthy(wal)) {
-        timers.refillIntervalMs =
-            Math.max(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS);
-      }
+      timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
       timers.nextReductionMs = nowMs + STEP_INTERVAL_MS;
       setWeight(broker, cause, weightPercent);
     }
   }
 
-  /**
-   * The fleet gives up at most a fifth of its weight, so that a healthy broker gains at most a
-   * quarter. Beyond a sixth, only brokers that have had no relief lose weight. A small fleet may
-   * give up a third of its weight, up to that of two brokers.
-   */
-  private boolean isReductionWithinLimit(Broker broker, int weightPercent) {
-    List<Broker> brokers = context.getFleet().getActiveBrokers();
-    double lostWeight = 1 - weightPercent / 100.0;
-    for (Broker other : brokers) {
-      if (other.brokerId() != broker.brokerId()) {
-        lostWeight +=
-            context.isPending(new BrokerKey(other.brokerId()))
-                ? 1 - getTimers(other).submittedWeightPercent / 100.0
-                : 1 - other.getWeight();
-      }
-    }
-    double divisor = broker.degradation() == null ? 5 : 6;
-    return lostWeight <= Math.max(brokers.size() / divisor, Math.clamp(brokers.size() / 3.0, 1, 2));
+  /** A pending reduction counts at once, and an increase once its moves have had time. */
+  private double getCarriedWeight(Broker broker) {
+    DegradationTimers timers = getTimers(broker);
+    double weight =
+        context.isPending(new BrokerKey(broker.brokerId()))
+            ? timers.submittedWeightPercent / 100.0
+            : broker.getWeight();
+    return timers.getIncreaseAgeMs(context.getTimeMs()) < SHEDDING_INTERVAL_MS
+        ? weight / 2
+        : weight;
   }
 
   /** At most a third of the fleet is evacuated, and none if most brokers have a symptom. */
@@ -407,7 +470,7 @@ final class DegradationManager {
         && (symptom == null || symptom.partial());
   }
 
-  private void restoreLoad(Broker broker, Degradation degradation, Timers timers) {
+  private void restoreLoad(Broker broker, Degradation degradation, DegradationTimers timers) {
     long nowMs = context.getTimeMs();
     if (broker.isEvacuated()) {
       if (nowMs - timers.stepStartMs >= Math.max(STEP_INTERVAL_MS, timers.evacuationMs)
@@ -416,7 +479,8 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(timers)) {
+    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(broker, timers)
+        && !congestion.isSlow(broker)) {
       int weightPercent =
           Math.min(
               stealTimes.getRefillLimitPercent(broker),
@@ -428,11 +492,12 @@ final class DegradationManager {
     }
   }
 
-  private long getRefillIntervalMs(Timers timers) {
-    if (slowdown.isFleetSlow()) {
+  private long getRefillIntervalMs(Broker broker, DegradationTimers timers) {
+    if (slowdown.isFleetSlow()
+        || (budget.hasUrgentDemand() && !stealTimes.isStealTimeHigh(broker))) {
       return STEP_INTERVAL_MS;
     }
-    return context.getTimeMs() < shortageEndMs
+    return budget.hasShortage()
         ? Math.min(timers.refillIntervalMs, MIN_UNHEALTHY_REFILL_INTERVAL_MS)
         : timers.refillIntervalMs;
   }
@@ -452,7 +517,7 @@ final class DegradationManager {
   }
 
   private void setWeight(Broker broker, Cause cause, int weightPercent) {
-    Timers timers = getTimers(broker);
+    DegradationTimers timers = getTimers(broker);
     timers.stepStartMs = context.getTimeMs();
     timers.submittedWeightPercent = weightPercent;
     Degradation degradation = weightPercent == 100 ? null : new Degradation(cause, weightPercent);
@@ -471,11 +536,11 @@ final class DegradationManager {
     }
   }
 
-  private Timers getTimers(Broker broker) {
+  private DegradationTimers getTimers(Broker broker) {
     return timersByBrokerId.computeIfAbsent(
         broker.brokerId(),
         _ -> {
-          var timers = new Timers();
+          var timers = new DegradationTimers();
           timers.stepStartMs = context.getTimeMs();
           // A new leader does not know the backoffs, and would refill all slow brokers at once.
           if (broker.degradation() != null && broker.degradation().isForLatency()) {

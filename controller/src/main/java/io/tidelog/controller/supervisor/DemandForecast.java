@@ -1,6 +1,7 @@
 package io.tidelog.controller.supervisor;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -22,7 +23,25 @@ final class DemandForecast {
 
   private static final double MAX_FORECAST_FACTOR = 2;
 
+  /** A report covers 2 s, so a burst of one second is in fewer samples than this. */
+  private static final int CONFIRMATION_SECONDS = 4;
+
+  /** How long a rise counts after its last forecast. Noise interrupts the forecasts of a rise. */
+  private static final int RISE_HOLD_SECONDS = 15;
+
   private final List<Double> demands = new ArrayList<>();
+  private int secondsSinceForecast = RISE_HOLD_SECONDS;
+
+  boolean isRising() {
+    return secondsSinceForecast < RISE_HOLD_SECONDS;
+  }
+
+  /** Returns the lowest demand of the last seconds, which follows a step sooner than a mean. */
+  double getConfirmedDemand() {
+    return demands.size() < CONFIRMATION_SECONDS
+        ? 0
+        : Collections.min(demands.subList(demands.size() - CONFIRMATION_SECONDS, demands.size()));
+  }
 
   /**
    * Must be called once a second with the demand that has not been smoothed. Returns the forecast,
@@ -30,6 +49,7 @@ final class DemandForecast {
    */
   double updateForecast(double demand) {
     demands.add(demand);
+    secondsSinceForecast = Math.min(RISE_HOLD_SECONDS, secondsSinceForecast + 1);
     if (demands.size() <= INTERVAL_COUNT * INTERVAL_SECONDS) {
       return 0;
     }
@@ -41,6 +61,7 @@ final class DemandForecast {
         return 0;
       }
     }
+    secondsSinceForecast = 0;
     double lastMean = computeMean(INTERVAL_COUNT - 1);
     double exponent = LEAD_SECONDS / ((INTERVAL_COUNT - 1) * INTERVAL_SECONDS);
     return lastMean * Math.min(MAX_FORECAST_FACTOR, Math.pow(lastMean / computeMean(0), exponent));

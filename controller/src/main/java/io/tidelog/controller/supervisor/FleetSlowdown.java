@@ -63,6 +63,17 @@ final class FleetSlowdown {
     return slowTimeMsByWalEpoch.containsKey(wal.walEpoch());
   }
 
+  /** Returns whether a WAL, which may be draining, is slow, silent or has lost weight. */
+  boolean isImpaired(Wal wal) {
+    if (!failures.isHolderResponsive(wal)) {
+      return true;
+    }
+    LoadTracker.Report report = loads.findReport(context.getFleet().getHolder(wal));
+    return isSlow(wal)
+        || (report != null && report.health().meanProduceLatencyMs() >= SLOW_LATENCY_MS)
+        || context.getFleet().getHolder(wal).getWeight() < 1;
+  }
+
   /** Returns whether the WAL has far more traffic than its share, which explains its latency. */
   boolean exceedsShare(Wal wal) {
     List<Wal> wals = context.getFleet().getTargetWals();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,7 @@ final class HandoffAttemptMonitor {
   private final LeaderContext context;
   private final EventLog events;
   private final ProgressTimer.Clock clock;
+  private final Predicate<Wal> isImpaired;
   private final Map<Long, Batch> batchesBySourceWalEpoch = new TreeMap<>();
   private final Map<Long, Takeover> takeoversByWalEpoch = new HashMap<>();
   private final TargetFailures takeoverTargetFailures = new TargetFailures();
@@ -90,9 +92,17 @@ final class HandoffAttemptMonitor {
   /** Omits the repeated aborts of a takeover, whose cause may be the source. */
   private final TargetFailures moveTargetFailures = new TargetFailures();
 
+  /** The aborts from each slow WAL, which count against their targets only for that source. */
+  private final Map<Long, TargetFailures> failuresBySlowSource = new HashMap<>();
+
   private final Map<Long, Long> backoffEndMsBySource = new HashMap<>();
 
-  HandoffAttemptMonitor(LeaderContext context, EventLog events, ProgressTimer.Clock clock) {
+  HandoffAttemptMonitor(
+      LeaderContext context,
+      EventLog events,
+      ProgressTimer.Clock clock,
+      Predicate<Wal> isImpaired) {
+    this.isImpaired = isImpaired;
     this.clock = clock;
     this.context = context;
     this.events = events;
@@ -191,6 +201,12 @@ final class HandoffAttemptMonitor {
     return moveTargetFailures.hasFailedRecently(walEpoch);
   }
 
+  /** Returns the targets to which a move from this WAL has recently failed while it was slow. */
+  Set<Long> getFailedTargets(long sourceWalEpoch) {
+    TargetFailures failures = failuresBySlowSource.get(sourceWalEpoch);
+    return failures == null ? Set.of() : failures.getFailedWalEpochs();
+  }
+
   /** Returns whether the partitions of a WAL without a writer have just begun to move, or moved. */
   boolean hasRecentTakeover() {
     long nowMs = context.getTimeMs();
@@ -210,6 +226,10 @@ final class HandoffAttemptMonitor {
     long nowMs = context.getTimeMs();
     takeoverTargetFailures.removeExpiredFailures(nowMs);
     moveTargetFailures.removeExpiredFailures(nowMs);
+    failuresBySlowSource.values().forEach(failures -> failures.removeExpiredFailures(nowMs));
+    failuresBySlowSource
+        .keySet()
+        .removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     takeoversByWalEpoch.keySet().removeIf(walEpoch -> context.getFleet().findWal(walEpoch) == null);
     backoffEndMsBySource.values().removeIf(endMs -> endMs <= nowMs);
     batchesBySourceWalEpoch.forEach((walEpoch, batch) -> reconcileBatch(walEpoch, batch, nowMs));
@@ -257,7 +277,11 @@ final class HandoffAttemptMonitor {
         context.metrics.committedHandoffs.inc();
       } else {
         abortedCount++;
-        if (!holderChanged) {
+        if (!holderChanged && isSuspectedCause(requireNonNull(source), pending.attempt())) {
+          failuresBySlowSource
+              .computeIfAbsent(sourceWalEpoch, _ -> new TargetFailures())
+              .recordFailure(pending.attempt().targetWalEpoch(), nowMs);
+        } else if (!holderChanged) {
           takeoverTargetFailures.recordFailure(pending.attempt().targetWalEpoch(), nowMs);
           if (takeover == null || !takeover.failing) {
             moveTargetFailures.recordFailure(pending.attempt().targetWalEpoch(), nowMs);
@@ -307,6 +331,15 @@ final class HandoffAttemptMonitor {
                           new Handoff(pending.partitionId(), pending.attempt().leaderEpoch(), 0))
                   .toList()));
     }
+  }
+
+  /** Returns whether the writer of {@code source} is slow, and the attempt's target is not. */
+  private boolean isSuspectedCause(Wal source, Attempt attempt) {
+    Wal target = context.getFleet().findWal(attempt.targetWalEpoch());
+    return source.isWritable()
+        && target != null
+        && isImpaired.test(source)
+        && !isImpaired.test(target);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.metadata.model.BrokerLoad;
+import io.tidelog.metadata.model.WriteDelay;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * each of its tasks. No decision therefore misses a heartbeat that waits in a queue. Thread-safe.
  */
 final class HeartbeatInbox {
-  record Entry(int brokerId, long brokerEpoch, @Nullable BrokerLoad load, long timeMs) {
+  record Entry(
+      int brokerId,
+      long brokerEpoch,
+      @Nullable BrokerLoad load,
+      @Nullable WriteDelay writeDelay,
+      long timeMs) {
     int getWeight() {
       return ENTRY_WEIGHT + (load == null ? 0 : load.partitions().size());
     }

@@ -26,7 +26,15 @@ final class LoadTracker {
   private static final Load MIN_UNIT = new Load(200_000, 600_000, 200, 1);
 
   /** The weight of a rate that is far from a broker's capacity, compared with the nearest rate. */
-  private static final double MIN_WEIGHT = 0.2;
+  private static final double MIN_WEIGHT = 0.05;
+
+  /**
+   * Evening out a rate with sparse partitions takes a move of up to half of them. From this count
+   * for each broker, that needs a fleet with {@link #MIN_EXCHANGE_UTILIZATION}.
+   */
+  private static final int MAX_FREE_EXCHANGE_COUNT = 1_000;
+
+  private static final double MIN_EXCHANGE_UTILIZATION = 0.2;
 
   /** Uploads begin when a quarter of a volume is used, and producers wait at three quarters. */
   private static final double NEARLY_FULL_WAL_FRACTION = 0.6;
@@ -129,6 +137,11 @@ final class LoadTracker {
     return estimates.getWalRates(walEpoch).withPartitions(context.getUserPartitionCount(walEpoch));
   }
 
+  /** Returns the WAL's highest rate, as a fraction of what one broker should carry. */
+  double getUtilization(Wal wal) {
+    return getWalLoad(wal.walEpoch()).divideByUnit(brokerCapacity).computeMaxRate();
+  }
+
   /** Returns the rates of all partitions, and the count of user partitions. */
   Load getTotalLoad() {
     int internalCount = context.listInternalTopics().stream().mapToInt(Topic::partitionCount).sum();
@@ -157,6 +170,19 @@ final class LoadTracker {
             computeWeight(utilization.bytesOut() / maxUtilization),
             computeWeight(utilization.batches() / maxUtilization),
             1));
+  }
+
+  /** Returns whether partitions with few batches may move to even out the rates. */
+  boolean mayExchangeSparsePartitions(int brokerCount) {
+    Load mean = getTotalLoad().multiplyByFactor(1.0 / brokerCount);
+    return mean.partitions() < MAX_FREE_EXCHANGE_COUNT
+        || mean.divideByUnit(brokerCapacity).computeMaxRate() >= MIN_EXCHANGE_UTILIZATION;
+  }
+
+  /** Returns whether a plan can give a broker any share of the traffic by the rates alone. */
+  boolean areRatesSignificant(int brokerCount) {
+    return mayExchangeSparsePartitions(brokerCount)
+        && getTotalLoad().divideByUnit(MIN_UNIT).computeMaxRate() >= brokerCount;
   }
 
   private static double computeWeight(double relativeUtilization) {

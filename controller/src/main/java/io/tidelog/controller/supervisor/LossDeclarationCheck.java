@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a {@link DeclareVolumesLost} that may name the wrong volume service, since it cannot be
- * withdrawn. Confined to the supervisor's scheduler.
+ * Refuses a {@link DeclareVolumesLost} that may name the wrong volume service, since the WALs then
+ * drop its replicas. Confined to the supervisor's scheduler.
  */
 final class LossDeclarationCheck {
   /** Exceeds the interval of the command line's retries. */

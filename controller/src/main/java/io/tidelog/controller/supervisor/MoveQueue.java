@@ -34,8 +34,8 @@ final class MoveQueue {
   private static final int MAX_FLEET_MOVE_COUNT = 1_024;
 
   /**
-   * The number of transfers that a source runs at once. With more targets, its pauses would follow
-   * each other without a gap, and each pipelined request of a client would wait for another one.
+   * A source runs these transfers at once. With many more targets, its pauses would follow each
+   * other without a gap, and each pipelined request of a client would wait for another one.
    */
   private static final int MAX_ROUND_TARGET_COUNT = 3;
 
@@ -119,6 +119,11 @@ final class MoveQueue {
 
   void replacePlannedMoves(List<Move> moves) {
     replaceMoves(plannedMovesBySource, moves);
+  }
+
+  /** Returns whether moves to the WAL would be dropped unless their source drains. */
+  boolean hasSymptom(Wal target) {
+    return symptoms.findSymptom(target.holderBrokerId()) != null;
   }
 
   /** Returns whether a planned move has yet to begin. */
@@ -341,7 +346,7 @@ final class MoveQueue {
           && !(planned
               && attempts.isTargetBackedOff(walEpoch)
               && attempts.hasTargetFailedRepeatedly(walEpoch))
-          && !(avoidsSymptoms && symptoms.findSymptom(target.holderBrokerId()) != null);
+          && !(avoidsSymptoms && hasSymptom(target));
     }
 
     private boolean isUsable(long walEpoch) {

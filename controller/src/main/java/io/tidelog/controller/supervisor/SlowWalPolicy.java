@@ -76,17 +76,31 @@ final class SlowWalPolicy {
     return useful;
   }
 
+  /** Returns false if the WAL stays. A retired WAL hands off without waiting for its writes. */
+  boolean retireCongestedWal(Wal wal) {
+    boolean useful = !wasReplacedRecently(wal.holderBrokerId()) && hasReplacementCapacity();
+    if (useful && !retireWithService(wal)) {
+      retireWal(wal);
+    }
+    return useful;
+  }
+
+  /** Returns whether a successor is the better response to the WAL's latency than a lower load. */
+  boolean mayBenefitFromSuccessor(Wal wal) {
+    return !wasReplacedRecently(wal.holderBrokerId()) && isVolumeSuspect(wal);
+  }
+
+  private boolean wasReplacedRecently(int brokerId) {
+    replacementsByBrokerId.values().removeIf(last -> getAgeMs(last) > REPLACEMENT_INTERVAL_MS);
+    return replacementsByBrokerId.containsKey(brokerId);
+  }
+
   /** Returns false if other volumes are unlikely to help, or have been tried. */
   boolean replaceSlowWal(Wal wal) {
     if (retireWithService(wal)) {
       return true;
     }
-    replacementsByBrokerId.values().removeIf(last -> getAgeMs(last) > REPLACEMENT_INTERVAL_MS);
-    Broker writer = context.getFleet().getHolder(wal);
-    if (replacementsByBrokerId.containsKey(writer.brokerId())
-        || slowdown.isFleetSlow()
-        || !isVolumeSuspect(wal)
-        || !hasReplacementCapacity()) {
+    if (slowdown.isFleetSlow() || !mayBenefitFromSuccessor(wal) || !hasReplacementCapacity()) {
       return false;
     }
     if (context.getFeatureLevel() >= FeatureLevel.REPLICATED_WAL) {
@@ -188,7 +202,7 @@ final class SlowWalPolicy {
   }
 
   /** Retires the WALs of a failing service together, as long as a third of the fleet remains. */
-  private boolean retireWithService(Wal wal) {
+  boolean retireWithService(Wal wal) {
     boolean useful = isServiceFailing(wal) && canOthersServe(wal);
     if (useful) {
       context.submitCommand(

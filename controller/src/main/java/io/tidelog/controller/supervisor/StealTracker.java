@@ -1,6 +1,7 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.metadata.model.Broker;
+import io.tidelog.metadata.model.BrokerHealth;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -46,7 +47,9 @@ final class StealTracker {
     Map<Long, Estimate> estimates = new HashMap<>();
     for (Broker broker : context.getFleet().getActiveBrokers()) {
       LoadTracker.Report report = loads.findReport(broker);
-      if (report != null) {
+      if (report != null
+          && !report.health().warmingUp()
+          && !report.health().equals(BrokerHealth.UNMEASURED)) {
         estimates.put(broker.brokerEpoch(), addReport(getEstimate(broker), report));
       }
     }
@@ -79,9 +82,10 @@ final class StealTracker {
     return (int) Math.ceil(100 / Math.pow(2, halvingCount));
   }
 
+  /** Starts at the median, which restarted brokers would otherwise lower for all others. */
   private Estimate getEstimate(Broker broker) {
     return estimatesByBrokerEpoch.getOrDefault(
-        broker.brokerEpoch(), new Estimate(Long.MIN_VALUE, 0));
+        broker.brokerEpoch(), new Estimate(Long.MIN_VALUE, medianPercent));
   }
 
   private static Estimate addReport(Estimate estimate, LoadTracker.Report report) {

@@ -9,6 +9,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerLoad;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.PartitionLosses;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.AuditCommand;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClusterQuery;
@@ -76,6 +77,7 @@ public final class Supervisor implements AutoCloseable {
   private final StallReports stalls;
   private final UploadMonitor uploads;
   private final NetworkCutMonitor networkCuts;
+  private final CongestionDetector congestion;
   private final DegradationManager degradations;
   private LongPredicate mayRecoverLostWal = _ -> false;
   private final HeartbeatInbox inbox = new HeartbeatInbox();
@@ -118,7 +120,8 @@ public final class Supervisor implements AutoCloseable {
     events = new EventLog(context);
     deletions = new TopicDeletionMonitor(context);
     var progressClock = new ProgressTimer.Clock(context, deletions::getAppliedVersion);
-    attempts = new HandoffAttemptMonitor(context, events, progressClock);
+    var slowdown = new FleetSlowdown(context, detector, loads);
+    attempts = new HandoffAttemptMonitor(context, events, progressClock, slowdown::isImpaired);
     capacities = new CapacityEstimator(context, loads);
     var symptoms = new DegradationDetector(context, loads);
     homes = new HomePlanner(context, loads);
@@ -130,8 +133,8 @@ public final class Supervisor implements AutoCloseable {
     stalls = new StallReports(context);
     uploads = new UploadMonitor(context);
     networkCuts = new NetworkCutMonitor(context, detector, loads, symptoms);
-    var slowdown = new FleetSlowdown(context, detector, loads);
     var slowWals = new SlowWalPolicy(context, slowdown, symptoms, slowServices);
+    congestion = new CongestionDetector(context, loads);
     degradations =
         new DegradationManager(
             context,
@@ -140,7 +143,9 @@ public final class Supervisor implements AutoCloseable {
             symptoms,
             takeovers,
             slowWals,
-            new StealTracker(context, loads));
+            new StealTracker(context, loads),
+            congestion,
+            new LoadShedder(context, detector, symptoms, congestion, loads, capacities));
 
     followers = new FollowerPlanner(context);
 
@@ -171,12 +176,15 @@ public final class Supervisor implements AutoCloseable {
             context, detector, volumeDriver, attachments, replicas, spares, replacer, sizing);
     standbyPlanner =
         new StandbyPlanner(context, detector, volumeDriver, zones, attachments, replicas);
+    var outlook = new FleetOutlook(context);
     balancer =
-        new Balancer(context, detector, loads, attempts, moveQueue, capacities, homes, slowdown);
+        new Balancer(
+            context, detector, loads, attempts, moveQueue, capacities, homes, slowdown, outlook);
     losses = new LossPropagation(context, volumeManager, deletions::getAppliedVersion);
     losses.requireVersion(state.getVersion());
     lossDeclarations = new LossDeclarationCheck(context, volumeManager);
-    autoscaler = new Autoscaler(context, detector, symptoms, loads, capacities, homes, provisioner);
+    autoscaler =
+        new Autoscaler(context, detector, symptoms, loads, capacities, homes, outlook, provisioner);
     activity = new FleetActivity(context, detector, volumeManager, volumeDriver, moveQueue);
     nextFullTickMs = context.getTimeMs();
     fleetReconciliation =
@@ -192,23 +200,32 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /** Records a heartbeat. {@code load} should be present about once a second. */
-  public void onHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
+  public void onHeartbeat(
+      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
     takeHeartbeats();
-    recordHeartbeat(new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
-    if (load != null && DegradationDetector.mayShowSymptom(load.health())) {
+    recordHeartbeat(
+        new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
+    if (mayShowSymptom(load, writeDelay)) {
       activity.recordSymptom();
       endIdleTicks();
     }
+  }
+
+  private static boolean mayShowSymptom(
+      @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+    return (load != null && DegradationDetector.mayShowSymptom(load.health()))
+        || CongestionDetector.mayShowCongestion(writeDelay);
   }
 
   /**
    * Records a heartbeat without waking the scheduler, or returns false if it needs {@link
    * #onHeartbeat}. Thread-safe.
    */
-  public boolean offerHeartbeat(int brokerId, long brokerEpoch, @Nullable BrokerLoad load) {
-    return (load == null || !DegradationDetector.mayShowSymptom(load.health()))
+  public boolean offerHeartbeat(
+      int brokerId, long brokerEpoch, @Nullable BrokerLoad load, @Nullable WriteDelay writeDelay) {
+    return !mayShowSymptom(load, writeDelay)
         && inbox.offerEntry(
-            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, context.getTimeMs()));
+            new HeartbeatInbox.Entry(brokerId, brokerEpoch, load, writeDelay, context.getTimeMs()));
   }
 
   private void takeHeartbeats() {
@@ -219,6 +236,7 @@ public final class Supervisor implements AutoCloseable {
     Broker broker = findRegistration(heartbeat.brokerId(), heartbeat.brokerEpoch());
     if (broker != null) {
       detector.recordContact(broker, heartbeat.timeMs());
+      congestion.recordDelay(broker, heartbeat.writeDelay(), heartbeat.timeMs());
       BrokerLoad load = heartbeat.load();
       if (load != null) {
         loads.recordReport(broker, load, heartbeat.timeMs());
@@ -290,7 +308,7 @@ public final class Supervisor implements AutoCloseable {
         return;
       }
       case BrokerCommand.RegisterBroker register -> {
-        onHeartbeat(register.brokerId(), result.value(), null);
+        onHeartbeat(register.brokerId(), result.value(), null, null);
         fleetChanged = true;
       }
       case SupervisorCommand.BeginHandoffs begin -> attempts.trackMoves(begin.moves());

@@ -28,6 +28,10 @@ final class TargetFailures {
     return failureExpiryMsByWalEpoch.containsKey(walEpoch);
   }
 
+  Set<Long> getFailedWalEpochs() {
+    return Set.copyOf(failureExpiryMsByWalEpoch.keySet());
+  }
+
   boolean hasFailedRepeatedly(long walEpoch) {
     return repeatedlyFailedWalEpochs.contains(walEpoch);
   }

@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.metadata.state.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A WAL and its normalized load during the planning of moves. */
@@ -12,8 +13,28 @@ final class WalLoad extends Placement.Target {
   /** The sum of the normalized rates of its hot partitions. */
   double hotLoad;
 
-  /** Whether it has joined and has yet to receive its share. */
-  boolean unfilled;
+  /** The load that it should have. */
+  Load share = Load.ZERO;
+
+  /** The load that no move would take from it. */
+  Load fixedLoad = Load.ZERO;
+
+  /** The rates of the partitions that it could give up for several lighter ones each. */
+  Load exchangeableRates = Load.ZERO;
+
+  boolean draining;
+
+  /** Whether its broker has lost weight, so that it must not exceed its share. */
+  boolean degraded;
+
+  /** Whether its broker has a symptom, so that only a drain moves partitions to it. */
+  boolean symptomatic;
+
+  /** Whether it gets partitions to even out the counts, and not only the rates. */
+  boolean receivesCount = true;
+
+  /** The targets to which a recent move from this WAL has failed. */
+  Set<Long> avoidedWalEpochs = Set.of();
 
   /** The number of the plan's moves from this WAL. */
   int moveCount;
@@ -30,6 +51,10 @@ final class WalLoad extends Placement.Target {
     double halfSquare = partitionLoad.computeProduct(partitionLoad) / 2;
     return Placement.chooseTarget(
         targets, false, target -> target.load.computeProduct(partitionLoad) + halfSquare);
+  }
+
+  Load getExcess() {
+    return load.subtractLoad(share);
   }
 
   void addPartition(Load partitionLoad) {

@@ -56,6 +56,65 @@ class AutoscalerTest {
   }
 
   @Test
+  void followsATriplingWithinSeconds() {
+    setTotalRate(70e6);
+    fleet.scheduler.runFor(60_000);
+
+    for (int second = 1; second <= 10; second++) {
+      setTotalRate(70e6 + 14e6 * second);
+      fleet.scheduler.runFor(1_000);
+    }
+    fleet.scheduler.runFor(4_000);
+
+    assertEquals(9, fleet.describeCluster().desiredBrokerCount());
+  }
+
+  @Test
+  void keepsTheCountWhileARisePausesBriefly() {
+    fleet.replaceLeader(Map.of("autoscale.down.delay.ms", "10000"));
+    double rate = 300e6;
+    setTotalRate(rate);
+    fleet.scheduler.runFor(60_000);
+
+    int previousCount = 0;
+    for (int second = 0; second < 120; second++) {
+      rate *= second % 30 < 23 ? 1.015 : 1;
+      setTotalRate(rate);
+      fleet.scheduler.runFor(1_000);
+      int count = fleet.describeCluster().desiredBrokerCount();
+      assertTrue(count >= previousCount, "second=" + second + ", count=" + count);
+      previousCount = count;
+    }
+  }
+
+  @Test
+  void ignoresTheLostCapacityOfBrokersThatItWouldRemove() {
+    var largeFleet = new SimulatedFleet(1, 30, Map.of("autoscale.down.delay.ms", "10000"));
+    largeFleet.createTopic(PARTITION_COUNT);
+    largeFleet.replaceLeader();
+    largeFleet.bytesPerSecondByPartitionId = _ -> 240e6 / PARTITION_COUNT;
+    IntStream.range(25, 30).forEach(id -> largeFleet.getBroker(id).stealPercent = 25);
+
+    largeFleet.scheduler.runFor(120_000);
+
+    assertEquals(11, largeFleet.describeCluster().desiredBrokerCount());
+  }
+
+  @Test
+  void shrinksAlthoughOverAThirdOfTheBrokersHaveLostWeight() {
+    var largeFleet = new SimulatedFleet(1, 30, Map.of());
+    largeFleet.createTopic(PARTITION_COUNT);
+    largeFleet.replaceLeader();
+    largeFleet.bytesPerSecondByPartitionId = _ -> 240e6 / PARTITION_COUNT;
+    IntStream.range(18, 30).forEach(id -> largeFleet.getBroker(id).stealPercent = 18);
+
+    largeFleet.scheduler.runFor(300_000);
+
+    assertTrue(IntStream.range(18, 30).allMatch(id -> largeFleet.getDegradation(id) != null));
+    assertEquals(11, largeFleet.describeCluster().desiredBrokerCount());
+  }
+
+  @Test
   void followsOverriddenBounds() {
     overrideSetting("autoscale.min.brokers", "12");
     assertEquals(12, fleet.describeCluster().desiredBrokerCount());

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.common.Address;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.BrokerCommand.RegisterBroker;
 import io.tidelog.metadata.protocol.CommandResult;
@@ -64,6 +65,16 @@ class BrokerMembershipTest {
 
     fleet.replaceLeader(Map.of("autoscale.min.brokers", "2"));
     assertEquals(2, fleet.describeCluster().liveness().expectedBrokerCount());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "newcomer-2")
+  void expectsABrokerThatFailsToRestartInAFleetAboveItsMinimum() {
+    fleet.replaceLeader(Map.of("autoscale.min.brokers", "2"));
+    fleet.getBroker(2).killProcess();
+    fleet.scheduler.runFor(310_000);
+
+    assertEquals(3, fleet.describeCluster().liveness().expectedBrokerCount());
   }
 
   @Test

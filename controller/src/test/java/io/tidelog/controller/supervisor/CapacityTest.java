@@ -258,7 +258,9 @@ class CapacityTest {
         .getBrokers()
         .forEach(
             broker ->
-                fleet.getSupervisor().onHeartbeat(broker.brokerId(), broker.brokerEpoch(), load));
+                fleet
+                    .getSupervisor()
+                    .onHeartbeat(broker.brokerId(), broker.brokerEpoch(), load, null));
   }
 
   /** Reports 1 MiB for each of {@code partitionIds}. */
@@ -274,7 +276,8 @@ class CapacityTest {
               .onHeartbeat(
                   brokerId,
                   fleet.state.getFleet().findBroker(brokerId).brokerEpoch(),
-                  new BrokerLoad(List.of(), 0, 0, BrokerHealth.UNMEASURED, state));
+                  new BrokerLoad(List.of(), 0, 0, BrokerHealth.UNMEASURED, state),
+                  null);
         });
     fleet.scheduler.runFor(2000);
   }

@@ -244,7 +244,7 @@ class DegradationTest {
     fleet.scheduler.runFor(8_000);
 
     assertEquals(busyWal, fleet.getWal(1));
-    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 50), fleet.getDegradation(1));
+    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 13), fleet.getDegradation(1));
   }
 
   @Test

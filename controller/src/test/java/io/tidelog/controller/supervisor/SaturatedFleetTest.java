@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.metadata.model.Wal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +108,38 @@ class SaturatedFleetTest {
 
     IntStream.range(0, BROKER_COUNT)
         .forEach(id -> assertTrue(fleet.getPartitionCount(id) <= 1.35 * SHARE_COUNT));
+  }
+
+  /** The capacities are those of virtual machines with such steal times, in shares. */
+  @Test
+  void relievesEveryCongestedBrokerWhileHalfOfTheMachinesAreSlow() {
+    double[] capacities = {1.9, 1.2, 0.8, 0.55, 0.3};
+    int[] classCounts = {15, 6, 4, 3, 2};
+    List<Integer> classes = new ArrayList<>();
+    IntStream.range(0, classCounts.length)
+        .forEach(index -> classes.addAll(Collections.nCopies(classCounts[index], index)));
+    IntPredicate isSaturated =
+        id -> fleet.getPartitionCount(id) > capacities[classes.get(id)] * SHARE_COUNT;
+    fleet.writeLatencyMsByWal = wal -> isSaturated.test(wal.holderBrokerId()) ? 900 : 5;
+    var saturatedSeconds = new int[BROKER_COUNT];
+    int maxSaturatedSeconds = 0;
+    for (int second = 0; second < 360; second++) {
+      if (second % 10 == 0) {
+        Collections.swap(
+            classes, fleet.random.nextInt(BROKER_COUNT), fleet.random.nextInt(BROKER_COUNT));
+      }
+      IntStream.range(0, BROKER_COUNT)
+          .forEach(id -> fleet.getBroker(id).stealPercent = 5 + 10 * classes.get(id));
+      fleet.scheduler.runFor(1_000);
+      Arrays.setAll(saturatedSeconds, id -> isSaturated.test(id) ? saturatedSeconds[id] + 1 : 0);
+      maxSaturatedSeconds =
+          Math.max(maxSaturatedSeconds, Arrays.stream(saturatedSeconds).max().orElseThrow());
+    }
+
+    assertTrue(
+        maxSaturatedSeconds <= 3,
+        "maxSaturatedSeconds=%d, moveCount=%d"
+            .formatted(maxSaturatedSeconds, fleet.committedMoveCount));
   }
 
   @Test

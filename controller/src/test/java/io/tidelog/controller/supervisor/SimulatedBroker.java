@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.PartitionLoad;
 import io.tidelog.metadata.model.Tail;
 import io.tidelog.metadata.model.UploadState;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.model.WriteDelay;
 import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.PartitionTable;
@@ -88,6 +89,9 @@ final class SimulatedBroker {
 
   int stealPercent;
 
+  /** The part of the time in which its log's thread waits for a core. */
+  int cpuWaitPercent;
+
   /** The time for which a task waits for its busy threads. */
   int taskDelayMs;
 
@@ -103,6 +107,8 @@ final class SimulatedBroker {
   private long connectedEpoch;
 
   private final Map<Integer, Long> connectedEpochByClientHash = new HashMap<>();
+  private int writeDelayMs;
+  private int cpuPercent;
   private long requestCount;
   private long brokerEpoch;
   private boolean registering;
@@ -153,8 +159,9 @@ final class SimulatedBroker {
       boolean newSecond = stepCount % STEPS_PER_SECOND == 0;
       if (stepCount++ % STEPS_PER_HEARTBEAT == 0) {
         BrokerLoad load = newSecond ? getLoad(wals) : null;
-        if (!fleet.getSupervisor().offerHeartbeat(brokerId, brokerEpoch, load)) {
-          fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, load);
+        WriteDelay delay = measureWriteDelay(wals);
+        if (!fleet.getSupervisor().offerHeartbeat(brokerId, brokerEpoch, load, delay)) {
+          fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, load, delay);
         }
       }
       fleet.getSupervisor().onUpdatePoll(brokerId, appliedVersion);
@@ -162,6 +169,21 @@ final class SimulatedBroker {
         wals.forEach(wal -> advanceWal(wal, newSecond));
       }
     }
+  }
+
+  /** A pending write's age rises with the time since the latency did. */
+  private WriteDelay measureWriteDelay(List<Wal> wals) {
+    int latencyMs = congestionMs + taskDelayMs;
+    for (Wal wal : wals) {
+      if (wal.isWritable()) {
+        latencyMs =
+            fleet.volumesStalled || wal.walEpoch() == volumeStalledWalEpoch
+                ? Integer.MAX_VALUE
+                : Math.max(latencyMs, congestionMs + fleet.writeLatencyMsByWal.applyAsInt(wal));
+      }
+    }
+    writeDelayMs = (int) Math.min(latencyMs, writeDelayMs + STEPS_PER_HEARTBEAT * STEP_MS);
+    return new WriteDelay(writeDelayMs, cpuWaitPercent, cpuPercent);
   }
 
   private void registerBroker() {
@@ -213,6 +235,7 @@ final class SimulatedBroker {
     int latencyMs =
         wals.stream().filter(Wal::isWritable).mapToInt(fleet.writeLatencyMsByWal).max().orElse(0);
     requestCount += requestsPerSecond;
+    cpuPercent = (int) Math.min(100, 100 * bytesPerSecond / maxBytesPerSecond);
     Map<Integer, Integer> clientTimesMs = hasClients ? measureClientRoundTrips() : new HashMap<>();
     Map<Integer, Integer> contactAgesMs = new HashMap<>();
     for (int hash : idleClientHashes) {
@@ -228,7 +251,7 @@ final class SimulatedBroker {
         new BrokerHealth(
             requestsPerSecond,
             requestsPerSecond,
-            (int) Math.min(100, 100 * bytesPerSecond / maxBytesPerSecond),
+            cpuPercent,
             latencyMs,
             latencyMs + congestionMs,
             taskDelayMs,

@@ -32,7 +32,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,7 @@ final class S3ServerVariantsTest {
 
   private final Queue<MockResponse> responses = new ConcurrentLinkedQueue<>();
   private final List<MockRequest> requests = new CopyOnWriteArrayList<>();
+  private volatile long delayPerKeyMs;
   private HttpServer server;
   private ObjectStore store;
 
@@ -123,6 +127,17 @@ final class S3ServerVariantsTest {
     addVersionResponses("DeleteMarker");
     store.deleteObjects(List.of("a")).join();
     assertEquals(List.of("old", "latest"), listDeletedVersionIds());
+  }
+
+  /** The server needs 11 s for all keys, which exceeds the default of object.timeout.ms. */
+  @Test
+  void deletesManyKeysFromAServerThatIsSlowForEachKey() {
+    List<String> keys = IntStream.range(0, 1000).mapToObj(index -> "key-" + index).toList();
+    keys.forEach(_ -> addXmlResponse("<DeleteResult></DeleteResult>"));
+    delayPerKeyMs = 11;
+    store.deleteObjects(keys).join();
+    assertEquals(
+        keys, requests.stream().flatMap(request -> listElements(request, "Key").stream()).toList());
   }
 
   @Test
@@ -243,8 +258,12 @@ final class S3ServerVariantsTest {
   }
 
   private List<String> listDeletedVersionIds() {
-    return Pattern.compile("<VersionId>(\\w+)")
-        .matcher(requests.getLast().body())
+    return listElements(requests.getLast(), "VersionId");
+  }
+
+  private static List<String> listElements(MockRequest request, String elementName) {
+    return Pattern.compile("<" + elementName + ">([^<]+)")
+        .matcher(request.body())
         .results()
         .map(match -> match.group(1))
         .toList();
@@ -257,6 +276,9 @@ final class S3ServerVariantsTest {
               exchange.getRequestMethod() + " " + exchange.getRequestURI(),
               exchange.getRequestHeaders(),
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
+      LockSupport.parkNanos(
+          TimeUnit.MILLISECONDS.toNanos(
+              delayPerKeyMs * listElements(requests.getLast(), "Key").size()));
       MockResponse response = responses.remove();
       response.headers().forEach(exchange.getResponseHeaders()::set);
       exchange.sendResponseHeaders(response.statusCode(), 0);

@@ -3,7 +3,6 @@ package io.tidelog.history.api;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
  * The part of the log that is in objects. Called on network threads, so no method may block or copy
@@ -37,8 +36,6 @@ public interface History {
    *
    * @param uploadedOffset the start of the partition's first tail; the result includes every
    *     overlapping aborted transaction whose marker is below it
-   * @param reservation gets the bound of the result's size, on any thread, before a record is read.
-   *     The read fails if it returns false
    */
   CompletableFuture<ReadResult> readBatches(
       long partitionId,
@@ -46,7 +43,7 @@ public interface History {
       long endOffset,
       int maxBytes,
       long uploadedOffset,
-      IntPredicate reservation);
+      ColdReadClient client);
 
   /** Finds the first record in [startOffset, endOffset) at or after {@code timestamp}. */
   CompletableFuture<Optional<TimestampedOffset>> findOffset(

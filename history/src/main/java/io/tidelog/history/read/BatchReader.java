@@ -4,6 +4,7 @@ import static io.tidelog.common.Invariants.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
 import io.tidelog.history.context.HistoryContext;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.IntPredicate;
 
 /**
  * Builds the result of a read from cached extents. Confined to the scheduler, on which its futures
@@ -42,7 +42,7 @@ final class BatchReader {
       PartitionIndex index,
       OffsetRange range,
       int maxBytes,
-      IntPredicate reservation,
+      ColdReadClient client,
       Requester requester) {
     checkState(
         range.startOffset() >= index.logStartOffset(),
@@ -56,7 +56,7 @@ final class BatchReader {
             entries -> {
               indexReader.requireOffset(entries, range, range.startOffset());
               int boundBytes = computeResultBound(entries, range, maxBytes);
-              if (!reservation.test(boundBytes)) {
+              if (!client.reserveBytes(boundBytes)) {
                 throw new RejectedExecutionException(
                     "Cannot reserve sizeBytes=" + boundBytes + " for " + range);
               }

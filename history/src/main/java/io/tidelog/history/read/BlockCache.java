@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,7 +91,7 @@ final class BlockCache {
   private final GaugeDataPoint chargedBytesGauge;
 
   private final Map<BlockLocation, Entry> entries = new HashMap<>();
-  private final LinkedHashSet<Entry> queuedReads = new LinkedHashSet<>();
+  private final WeightedReadQueue<Entry> queuedReads;
   private final LinkedHashSet<Entry> queuedPrefetches = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> queuedSearches = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> candidates = new LinkedHashSet<>();
@@ -136,6 +135,7 @@ final class BlockCache {
     headroomBytes = () -> maxCapacityBytes;
     capacityTimeNs = scheduler.getTimeNs();
     this.maxLoadingCount = maxLoadingCount;
+    queuedReads = new WeightedReadQueue<>(rateLimit);
     pacer = rateLimit.createPacer();
     maxRangeBytes =
         (long) MAX_RANGE_EXTENT_COUNT * context.settings().getValue(HistorySettings.EXTENT_BYTES);
@@ -192,22 +192,24 @@ final class BlockCache {
     if (payload != null) {
       return CompletableFuture.completedFuture(payload);
     }
-    Set<Entry> queue = requester.search() ? queuedSearches : queuedReads;
-    if (closed || queue.size() >= MAX_QUEUED_COUNT) {
+    int queuedCount = requester.search() ? queuedSearches.size() : queuedReads.getCount();
+    if (closed || queuedCount >= MAX_QUEUED_COUNT) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
-              "Cold read refused: closed=" + closed + ", queuedCount=" + queue.size()));
+              "Cold read refused: closed=" + closed + ", queuedCount=" + queuedCount));
     }
     misses.inc();
     Entry entry = entries.get(location);
     if (entry == null) {
       entry = new Entry(location, dataSizeBytes);
-      enqueueEntry(entry, queue);
+      enqueueRead(entry, requester);
     } else if (queuedPrefetches.contains(entry)
         || candidates.contains(entry)
         || (!requester.search() && queuedSearches.contains(entry))) {
       removeFromQueues(entry);
-      enqueueEntry(entry, queue);
+      enqueueRead(entry, requester);
+    } else if (!requester.search() && queuedReads.containsRead(entry)) {
+      enqueueRead(entry, requester);
     }
     var waiter = new Waiter(new CompletableFuture<>(), requester);
     entry.waiters.add(waiter);
@@ -224,11 +226,11 @@ final class BlockCache {
     if (entry == null || candidates.remove(entry)) {
       entry = entry == null ? new Entry(location, dataSizeBytes) : entry;
       entry.accessTimeNs = scheduler.getTimeNs();
-      enqueueEntry(
-          entry,
-          prefetches && !closed && queuedPrefetches.size() < MAX_QUEUED_COUNT
+      (prefetches && !closed && queuedPrefetches.size() < MAX_QUEUED_COUNT
               ? queuedPrefetches
-              : candidates);
+              : candidates)
+          .add(entry);
+      registerQueuedEntry(entry);
     } else if (unread.contains(entry)) {
       markUnread(entry);
     }
@@ -315,12 +317,21 @@ final class BlockCache {
     unread.addLast(entry);
   }
 
+  /** Each read counts as a whole range, because its neighbors are chosen only at its admission. */
+  private void enqueueRead(Entry entry, Requester requester) {
+    if (requester.search()) {
+      queuedSearches.add(entry);
+    } else {
+      queuedReads.addRead(entry, maxRangeBytes, requester.ingestBytesPerSecond());
+    }
+    registerQueuedEntry(entry);
+  }
+
   /** Admits in a later task, so that the other reads of the same fetch can share the request. */
-  private void enqueueEntry(Entry entry, Set<Entry> queue) {
+  private void registerQueuedEntry(Entry entry) {
     if (entries.put(entry.location, entry) == null) {
       queuedByLocation.put(entry.location, entry);
     }
-    queue.add(entry);
     scheduleAdmission(0);
   }
 
@@ -330,7 +341,7 @@ final class BlockCache {
   }
 
   private void removeFromQueues(Entry entry) {
-    queuedReads.remove(entry);
+    var _ = queuedReads.removeRead(entry);
     queuedSearches.remove(entry);
     queuedPrefetches.remove(entry);
     candidates.remove(entry);
@@ -368,9 +379,11 @@ final class BlockCache {
         scheduleAdmission(delayNs);
         return;
       }
-      LinkedHashSet<Entry> consumerQueue = queuedReads.isEmpty() ? queuedPrefetches : queuedReads;
       boolean search = searchReady && (searchHasTurn || !consumerReady);
-      Entry first = search ? queuedSearches.getFirst() : consumerQueue.getFirst();
+      Entry first =
+          search
+              ? queuedSearches.getFirst()
+              : queuedReads.isEmpty() ? queuedPrefetches.getFirst() : queuedReads.selectNextRead();
       if (isCancelled(first)) {
         dequeueEntry(first);
         entries.remove(first.location);
@@ -529,7 +542,7 @@ final class BlockCache {
     removeEntry(entry);
     if (blockCount > 1 && !entry.waiters.isEmpty() && ReadFailures.isMissingOrCorrupt(failure)) {
       entry.readAlone = true;
-      enqueueEntry(entry, queuedReads);
+      enqueueRead(entry, Requester.READ_AHEAD);
     } else {
       entry.waiters.forEach(waiter -> waiter.payload().completeExceptionally(failure));
     }

@@ -1,6 +1,7 @@
 package io.tidelog.history.read;
 
 import io.tidelog.cloud.object.ObjectStore;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
 import io.tidelog.history.context.AsyncLoops;
@@ -16,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,18 +102,17 @@ public final class ColdReader {
 
   /** Implements {@link io.tidelog.history.api.History#readBatches}. */
   public CompletableFuture<ReadResult> readBatches(
-      OffsetRange range, int maxBytes, long uploadedOffset, IntPredicate reservation) {
+      OffsetRange range, int maxBytes, long uploadedOffset, ColdReadClient client) {
     var result = new CompletableFuture<ReadResult>();
+    var requester = new Requester(false, result::isDone, client.getIngestBytesPerSecond());
     context
         .scheduler()
         .onCompletion(
             runWithIndex(
                 range,
                 uploadedOffset,
-                index ->
-                    batchReader.readBatches(
-                        index, range, maxBytes, reservation, new Requester(false, result::isDone))),
-            batches -> deliveries.submitDelivery(batches, result),
+                index -> batchReader.readBatches(index, range, maxBytes, client, requester)),
+            batches -> deliveries.submitDelivery(batches, result, requester),
             failure -> {
               unreadablePartitions.recordFailedRead(
                   range,
@@ -171,7 +170,7 @@ public final class ColdReader {
                   extents,
                   liveRange,
                   timestamp,
-                  new Requester(true, cancelled))
+                  new Requester(true, cancelled, 0))
               .findOffset(index)
               .thenApply(
                   match -> new SearchResult(match, index.logStartOffset(), index.history().root()));

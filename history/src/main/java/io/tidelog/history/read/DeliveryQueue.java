@@ -2,7 +2,6 @@ package io.tidelog.history.read;
 
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.ReadResult;
-import java.util.LinkedHashSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,22 +31,24 @@ final class DeliveryQueue {
 
   private final Scheduler scheduler;
   private final ReadRateLimit.Pacer pacer;
-  private final LinkedHashSet<Delivery> deliveries = new LinkedHashSet<>();
+  private final WeightedReadQueue<Delivery> deliveries;
   private boolean running;
 
   DeliveryQueue(Scheduler scheduler, ReadRateLimit rateLimit) {
     this.scheduler = scheduler;
+    deliveries = new WeightedReadQueue<>(rateLimit);
     pacer = rateLimit.createPacer();
   }
 
   /** Completes {@code read}. If it is cancelled first, {@code result} is released at once. */
-  void submitDelivery(ReadResult result, CompletableFuture<ReadResult> read) {
+  void submitDelivery(ReadResult result, CompletableFuture<ReadResult> read, Requester requester) {
     var delivery = new Delivery(result, read);
     if (result.batches().readableBytes() < MIN_BULK_BYTES) {
       delivery.completeRead();
       return;
     }
-    deliveries.add(delivery);
+    deliveries.addRead(
+        delivery, result.batches().readableBytes(), requester.ingestBytesPerSecond());
     var _ =
         read.whenComplete(
             (_, failure) -> {
@@ -61,7 +62,7 @@ final class DeliveryQueue {
   }
 
   private void cancelDelivery(Delivery delivery) {
-    if (deliveries.remove(delivery)) {
+    if (deliveries.removeRead(delivery)) {
       delivery.result.batches().release();
     }
   }
@@ -74,7 +75,8 @@ final class DeliveryQueue {
         scheduler.scheduleNs(delayNs, this::runDeliveries);
         return;
       }
-      Delivery delivery = deliveries.removeFirst();
+      Delivery delivery = deliveries.selectNextRead();
+      var _ = deliveries.removeRead(delivery);
       pacer.chargeBytes(delivery.result.batches().readableBytes());
       delivery.completeRead();
     }

@@ -68,12 +68,15 @@ final class ReadAhead {
             || timeNs - readers.firstEntry().getValue().readTimeNs() > READER_TIMEOUT_NS)) {
       var _ = removeReader(readers.firstEntry().getKey());
     }
-    int windowExtentCount = previous == null ? 0 : previous.computeNextWindow(waited);
+    int ownWindowCount = previous == null ? 0 : previous.computeNextWindow(waited);
     if (nextOffset >= range.endOffset()) {
       return;
     }
     var next = new Position(range.partitionId(), nextOffset);
-    var _ = removeReader(next);
+    // A consumer that follows another never waits, and must not reset its window when they meet.
+    Reader leader = removeReader(next);
+    int windowExtentCount =
+        Math.max(ownWindowCount, leader == null ? 0 : leader.windowExtentCount());
     readers.putLast(next, new Reader(start, windowExtentCount, timeNs));
     if (previous != null) {
       positionsByLastStart.put(start, next);

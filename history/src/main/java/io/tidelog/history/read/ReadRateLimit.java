@@ -98,6 +98,11 @@ final class ReadRateLimit {
     grownBytes.addAndGet(sizeBytes);
   }
 
+  /** Returns the part of the lowest rate that is due to one of {@code readCount} waiting reads. */
+  double computeShareBytesPerSecond(long ingestBytesPerSecond, int readCount) {
+    return (double) minBytesPerSecond / readCount + CATCH_UP_FACTOR * (double) ingestBytesPerSecond;
+  }
+
   Pacer createPacer() {
     return new Pacer();
   }

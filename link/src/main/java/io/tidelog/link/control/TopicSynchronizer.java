@@ -202,7 +202,9 @@ final class TopicSynchronizer {
         .forEach(
             (name, sourceConfigs) -> {
               TopicConfigTranslator.Translation translation =
-                  translator.translateConfigs(sourceConfigs);
+                  SourceFence.omitFence(
+                      translator.translateConfigs(sourceConfigs),
+                      context.target().getView().topicsByName().get(name));
               configs.put(name, translation.overrides());
               omissionsByTopic.put(name, translation.omissions());
             });

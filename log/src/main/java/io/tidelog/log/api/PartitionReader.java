@@ -1,10 +1,10 @@
 package io.tidelog.log.api;
 
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.TimestampedOffset;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
  * Reads and searches a partition's objects and tails, wherever they are. It needs neither the hot
@@ -14,12 +14,9 @@ public interface PartitionReader {
   /**
    * Reads at least one batch, from a WAL or from objects, and none at or after {@code endOffset}. A
    * failure never means that the offset is out of range. Cancelling the future ends the read.
-   *
-   * @param reservation see {@link io.tidelog.history.api.History#readBatches}. A read of a WAL does
-   *     not call it
    */
   CompletableFuture<ReadResult> readCold(
-      long offset, long endOffset, int maxBytes, IntPredicate reservation);
+      long offset, long endOffset, int maxBytes, ColdReadClient client);
 
   /** Reads without a memory budget. */
   default CompletableFuture<ReadResult> readCold(long offset, long endOffset, int maxBytes) {

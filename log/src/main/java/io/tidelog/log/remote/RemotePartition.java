@@ -3,6 +3,7 @@ package io.tidelog.log.remote;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.common.Scheduler;
+import io.tidelog.history.api.ColdReadClient;
 import io.tidelog.history.api.History;
 import io.tidelog.history.api.ReadResult;
 import io.tidelog.history.api.RecordBatches;
@@ -25,7 +26,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,8 +159,8 @@ final class RemotePartition implements ReadablePartition, ChainReader.Source {
 
   @Override
   public CompletableFuture<ReadResult> readCold(
-      long offset, long endOffset, int maxBytes, IntPredicate reservation) {
-    return new ChainReader(this, this).readBatches(offset, endOffset, maxBytes, reservation);
+      long offset, long endOffset, int maxBytes, ColdReadClient client) {
+    return new ChainReader(this, this).readBatches(offset, endOffset, maxBytes, client);
   }
 
   /**

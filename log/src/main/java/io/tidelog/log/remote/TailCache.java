@@ -219,10 +219,10 @@ final class TailCache {
       }
     }
     if (slices.size() == 1 && totalBytes == found.getFirst().batches.length) {
-      return new PeerResponse.TailBatches(found.getFirst().batches, offset);
+      return new PeerResponse.TailBatches(found.getFirst().batches, offset, 0);
     }
     ByteBuf output = Unpooled.wrappedBuffer(new byte[totalBytes]).clear();
     slices.forEach(output::writeBytes);
-    return new PeerResponse.TailBatches(output.array(), offset);
+    return new PeerResponse.TailBatches(output.array(), offset, 0);
   }
 }

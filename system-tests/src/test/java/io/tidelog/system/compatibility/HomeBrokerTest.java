@@ -1,8 +1,11 @@
 package io.tidelog.system.compatibility;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.admin.Polling;
 import io.tidelog.cli.config.Role;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.system.Programs;
@@ -13,6 +16,7 @@ import io.tidelog.tools.harness.ClusterHarness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -91,6 +95,25 @@ class HomeBrokerTest {
 
     stopProducers()
         .forEach((variant, actual) -> assertEquals(Anomalies.NONE, actual, variant.name()));
+  }
+
+  /** It always fails, but takes over a minute. */
+  @Test
+  @ExpectedFailure(bug = "newcomer-3", deterministic = false)
+  void kafkaJsLeavesASilentHomeAfterItsRequestTimeout() {
+    String topic = "silent-home";
+    fixture.createTopic(topic, PARTITION_COUNT);
+    clients.add(new StreamClient(Variant.KAFKAJS, fixture.getBootstrap(), topic));
+    waitForAcknowledgements();
+    int homeId = findHomeId();
+    fixture.getBroker(homeId).pauseProcess();
+    try {
+      int acknowledgedCount = clients.getFirst().countAcknowledgements();
+      Polling.sleepFor(Duration.ofSeconds(70));
+      assertTrue(clients.getFirst().countAcknowledgements() >= acknowledgedCount + 20);
+    } finally {
+      fixture.killAndReplaceBroker(homeId, topic);
+    }
   }
 
   /**

@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.cli.admin.Polling;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.Programs;
 import io.tidelog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,14 +134,7 @@ class StaleMetadataTest {
     String topic = "uncommitted";
     fixture.createTopic(topic, 1);
     fixture.moveTopics(0, topic);
-    var builder =
-        new ProcessBuilder(
-            "node",
-            ClientProgram.SCRIPTS.resolve("kafkajs_latest_consumer.js").toString(),
-            fixture.getBootstrap(),
-            topic);
-    builder.environment().put("NODE_PATH", ClientProgram.NODE_MODULES.toString());
-    try (CommandRun consumer = CommandRun.startCommand(builder)) {
+    try (CommandRun consumer = startLatestConsumer(topic, /* maxWaitMs= */ 500)) {
       consumer.waitForOutput("fetched");
       fixture.moveTopics(1, topic);
       sendRecord(topic, 0, "first");
@@ -153,6 +149,53 @@ class StaleMetadataTest {
 
       assertTrue(consumer.getOutput().contains("first"), consumer::getOutput);
     }
+  }
+
+  /** With leaders on all of its brokers, Apache Kafka lets it skip up to 19 of 200 records. */
+  @Test
+  @ExpectedFailure(bug = "adapters-1", deterministic = false)
+  void kafkaJsSkipsNoMoreRecordsAtAJoinThanOnKafka() throws IOException {
+    Programs.requirePrecondition(
+        ClientProgram.KAFKAJS.isInstalled(), "KafkaJS is not installed; see .ci/install-clients");
+    String topic = "joined";
+    int partitionCount = 200;
+    fixture.createTopic(topic, partitionCount);
+    try (CommandRun first = startDefaultConsumer(topic);
+        var producer = fixture.createProducer(Map.of())) {
+      first.waitForOutput("fetched");
+      try (CommandRun second = startDefaultConsumer(topic)) {
+        for (int index = 0; index < partitionCount; index++) {
+          getResult(producer.send(new ProducerRecord<>(topic, index, null, "record-" + index)));
+          Polling.sleepFor(Duration.ofMillis(100));
+        }
+        Polling.sleepFor(Duration.ofSeconds(10));
+        long receivedCount =
+            (first.getOutput() + second.getOutput())
+                .lines()
+                .filter(line -> line.startsWith("record-"))
+                .distinct()
+                .count();
+        assertTrue(partitionCount - receivedCount <= 19, "receivedCount=" + receivedCount);
+      }
+    }
+  }
+
+  private static CommandRun startDefaultConsumer(String topic) throws IOException {
+    CommandRun consumer = startLatestConsumer(topic, /* maxWaitMs= */ 5000);
+    consumer.getProcess().outputWriter().append("\n").flush();
+    return consumer;
+  }
+
+  private static CommandRun startLatestConsumer(String topic, int maxWaitMs) {
+    var builder =
+        new ProcessBuilder(
+            "node",
+            ClientProgram.SCRIPTS.resolve("kafkajs_latest_consumer.js").toString(),
+            fixture.getBootstrap(),
+            topic,
+            Integer.toString(maxWaitMs));
+    builder.environment().put("NODE_PATH", ClientProgram.NODE_MODULES.toString());
+    return CommandRun.startCommand(builder);
   }
 
   private static void awaitCommit(String topic, long offset) {

@@ -632,7 +632,7 @@ class AbandonWalTest {
   }
 
   @CanIgnoreReturnValue
-  private static Wal abandonWalOfBroker2(FailoverFixture fixture) {
+  static Wal abandonWalOfBroker2(FailoverFixture fixture) {
     Wal wal = fixture.getWal(2).wal();
     fixture.setVolumeStalled(wal, true);
     fixture.getBroker(2).killProcess();

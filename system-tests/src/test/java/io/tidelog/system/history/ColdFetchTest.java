@@ -6,6 +6,10 @@ import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.protocol.Batches;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +48,24 @@ final class ColdFetchTest {
               .sizeInBytes();
 
       assertTrue(sizeBytes >= request.minBytes(), "sizeBytes=" + sizeBytes);
+    }
+  }
+
+  @Test
+  void sendsLargeResponsesOfALaggingConsumerOnABulkLoop() {
+    TopicPartition partition = HISTORY.createTopic("bulk", Map.of());
+    HISTORY.produceRecords(partition, 0, 2500, System.currentTimeMillis());
+    int ownerId = HISTORY.getOwnerId(partition);
+    long switchCount = countBulkLoopSwitches(ownerId);
+
+    var request =
+        Batches.createFetchRequest("bulk", 0, 1).setMinBytes(800_000).setMaxWaitMs(20_000);
+    try (var client = new WireClient(HISTORY.cluster.getKafkaAddress(ownerId))) {
+      var result = Batches.getOnlyResult(client.<FetchResponseData>callBroker(request, 12));
+
+      assertTrue(result.records().sizeInBytes() >= request.minBytes());
+      TestCluster.waitUntil(
+          "a bulk loop has run", () -> countBulkLoopSwitches(ownerId) > switchCount);
     }
   }
 
@@ -141,5 +163,32 @@ final class ColdFetchTest {
     }
 
     assertTrue(HISTORY.sumMetric("tidelog_fetch_cold_bytes_total") - coldBytes >= 16 * 1024);
+  }
+
+  /** A bulk loop without connections never wakes up. */
+  private static long countBulkLoopSwitches(int brokerId) {
+    long switchCount = 0;
+    try (var threads =
+        Files.newDirectoryStream(
+            Path.of("/proc/" + HISTORY.cluster.getBroker(brokerId).getPid() + "/task"))) {
+      for (Path thread : threads) {
+        List<String> lines;
+        try {
+          lines = Files.readAllLines(thread.resolve("status"));
+        } catch (IOException _) {
+          continue; // The thread has ended.
+        }
+        if (lines.getFirst().contains("network-bulk")) {
+          switchCount +=
+              lines.stream()
+                  .filter(line -> line.contains("ctxt_switches"))
+                  .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
+                  .sum();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return switchCount;
   }
 }

@@ -533,6 +533,36 @@ class SequenceRestartTest {
     assertAppended(20, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
   }
 
+  /** The producer has restarted at sequence 0 in a topic that had the name meanwhile. */
+  @Test
+  void refusesUsedSequencesAfterARestartInAnotherTopicOfTheName() {
+    storeBatches("kgo", 20, "CreateTime");
+    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
+    var directory = FIXTURE.failover.cluster.getDirectory();
+    String deletionId =
+        CommandRun.runCommand(0, "undelete", "--dir", directory)
+            .getOutput()
+            .replaceFirst("(?sm).*^" + topic + " +(\\d+).*", "$1");
+    FIXTURE.createTopic(topic, 1).close();
+    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
+    var _ = CommandRun.runCommand(0, "undelete", "--dir", directory, topic, "--id", deletionId);
+
+    for (int sequence : List.of(3, 18)) {
+      client.close();
+      client = FIXTURE.moveTopic(topic, sequence % 2);
+      sendSoftwareName("kgo");
+      assertAnswer(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, sequence, "new"));
+    }
+    MemoryRecords retried = createIdempotentBatch(1, 1, 1, "new");
+    assertAppended(20, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
+    assertAppended(21, produceBatch(client, topic, retried));
+    client.close();
+    client = FIXTURE.moveTopic(topic, 1);
+    sendSoftwareName("kgo");
+    assertAppended(21, produceBatch(client, topic, retried));
+  }
+
   private void deleteFirstBatch() {
     getResult(
         FIXTURE

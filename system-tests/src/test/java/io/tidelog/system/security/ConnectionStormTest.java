@@ -4,7 +4,9 @@ import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.security.SecureCluster.startWithSasl;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidelog.cli.admin.Polling;
 import io.tidelog.system.compatibility.WireClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -99,6 +101,10 @@ class ConnectionStormTest {
         for (int round = 0; round < 2; round++) {
           clients.forEach(
               client -> client.sendRequest(new MetadataRequestData().setTopics(null), 12));
+          if (round == 0) {
+            // Exceeds the time after which a broker closes a connection that holds scarce memory.
+            Polling.sleepFor(Duration.ofSeconds(6));
+          }
           assertEquals(
               clients.size(),
               clients.parallelStream()

@@ -215,7 +215,7 @@ public final class BenchOptions {
       names = "--light-fetch-interval-ms",
       paramLabel = "MS",
       description =
-          "The shortest time between a light consumer's Fetch requests to one broker. Above 0, it also doubles the limit of 1 MiB per partition. Default: ${DEFAULT-VALUE}")
+          "The shortest time between a light consumer's Fetch requests to one broker, unless it is behind. Above 0, it also doubles the limit of 1 MiB per partition. Default: ${DEFAULT-VALUE}")
   int lightFetchIntervalMs;
 
   @Option(

@@ -73,6 +73,15 @@ final class BenchmarkTest {
     assertVerified(runAgainstNullServer((_, _, _) -> {}, arguments));
   }
 
+  /** One response of 1 MiB in each interval would exceed the timeout of 20 s. */
+  @Test
+  void ignoresTheFetchIntervalWhileBehind() {
+    assertVerified(
+        runAgainstNullServer(
+            (_, _, _) -> {},
+            "--client light --topics 1 --partitions 1 --rate 12 --light-fetch-interval-ms 3000"));
+  }
+
   @Test
   void detectsRecordsAcknowledgedAtOtherOffsets() {
     BenchResult result =

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer of fixed partitions that fetches as the Java client does: one incremental request in
- * flight per broker, with that client's default limits. Confined to its event loop.
+ * flight per broker, with that client's default limits. The fetch interval only saves requests at
+ * the high watermark: like the Java client, a session that is behind fetches again at once.
+ * Confined to its event loop.
  */
 final class ProtocolConsumer {
   private static final int MAX_WAIT_MS = 500;
@@ -39,6 +42,10 @@ final class ProtocolConsumer {
     final Map<Integer, Integer> leaderEpochByPartition = new HashMap<>();
     final TreeSet<Integer> changedIndexes = new TreeSet<>();
     final TreeSet<Integer> forgottenIndexes = new TreeSet<>();
+
+    /** The partitions whose position is below the high watermark of their latest response. */
+    final IntHashSet laggingIndexes = new IntHashSet();
+
     FetchMetadata metadata = FetchMetadata.INITIAL;
     boolean running;
     long nextFetchTimeNs = System.nanoTime();
@@ -61,13 +68,14 @@ final class ProtocolConsumer {
       leaderEpochByPartition.remove(partitionIndex);
       changedIndexes.remove(partitionIndex);
       forgottenIndexes.add(partitionIndex);
+      laggingIndexes.remove(partitionIndex);
     }
 
     void sendFetch() {
       long nowNs = System.nanoTime();
       if (leaderEpochByPartition.isEmpty()) {
         running = false;
-      } else if (nextFetchTimeNs - nowNs > 0) {
+      } else if (nextFetchTimeNs - nowNs > 0 && laggingIndexes.isEmpty()) {
         var _ = loop.schedule(this::sendFetch, nextFetchTimeNs - nowNs, TimeUnit.NANOSECONDS);
       } else if (assignment.mayConsume().getAsBoolean()) {
         nextFetchTimeNs = nowNs + fetchIntervalNs;
@@ -168,6 +176,11 @@ final class ProtocolConsumer {
         if (response.records() instanceof MemoryRecords records && records.sizeInBytes() > 0) {
           deliverRecords(partitionIndex, records, nowNs);
           changedIndexes.add(partitionIndex);
+        }
+        if (recorder.getNextOffset(partitionIndex) < response.highWatermark()) {
+          laggingIndexes.add(partitionIndex);
+        } else {
+          laggingIndexes.remove(partitionIndex);
         }
         return;
       }

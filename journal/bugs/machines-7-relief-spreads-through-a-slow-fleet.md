@@ -1,0 +1,19 @@
+# machines-7: relief spreads through a fleet with many slow machines
+
+**State:** open.
+**Expected-to-fail test:** None: `SaturatedFleetTest` does not show it, so the first step is a simulation that does.
+
+**Found by** [the second full-size day of 0.5.0](../runs/whole-day-0.5.0.md#3-what-stands-in-the-way), in which a quarter of the machines had over a core stolen. Every record verified.
+
+**Effect.** At the peak, 80 of 120 brokers had a lower weight. Java's writes paused for up to 12 s and librdkafka's for 41 s, 46 WALs were taken over without a fault, and the day had 187,000 moves.
+
+**Cause.** Short congestion lowers a weight at once, and it returns slowly. Forty brokers without steal time carried 18 MB/s, while 34 at full weight carried 54 and reached their network's limit.
+Once half of the weight was gone, congested brokers got no more relief.
+
+**Tried.** With a limit of a fifth, the first day had the same pauses, because that limit was used up too. Refilling recovered brokers before the others gain a quarter is built, but has run only in simulation.
+
+**Untried.**
+
+- Replay that day's steal times in the simulation, with a limit of about 220 MB/s on what a healthy machine sends, and with the volume machines' limits.
+- Replace the weights' limit with an estimate of each broker's capacity: the rate at which it last congested. A broker that congests above the fleet's mean rate then returns to the mean, not to a quarter.
+- Give the WAL priority over Fetch responses, so that handoffs from a congested broker are fast.
