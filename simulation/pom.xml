@@ -56,8 +56,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>2</forkCount>
-          <argLine>@${project.basedir}/jvm.options -Djava.util.concurrent.ForkJoinPool.common.parallelism=3</argLine>
+          <argLine>@${project.basedir}/jvm.options -Djava.util.concurrent.ForkJoinPool.common.parallelism=11 -Xmx10g -XX:ParallelGCThreads=8</argLine>
         </configuration>
       </plugin>
     </plugins>

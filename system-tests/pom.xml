@@ -10,6 +10,20 @@
   <description>Tests with real processes and clients</description>
 
   <dependencies>
+    <!-- Only orders the modules: the simulation is CPU-bound, and would delay the clusters' nodes. -->
+    <dependency>
+      <groupId>io.tidelog</groupId>
+      <artifactId>tidelog-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>io.tidelog</groupId>
       <artifactId>tidelog-tools</artifactId>
@@ -77,8 +91,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Most test classes start a cluster, so 32 cores run nine classes at once, and few cores one. -->
-          <forkCount>0.3C</forkCount>
+          <!-- Most test classes start a cluster, so 32 cores run six classes at once, and few cores one. -->
+          <forkCount>0.2C</forkCount>
           <!-- The longest classes are in the package `upgrade`, and must not start last. -->
           <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>

@@ -23,7 +23,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,24 +170,28 @@ class WalRecoveryFuzzTest {
 
   private static Map<Outcome, Integer> runCases(
       Damage damage, Target target, int caseCount, Map<String, String> volumeSettings) {
+    IntFunction<Outcome> runSeed =
+        seed -> {
+          try {
+            // In the further cases, a follower has read most of the state ring before the damage.
+            return runCase(
+                damage, target, seed >= caseCount, volumeSettings, new SplittableRandom(seed));
+          } catch (RuntimeException | Violation e) {
+            if (damage != Damage.VALID_CHECKSUM
+                || !(e instanceof Violation)
+                || e.getMessage().startsWith("[no unexpected error]")) {
+              throw new AssertionError("damage=" + damage + ", seed=" + seed, e);
+            }
+            System.out.println("target=" + target + ", seed=" + seed + ": " + e.getMessage());
+            return Outcome.WRONG_CONTENT;
+          }
+        };
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
-    // In the further cases, a follower has read most of the state ring before the damage.
-    for (int seed = 0; seed < caseCount + caseCount / 4; seed++) {
-      Outcome outcome;
-      try {
-        outcome =
-            runCase(damage, target, seed >= caseCount, volumeSettings, new SplittableRandom(seed));
-      } catch (RuntimeException | Violation e) {
-        if (damage != Damage.VALID_CHECKSUM
-            || !(e instanceof Violation)
-            || e.getMessage().startsWith("[no unexpected error]")) {
-          throw new AssertionError("damage=" + damage + ", seed=" + seed, e);
-        }
-        System.out.println("target=" + target + ", seed=" + seed + ": " + e.getMessage());
-        outcome = Outcome.WRONG_CONTENT;
-      }
-      counts.merge(outcome, 1, Integer::sum);
-    }
+    IntStream.range(0, caseCount + caseCount / 4)
+        .parallel()
+        .mapToObj(runSeed)
+        .toList()
+        .forEach(outcome -> counts.merge(outcome, 1, Integer::sum));
     System.out.println(damage + " " + target + " " + counts);
     return counts;
   }
