@@ -19,8 +19,8 @@ In the full-size day at `c1140eb6`, where a third of the machines were slow, the
 ## The design
 
 Each heartbeat carries the age of the pending commits, and the run-queue wait of the log's thread. The probe writes nothing, and excludes the waits for handoffs and the object store.
-Three heartbeats confirm a symptom, 0.7 to 1 s after it starts. The leader then sets the weight and moves the busiest partitions in one round. It takes the broker over, or retires its WAL,
-only if the delay exceeds 500 ms. [The manual](../../docs/internals/degraded-brokers.md#congestion) has the rules.
+Three heartbeats confirm a symptom, 0.7 to 1 s after it starts. The leader then sets the weight and moves the busiest partitions in one round. It retires the WAL
+only if a delay over 500 ms lasts and the volume is the suspect. Two further rules [were withdrawn](#withdrawn-the-takeover-and-the-limit-of-half). [The manual](../../docs/internals/degraded-brokers.md#congestion) has the rules.
 
 ## Options
 
@@ -32,7 +32,7 @@ on each broker, 12 instead of 7 busy loops, and a longer warm-up. Each row is on
 | Take over at a wait of 67%, if most others wait less than 50% | 2.4 and 7.0 s, 2.4 and 7.6 s, and 11 and 23 s. **It brought the cascade back:** on shared cores every broker waits 30 to 70%, and healthy ones were evacuated in all three runs |
 | Take over only at a delay of 500 ms with a wait | Scaled: 3.2 and 4.5 s. The delay rose only 2.5 s after the fault, and the takeover took 1.3 s with cold code |
 | Also take over at a wait of 75% alone, if comparable brokers wait at most 40% | Scaled: **1.6 and 2.2 s**, with the takeover 0.8 s after the fault. This is `6cc51e6c`. It fenced a lightly loaded broker that still served its clients, which [lost records](../bugs/rebalancing-1-takeover-of-a-working-broker.md) |
-| **Shed by handoffs at that wait, and take over at the delay** | Chosen, and **not timed**: the host had 30 to 50% of steal time from then on. It should lie between the two rows above |
+| Shed by handoffs at that wait, and take over at the delay | Chosen at first, and **not timed**: the host had 30 to 50% of steal time from then on. It should lie between the two rows above |
 | Leave the moves to the balancer | Simulated: 1.56 s until three quarters of a broker's bytes had moved, in two rounds, and 165 saturated broker-seconds instead of about 40 in `SaturatedFleetTest`. Its plans also wait for protected ones |
 | Always shed to a quarter | Simulated with 9 slow of 30: the first seven used up the limit, and 1,279 broker-seconds were saturated. A quarter now needs a severe delay |
 | A WAL window bounded by delay | Not built. It would shorten the wait of a handoff, but collapses the throughput of a volume whose latency rises by itself |
@@ -49,13 +49,21 @@ A broker that had just been refilled looked empty, and then got the balancer's m
 |---|---|---|
 | Without the relief from heartbeats | 280 s | 4,900 |
 | With it, and the limit of a fifth | 190 s | 6,400 |
-| **With it, and half while the receivers are fast** | 2 s | 14,550 |
+| With it, and half while the receivers are fast | 2 s | 14,550 |
 
 The cost is that a healthy broker may get twice its share, instead of a quarter more. At first, `boundsTheMovesAndTheLoadOfOthersWhileTheSlowMachinesChange` passed only by its seed: with five of eight,
 stale weights and new ones together gave healthy brokers 153 to 163%. Near the limit, a congested broker now waits 200 ms, in which brokers that have had no symptom for 10 s and have no steal time get a step back. All eight seeds pass.
 Allowing half only for a severe delay or steal time (`ff9d03d7`) failed that test, since a fifth and the balancer's tolerance give 128%, and was reverted.
 
 The simulated full-size day (`MoveCountTest` with `-Dday.full=true`) had 110,000 moves at about `6cc51e6c`.
+
+## Withdrawn: the takeover, and the limit of half
+
+Both broke promises of release 0.4.0: that `SLOW_REQUESTS` only lowers a share, and that the fleet gives up at most a fifth of its weight.
+The takeover [lost records](../bugs/rebalancing-1-takeover-of-a-working-broker.md). Half of the weight gained nothing at the peak of the second full-size day, where it [was used up too](../bugs/machines-7-relief-spreads-through-a-slow-fleet.md).
+
+The cost is the table's last row: with half of the machines slow, a broker is again saturated for up to 280 s instead of 2 s, with 5,805 moves instead of 14,550. That test is now the expected failure of machines-7.
+With a changing tenth of slow machines, the simulated full-size day has 271 broker-seconds of saturation, against 275 before.
 
 ## What stands in the way of 1.5 s
 

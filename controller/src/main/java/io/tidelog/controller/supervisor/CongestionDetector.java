@@ -31,7 +31,7 @@ final class CongestionDetector {
   /** A thread that waits this much is hardly ever idle, so requests queue in its sockets. */
   private static final int STARVED_WAIT_PERCENT = 75;
 
-  /** From this wait, the CPU explains a delay. */
+  /** From this wait, a heartbeat counts toward starvation. */
   private static final int HIGH_WAIT_PERCENT = 50;
 
   /** The most that a broker may wait to which a starved one is compared. */
@@ -145,16 +145,6 @@ final class CongestionDetector {
                 && areOthersFast(broker, history.delayMs / SLOWDOWN_FACTOR));
   }
 
-  /** Returns whether over two thirds of the brokers with their full weight are fast. */
-  boolean areReceiversFast() {
-    List<Wal> wals =
-        context.getFleet().getTargetWals().stream()
-            .filter(wal -> context.getFleet().getHolder(wal).degradation() == null)
-            .filter(this::isMeasured)
-            .toList();
-    return 3 * countFastWriters(wals, CONGESTED_DELAY_MS) > 2L * wals.size();
-  }
-
   boolean hasSevereDelay(Broker broker) {
     return matchesHistory(broker, history -> history.delayMs >= SEVERE_DELAY_MS);
   }
@@ -162,16 +152,6 @@ final class CongestionDetector {
   boolean hasLastingSevereDelay(Broker broker) {
     return matchesHistory(
         broker, history -> history.severeCongestion.hasLasted(severeConfirmationMs));
-  }
-
-  /** Returns whether the broker has a severe delay because other processes have its cores. */
-  boolean isDelayedByStarvation(Broker broker) {
-    return matchesHistory(
-            broker,
-            history ->
-                history.delayMs >= SEVERE_DELAY_MS
-                    && history.congestion.hasMeanWait(HIGH_WAIT_PERCENT))
-        && isCongested(broker);
   }
 
   /**
@@ -209,13 +189,9 @@ final class CongestionDetector {
   /** Requires most of those with traffic, and a third of all, since new brokers have none. */
   private boolean areOthersFast(Broker broker, int maxDelayMs) {
     List<Wal> others = listOtherWals(broker);
-    long fastCount = countFastWriters(others, maxDelayMs);
+    long fastCount = others.stream().filter(wal -> isWriterFast(wal, maxDelayMs)).count();
     return 2 * fastCount > others.stream().filter(this::isMeasured).count()
         && 3 * fastCount >= others.size();
-  }
-
-  private long countFastWriters(List<Wal> wals, int maxDelayMs) {
-    return wals.stream().filter(wal -> isWriterFast(wal, maxDelayMs)).count();
   }
 
   private boolean isMeasured(Wal wal) {

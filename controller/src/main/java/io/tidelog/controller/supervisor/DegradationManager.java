@@ -29,9 +29,6 @@ final class DegradationManager {
   private static final Logger LOG = LoggerFactory.getLogger(DegradationManager.class);
   private static final int MIN_WEIGHT_PERCENT = 13;
 
-  /** Only traffic shows whether starvation has ended, and a failed trial pauses that traffic. */
-  private static final long MIN_STARVED_EVACUATION_MS = 20_000;
-
   /** The time in which the moves of a shedding end, and the queue before them drains. */
   private static final long SHEDDING_INTERVAL_MS = 1_500;
 
@@ -92,7 +89,7 @@ final class DegradationManager {
     this.detector = detector;
     this.slowdown = slowdown;
     this.slowWals = slowWals;
-    budget = new WeightBudget(context, congestion, this::getCarriedWeight);
+    budget = new WeightBudget(context, this::getCarriedWeight);
     stallHandlingStartMs = context.getTimeMs() + STALL_HANDLING_DELAY_MS;
     confirmationMs = 2L * context.settings.getValue(SupervisorSettings.SUSPICION_TIMEOUT_MS);
   }
@@ -157,8 +154,8 @@ final class DegradationManager {
   }
 
   /**
-   * Acts within a second on the delays in the heartbeats, and returns whether it has. See
-   * journal/decisions/congestion-relief.md.
+   * Acts within a second on the delays in the heartbeats, and returns whether it has. It never fences
+   * the broker, which would leave its requests unanswered. See journal/decisions/congestion-relief.md.
    */
   private boolean relieveCongestion(Broker broker) {
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
@@ -180,17 +177,6 @@ final class DegradationManager {
         || slowdown.isFleetSlow()) {
       return false;
     }
-    if (needsTakeover(broker)
-        && canEvacuate(broker)
-        && (broker.degradation() == null
-            ? budget.allowsReduction(broker, 0)
-            : budget.allowsRelief(broker, 0))) {
-      timers.recordFailedIncrease(nowMs);
-      timers.recordEvacuation(false);
-      timers.evacuationMs = Math.max(timers.evacuationMs, MIN_STARVED_EVACUATION_MS);
-      setWeight(broker, Cause.SLOW_REQUESTS, 0);
-      return true;
-    }
     boolean severe = starved || congestion.hasSevereDelay(broker);
     if (context.getFleet().getWritableWals(broker.brokerId()).size() > 1
         || (!severe
@@ -202,23 +188,13 @@ final class DegradationManager {
     if (congestion.hasLastingSevereDelay(broker)
         && symptom != null
         && symptom.cause() == Cause.SLOW_VOLUME
+        && !stealTimes.isStealTimeHigh(broker)
         && !shedder.hasOversizedPartition(wal)
-        && budget.allowsRelief(broker, MIN_WEIGHT_PERCENT)
+        && budget.allowsReduction(broker, MIN_WEIGHT_PERCENT)
         && slowWals.retireCongestedWal(wal)) {
       return true;
     }
     return nowMs - SHEDDING_INTERVAL_MS >= timers.sheddingTimeMs && shedLoad(broker, wal, severe);
-  }
-
-  /**
-   * Every step of a handoff waits for a starved thread, and a takeover needs none. But it leaves
-   * requests unanswered, so it is only for a broker that already fails its clients.
-   */
-  private boolean needsTakeover(Broker broker) {
-    return congestion.isDelayedByStarvation(broker)
-        || (stealTimes.getWeightLimitPercent(broker) < 100
-            && congestion.hasLastingSevereDelay(broker)
-            && congestion.isCongested(broker));
   }
 
   /**
@@ -240,7 +216,7 @@ final class DegradationManager {
                 stealTimes.getWeightLimitPercent(broker));
         weightPercent < previousPercent;
         weightPercent *= 2) {
-      if (budget.allowsRelief(broker, weightPercent)) {
+      if (budget.allowsReduction(broker, weightPercent)) {
         timers.recordLatencyReduction(nowMs, slowWals.isFleetHealthy(wal));
         timers.reliefTimeMs = nowMs;
         Degradation previous = broker.degradation();

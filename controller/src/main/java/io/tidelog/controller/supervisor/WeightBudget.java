@@ -7,14 +7,11 @@ import java.util.function.ToDoubleFunction;
 /**
  * The fleet gives up at most a fifth of its weight, so that a healthy broker gains at most a
  * quarter. Beyond a sixth, only brokers that have had no relief lose weight. A small fleet may give
- * up a third of its weight, up to that of two brokers. For brokers that are congested right now, it
- * gives up half, as long as the receivers are measured to be fast. Confined to the supervisor's
- * scheduler.
+ * up a third of its weight, up to that of two brokers. Confined to the supervisor's scheduler.
  */
 final class WeightBudget {
   private static final int FIRST_RELIEF_DIVISOR = 5;
   private static final int FURTHER_RELIEF_DIVISOR = 6;
-  private static final int CONGESTION_DIVISOR = 2;
 
   /** From this loss, a share and the balancer's tolerance of 5% add up to a quarter more. */
   private static final double REFILL_DIVISOR = 6.3;
@@ -25,7 +22,6 @@ final class WeightBudget {
   private static final long REFILL_DELAY_MS = 200;
 
   private final LeaderContext context;
-  private final CongestionDetector congestion;
   private final ToDoubleFunction<Broker> getWeight;
   private long demandStartMs = Long.MIN_VALUE;
 
@@ -33,8 +29,7 @@ final class WeightBudget {
   private long shortageEndMs = Long.MIN_VALUE;
 
   WeightBudget(
-      LeaderContext context, CongestionDetector congestion, ToDoubleFunction<Broker> getWeight) {
-    this.congestion = congestion;
+      LeaderContext context, ToDoubleFunction<Broker> getWeight) {
     this.context = context;
     this.getWeight = getWeight;
   }
@@ -44,13 +39,6 @@ final class WeightBudget {
         broker,
         weightPercent,
         broker.degradation() == null ? FIRST_RELIEF_DIVISOR : FURTHER_RELIEF_DIVISOR);
-  }
-
-  /** Like {@link #allowsReduction}, for a broker whose heartbeats show congestion. */
-  boolean allowsRelief(Broker broker, int weightPercent) {
-    return allowsReduction(broker, weightPercent)
-        || (isWithinLimit(broker, weightPercent, CONGESTION_DIVISOR)
-            && congestion.areReceiversFast());
   }
 
   /**

@@ -46,16 +46,22 @@ class CongestionReliefTest {
     assertEquals(walEpoch, fleet.getWal(VICTIM_ID).walEpoch());
   }
 
-  @Test
-  void takesOverAStarvedBrokerWithASevereDelay() {
-    fleet.getBroker(VICTIM_ID).cpuWaitPercent = 90;
+  /** A fenced broker leaves requests unanswered, so producers lose or repeat records. */
+  @ParameterizedTest
+  @CsvSource({"90, 0", "0, 40", "90, 40"})
+  void keepsTheWalOfAStarvedBrokerWithASevereDelay(int cpuWaitPercent, int stealPercent) {
+    double shareRate = computeRate(VICTIM_ID);
+    long walEpoch = fleet.getWal(VICTIM_ID).walEpoch();
+    fleet.getBroker(VICTIM_ID).cpuWaitPercent = cpuWaitPercent;
+    fleet.getBroker(VICTIM_ID).stealPercent = stealPercent;
     fleet.getBroker(VICTIM_ID).taskDelayMs = 900;
 
-    long durationMs =
-        fleet.runUntil(() -> fleet.getPartitionCount(VICTIM_ID) == 0 && fleet.isAvailable());
+    long durationMs = fleet.runUntil(() -> computeRate(VICTIM_ID) <= 0.3 * shareRate);
+    fleet.scheduler.runFor(60_000);
 
-    assertTrue(durationMs <= 1_200, "durationMs=" + durationMs);
-    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 0), fleet.getDegradation(VICTIM_ID));
+    assertTrue(durationMs <= 1_000, "durationMs=" + durationMs);
+    assertEquals(0, fleet.fencedCount);
+    assertEquals(walEpoch, fleet.getWal(VICTIM_ID).walEpoch());
   }
 
   @Test
@@ -92,17 +98,20 @@ class CongestionReliefTest {
   }
 
   @Test
-  void evacuatesAtMostAThirdOfTheFleet() {
+  void givesUpAtMostAFifthOfTheWeight() {
     for (SimulatedBroker broker : fleet.getRunningBrokers().subList(0, 5)) {
       broker.cpuWaitPercent = 90;
       broker.taskDelayMs = 900;
     }
 
-    fleet.scheduler.runFor(10_000);
-
-    assertEquals(
-        BROKER_COUNT / 3,
-        IntStream.range(0, BROKER_COUNT).filter(id -> fleet.getPartitionCount(id) == 0).count());
+    for (int second = 0; second < 60; second++) {
+      fleet.scheduler.runFor(1_000);
+      double lostWeight =
+          fleet.state.getFleet().getBrokers().stream()
+              .mapToDouble(broker -> 1 - broker.getWeight())
+              .sum();
+      assertTrue(lostWeight >= 2 && lostWeight <= BROKER_COUNT / 5.0, "lostWeight=" + lostWeight);
+    }
   }
 
   @Test

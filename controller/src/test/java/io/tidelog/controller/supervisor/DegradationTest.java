@@ -234,9 +234,12 @@ class DegradationTest {
         List.of(), fleet.state.getFleet().getTargetWals().stream().filter(isSlow).toList());
   }
 
-  @Test
-  void keepsTheWalOfABrokerWhoseBusyThreadsDelayItsWrites() {
+  @ParameterizedTest
+  @CsvSource({"false, 50", "true, 13"})
+  void keepsTheWalOfABrokerWhoseBusyThreadsDelayItsWrites(
+      boolean reportsWriteDelay, int expectedPercent) {
     SimulatedFleet fleet = createLoadedFleet(4);
+    fleet.getBroker(1).reportsWriteDelay = reportsWriteDelay;
     Wal busyWal = fleet.getWal(1);
     fleet.getBroker(1).taskDelayMs = 200;
     fleet.writeLatencyMsByWal = wal -> wal.equals(busyWal) ? 2_000 : 1;
@@ -244,7 +247,7 @@ class DegradationTest {
     fleet.scheduler.runFor(8_000);
 
     assertEquals(busyWal, fleet.getWal(1));
-    assertEquals(new Degradation(Cause.SLOW_REQUESTS, 13), fleet.getDegradation(1));
+    assertEquals(new Degradation(Cause.SLOW_REQUESTS, expectedPercent), fleet.getDegradation(1));
   }
 
   @Test

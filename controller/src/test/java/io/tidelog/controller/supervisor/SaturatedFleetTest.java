@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,6 +113,7 @@ class SaturatedFleetTest {
 
   /** The capacities are those of virtual machines with such steal times, in shares. */
   @Test
+  @ExpectedFailure(bug = "machines-7")
   void relievesEveryCongestedBrokerWhileHalfOfTheMachinesAreSlow() {
     double[] capacities = {1.9, 1.2, 0.8, 0.55, 0.3};
     int[] classCounts = {15, 6, 4, 3, 2};

@@ -92,6 +92,9 @@ final class SimulatedBroker {
   /** The part of the time in which its log's thread waits for a core. */
   int cpuWaitPercent;
 
+  /** False for release 0.4.0. */
+  boolean reportsWriteDelay = true;
+
   /** The time for which a task waits for its busy threads. */
   int taskDelayMs;
 
@@ -159,7 +162,7 @@ final class SimulatedBroker {
       boolean newSecond = stepCount % STEPS_PER_SECOND == 0;
       if (stepCount++ % STEPS_PER_HEARTBEAT == 0) {
         BrokerLoad load = newSecond ? getLoad(wals) : null;
-        WriteDelay delay = measureWriteDelay(wals);
+        WriteDelay delay = reportsWriteDelay ? measureWriteDelay(wals) : null;
         if (!fleet.getSupervisor().offerHeartbeat(brokerId, brokerEpoch, load, delay)) {
           fleet.getSupervisor().onHeartbeat(brokerId, brokerEpoch, load, delay);
         }
