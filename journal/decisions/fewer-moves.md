@@ -66,6 +66,19 @@ With relief, the moved rates sum to 12 to 14 GB/s, which is more than before.
 [An earlier entry](steal-time.md) concluded that planning for the final size would leave the old brokers overloaded. That holds only if rates and counts move together, as with even traffic, where this design saves nothing in a resize.
 A cooldown for each partition was not built: the remaining moves follow changes of weight, which it would delay.
 
+## Withdrawn: the counts of the predicted fleet
+
+Release 0.4.0 promises a plan for a partition count that is 8% from its share, and a new broker's share at once. With the prediction, a new broker got a third of that count, and a shrinking fleet's first brokers over 1.5 times the count of the last.
+The counts therefore follow the present fleet again. `FleetOutlook` only collects the drains of one step.
+
+| Seed 1, a tenth of slow machines | Growth | Constant fleet | Faults | Shrinking | Day |
+|---|---|---|---|---|---|
+| The first planner | 81,500 | 32,900 | 32,800 | 73,500 | 223,700 |
+| With the prediction | | | | | 114,600 |
+| **Without it** | 55,000 | 11,600 | 20,400 | 56,100 | 143,400 |
+
+Even counts after each step need up to ln 4 = 1.39 moves of each partition for a factor of 4, or 55,000 in each resize, so no planner that keeps the promise saves much more. `MoveCountTest`'s bound rose from 2.5 to 3.25 moves of each partition.
+
 ## What stands in the way of 90,000
 
 Without slow machines the planner's first version took 80,300 moves, against a limit of about 76,000. Before congestion relief, the other 22,000 came from about 440 changes of weight, at 50 moves each, counting the return of the light partitions.

@@ -162,10 +162,7 @@ final class Autoscaler {
     desiredBrokerCount =
         Math.max(
             desiredBrokerCount, clampBrokerCount(Math.max(demand + missingCount, retainedCount)));
-    outlook.recordCounts(
-        desiredBrokerCount,
-        Math.max(computeCountWithHeadroom(currentDemand), retainedCount),
-        forecast.isRising());
+    outlook.recordDesiredCount(desiredBrokerCount);
     if (nowMs >= nextCallTimeMs
         && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;

@@ -100,7 +100,7 @@ final class BalancePlanner {
     this.targets = targets;
     this.shares = shares;
     this.balancing = balancing;
-    int shareCount = targets.size() + shares.reservedRateShareCount();
+    int shareCount = targets.size() + shares.reservedShareCount();
     unit = loads.computeUnit(shareCount);
     Load meanLoad = loads.getTotalLoad().multiplyByFactor(1.0 / shareCount);
     exchangesSparseItems = loads.mayExchangeSparsePartitions(shareCount);
@@ -111,7 +111,7 @@ final class BalancePlanner {
   }
 
   private void addPasses() {
-    boolean keepsExcess = shares.reservedRateShareCount() > 0;
+    boolean keepsExcess = shares.reservedShareCount() > 0;
     var rates = new RatePass(targets, keepsExcess);
     passes.add(new Pass(itemsByRateExponent, () -> rates::separateHotItem));
     passes.add(
@@ -151,9 +151,7 @@ final class BalancePlanner {
 
   private CountPass createCountPass(CountPass.Sources sources) {
     return new CountPass(
-        targets,
-        shares.shrinking() ? CountPass.Sources.NONE : sources,
-        lightTotal.multiplyByFactor(1 / Math.max(1, lightTotal.partitions())));
+        targets, sources, lightTotal.multiplyByFactor(1 / Math.max(1, lightTotal.partitions())));
   }
 
   /** A partition above the mean of the targets would exceed the share of any other owner too. */
@@ -233,8 +231,8 @@ final class BalancePlanner {
    */
   private void addItems(List<PlanItem> walItems) {
     int chunkSize =
-        shares.reservedCountShareCount() > 0
-            ? Math.max(1, (int) computeEvenCount() / 2)
+        shares.reservedShareCount() > 0
+            ? Math.max(1, (int) unit.partitions() / 2)
             : Integer.MAX_VALUE;
     double maxLightRate =
         Math.max(
@@ -256,12 +254,6 @@ final class BalancePlanner {
           .computeIfAbsent(Math.getExponent(item.rate), _ -> new ArrayList<>())
           .add(item);
     }
-  }
-
-  private double computeEvenCount() {
-    return unit.partitions()
-        * (targets.size() + shares.reservedRateShareCount())
-        / (targets.size() + shares.reservedCountShareCount());
   }
 
   /**
@@ -305,7 +297,7 @@ final class BalancePlanner {
     }
     initialLoadsByWalEpoch.put(wal.walEpoch, wal.load);
     totalLoad = totalLoad.addLoad(wal.load);
-    orderForConsumers(walItems, (int) (computeEvenCount() * wal.weight));
+    orderForConsumers(walItems, (int) (unit.partitions() * wal.weight));
     return walItems;
   }
 

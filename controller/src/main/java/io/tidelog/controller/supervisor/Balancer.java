@@ -161,9 +161,8 @@ final class Balancer {
     boolean balancing =
         context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
             && nowMs >= balancingStartMs;
-    boolean awaitsDrains = outlook.awaitsDrains();
     drainStartMs = draining.isEmpty() ? NEVER : Math.min(drainStartMs, nowMs);
-    Shares shares = createShares(0);
+    var shares = new Shares(0);
     ImbalanceDetector.Imbalance imbalance =
         balancing ? imbalances.updateImbalance(createTargets(workingWals), shares) : null;
     List<Wal> readyWals = targetWals.stream().filter(this::isReady).toList();
@@ -172,7 +171,9 @@ final class Balancer {
     List<WalLoad> targets = createTargets(workingWals.stream().filter(this::isReady).toList());
     if (targets.isEmpty()
         || 2 * readyWals.size() <= targetWals.size()
-        || (awaitsDrains && !draining.isEmpty() && nowMs - drainStartMs < DRAIN_DELAY_MS)) {
+        || (outlook.awaitsDrains()
+            && !draining.isEmpty()
+            && nowMs - drainStartMs < DRAIN_DELAY_MS)) {
       return;
     }
     if (draining.isEmpty() && queue.hasPlannedMoves() && nowMs >= planExpiryMs) {
@@ -223,31 +224,17 @@ final class Balancer {
     weightLowered = false;
   }
 
-  private Shares createShares(int reservedRateShareCount) {
-    int expectedCount = outlook.getExpectedBrokerCount();
-    boolean shrinking = expectedCount < activeBrokerCount;
-    return new Shares(
-        reservedRateShareCount,
-        shrinking ? 0 : expectedCount - knownWeightsByBrokerId.size(),
-        shrinking);
-  }
-
   /** A lost weight lowers only the share of the rates, unless those are too low to plan with. */
   private List<WalLoad> createTargets(List<Wal> wals) {
     List<WalLoad> targets = capacities.createTargets(wals);
-    List<Broker> brokers = context.getFleet().getActiveBrokers();
     boolean weighsCounts = !loads.areRatesSignificant(Math.max(1, wals.size()));
-    int keptCount = outlook.getExpectedBrokerCount();
-    int minRemovedId =
-        keptCount < brokers.size() ? brokers.get(keptCount).brokerId() : Integer.MAX_VALUE;
     for (int index = 0; index < wals.size(); index++) {
       Wal wal = wals.get(index);
       WalLoad target = targets.get(index);
       target.degraded = context.getFleet().getHolder(wal).getWeight() < 1;
       target.symptomatic = queue.hasSymptom(wal);
       target.avoidedWalEpochs = listAvoidedTargets(wal.walEpoch(), wals);
-      target.receivesCount =
-          wal.holderBrokerId() < minRemovedId && (weighsCounts || !target.degraded);
+      target.receivesCount = weighsCounts || !target.degraded;
     }
     return targets;
   }
@@ -315,7 +302,7 @@ final class Balancer {
         context.getFleet().getWals().stream()
             .anyMatch(wal -> !wal.isWritable() && context.getOwnedCount(wal) > 0);
     if (!takingOver) {
-      Shares shares = createShares(activeBrokerCount - knownWeightsByBrokerId.size());
+      var shares = new Shares(activeBrokerCount - knownWeightsByBrokerId.size());
       startPlanner(
           new BalancePlanner(context, loads, createTargets(wals), List.of(), shares, true),
           List.of(),

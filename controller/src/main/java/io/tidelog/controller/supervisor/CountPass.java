@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class CountPass {
   /** Which WALs give partitions, besides the draining ones. */
   enum Sources {
-    NONE,
     ABOVE_SHARE,
     /** Any that has more than an outlier, whose rates allow none of the surplus partitions. */
     ABOVE_OUTLIER
@@ -65,7 +64,6 @@ final class CountPass {
 
   private boolean isSource(WalLoad wal) {
     return switch (sources) {
-      case NONE -> false;
       case ABOVE_SHARE -> getSurplus(wal) > 0 && (hasDeficientOutlier || outliers.contains(wal));
       case ABOVE_OUTLIER -> hasDeficientOutlier && wal.receivesCount;
     };

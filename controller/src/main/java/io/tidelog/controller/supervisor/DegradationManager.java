@@ -154,8 +154,9 @@ final class DegradationManager {
   }
 
   /**
-   * Acts within a second on the delays in the heartbeats, and returns whether it has. It never fences
-   * the broker, which would leave its requests unanswered. See journal/decisions/congestion-relief.md.
+   * Acts within a second on the delays in the heartbeats, and returns whether it has. It never
+   * fences the broker, which would leave its requests unanswered. See
+   * journal/decisions/congestion-relief.md.
    */
   private boolean relieveCongestion(Broker broker) {
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());

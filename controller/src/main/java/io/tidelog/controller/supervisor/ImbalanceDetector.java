@@ -87,8 +87,7 @@ final class ImbalanceDetector {
     evidenceByWalEpoch = new HashMap<>();
     List<Imbalance> imbalances = new ArrayList<>();
     for (WalLoad target : targets) {
-      Load excess = target.getExcess();
-      Load deviation = excess.withPartitions(shares.getCorrectableCount(excess.partitions()));
+      Load deviation = target.getExcess();
       Evidence evidence =
           requireNonNullElseGet(previousEvidence.get(target.walEpoch), Evidence::new);
       evidenceByWalEpoch.put(target.walEpoch, evidence);

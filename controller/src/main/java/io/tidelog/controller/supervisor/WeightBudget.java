@@ -28,8 +28,7 @@ final class WeightBudget {
   /** Until when a slow broker waits for the weight that others may no longer need to shed. */
   private long shortageEndMs = Long.MIN_VALUE;
 
-  WeightBudget(
-      LeaderContext context, ToDoubleFunction<Broker> getWeight) {
+  WeightBudget(LeaderContext context, ToDoubleFunction<Broker> getWeight) {
     this.context = context;
     this.getWeight = getWeight;
   }

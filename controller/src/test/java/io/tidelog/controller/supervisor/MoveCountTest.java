@@ -19,7 +19,10 @@ class MoveCountTest {
 
   private final List<Long> partitionIds = new ArrayList<>();
 
-  /** {@code -Dday.slow=TENTH} runs the full size with such machines, which takes three minutes. */
+  /**
+   * Counts that are even after each step need about 1.3 moves of each partition in a resize by a
+   * factor of 4. {@code -Dday.slow=TENTH} runs the full size with such machines, in three minutes.
+   */
   @Test
   void movesEachPartitionAboutOnceInEachResizeOfADay() {
     boolean full = System.getProperty("day.slow") != null;
@@ -33,7 +36,7 @@ class MoveCountTest {
     day.runDay();
 
     LoggerFactory.getLogger(MoveCountTest.class).info("{}", day);
-    assertTrue(day.getMoveCount() < (full ? 3.25 : 2.5) * day.partitionCount, day::toString);
+    assertTrue(day.getMoveCount() < (full ? 4 : 3.25) * day.partitionCount, day::toString);
     assertEquals(0, day.resultsByPhase.get(Phase.GROWTH).desiredDecreaseCount, day::toString);
     assertTrue(day.resultsByPhase.get(Phase.PEAK).getMeanMaxShareRatio() < 1.1, day::toString);
     if (!full) {
@@ -73,18 +76,31 @@ class MoveCountTest {
   }
 
   @Test
-  void evensOutTheCountsIfTheProvisionerStopsRemovingBrokers() {
+  void keepsTheCountsEvenBetweenTheStepsOfAShrinkingFleet() {
     SimulatedFleet fleet = createSkewedFleet(Map.of("autoscale.down.delay.ms", "15000"));
     fleet.replaceLeader();
     fleet.runUntil(() -> fleet.describeCluster().desiredBrokerCount() == 12);
 
     fleet.drainBrokers(IntStream.range(12, BROKER_COUNT).boxed().toList());
-    fleet.scheduler.runFor(20_000);
-    assertTrue(fleet.getPartitionCount(0) > 1.5 * fleet.getPartitionCount(11));
-    assertEquals(1, computeRate(fleet, 0) / computeRate(fleet, 11), 0.15);
+    fleet.scheduler.runFor(10_000);
 
-    fleet.scheduler.runFor(60_000);
     assertTrue(fleet.computeImbalance() < 0.08, () -> "imbalance=" + fleet.computeImbalance());
+    assertEquals(1, computeRate(fleet, 0) / computeRate(fleet, 11), 0.15);
+  }
+
+  @Test
+  void givesANewBrokerItsShareOfTheCountWhileTheFleetGrows() {
+    SimulatedFleet fleet = createSkewedFleet(Map.of());
+    fleet.replaceLeader(Map.of("autoscale.min.brokers", String.valueOf(BROKER_COUNT)));
+    fleet.scheduler.runFor(15_000);
+    fleet.bytesPerSecondByPartitionId = id -> 3e7 / PartitionIds.getTopicNumber(id);
+    fleet.runUntil(() -> fleet.describeCluster().desiredBrokerCount() > 2 * BROKER_COUNT);
+
+    fleet.startBroker(BROKER_COUNT);
+    fleet.scheduler.runFor(15_000);
+
+    double shareCount = partitionIds.size() / (BROKER_COUNT + 1.0);
+    assertEquals(shareCount, fleet.getPartitionCount(BROKER_COUNT), 0.08 * shareCount);
   }
 
   @Test
