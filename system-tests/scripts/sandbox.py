@@ -97,7 +97,7 @@ class Cluster:
             "object.endpoints": f"http://{self.addresses['object-service-0']}:{port + 3}",
             "kafka.port": port, "rpc.port": port + 1, "http.port": port + 2, "object.port": port + 3,
             "kafka.allow.unauthenticated": "true", "cluster.allow.unencrypted": "true", "http.allow.anonymous.reads": "true",
-            "memory.bytes": "2GiB",
+            "memory.bytes": "2GiB", "volume.emulation.enabled": "true",
             **{key: secrets.token_hex(24) for key in ("cluster.secret", "object.access.key", "object.secret.key")},
             **(settings or {})}
         self.config_file.touch(0o600)

@@ -72,12 +72,14 @@ imagePullSecrets:
   "kafka.tls.key.file" "/etc/tidelog-tls/tls.key") }}
 {{- end }}
 {{- if include "tidelog.runsVolumeServices" . }}
-{{- $_ := set $settings "volume.emulation.enabled" false }}
 {{- $_ := set $settings "volume.service.addresses" (include "tidelog.addresses" (list "volume-service-%d.volume-service:9093" .Values.volumeService.initialReplicas)) }}
 {{- end }}
 {{- $_ := mergeOverwrite $settings .Values.settings }}
 {{- if .Values.standIns.enabled }}
 {{- $_ := merge $settings (dict "object.bucket" "tidelog") }}
+{{- if not (hasKey $settings "volume.emulation.enabled") }}
+{{- $_ := set $settings "volume.emulation.enabled" true }}
+{{- end }}
 {{- $_ := mergeOverwrite $settings (dict
   "volume.backend" "service"
   "volume.service.addresses" (include "tidelog.addresses" (list "volume-service-%d.volume-service:9093" .Values.standIns.replicas))

@@ -63,6 +63,9 @@ record NodeConfigurator(ClusterDirectory directory, ClusterDefinition definition
           NodeSettings.DATA_DIRECTORY.key(),
           directory.getNodeDirectory(node).resolve("data").toString());
     }
+    if (node.role() == Role.VOLUME_SERVICE) {
+      entries.put(VolumeSettings.EMULATION_ENABLED.key(), "true");
+    }
     if (node.role() == Role.CONTROLLER
         && !definition
             .settings()

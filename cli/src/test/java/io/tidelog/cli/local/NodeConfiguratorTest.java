@@ -1,5 +1,7 @@
 package io.tidelog.cli.local;
 
+import io.tidelog.common.settings.Settings;
+import io.tidelog.cloud.volume.VolumeSettings;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -61,6 +63,18 @@ class NodeConfiguratorTest {
                 new NodeId(Role.BROKER, 1))
             .map(node -> configurator.getNodeEntries(node).get("log.level"))
             .toList());
+  }
+
+  @Test
+  void onlyALocalClusterEnablesTheVolumeEmulationByItself() {
+    var node = new NodeId(Role.VOLUME_SERVICE, 0);
+    String key = VolumeSettings.EMULATION_ENABLED.key();
+    ClusterDefinition definition = ClusterDefinition.of(9092, 1, 1, Map.of());
+    ClusterDefinition overridden = definition.withSettings(Map.of(key, "false"));
+
+    assertEquals(false, new Settings(Map.of()).getValue(VolumeSettings.EMULATION_ENABLED));
+    assertEquals("true", new NodeConfigurator(DIRECTORY, definition).getNodeEntries(node).get(key));
+    assertEquals("false", new NodeConfigurator(DIRECTORY, overridden).getNodeEntries(node).get(key));
   }
 
   @Test

@@ -33,8 +33,8 @@ public final class VolumeSettings {
   public static final Setting<Boolean> EMULATION_ENABLED =
       Setting.ofBoolean(
           "volume.emulation.enabled",
-          true,
-          "Whether a volume service imitates the delays, limits and hangs of a cloud's disks, accepts injected faults and keeps sparse files, as tests and benchmarks need. Set it to false in production.");
+          false,
+          "Whether a volume service imitates the delays, limits and hangs of a cloud's disks, accepts injected faults and keeps sparse files, as tests and benchmarks need. `tidelog up` sets it for the services of a local cluster.");
   public static final Setting<String> HOST_ID =
       Setting.ofString(
           "host.id",
