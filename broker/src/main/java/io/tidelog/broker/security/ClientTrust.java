@@ -1,5 +1,7 @@
 package io.tidelog.broker.security;
 
+import java.time.Instant;
+import java.security.cert.X509CRL;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CRL;
 import java.security.cert.CRLException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -23,16 +24,10 @@ import javax.net.ssl.X509TrustManager;
  * Decides from a listener's trust file and revocation lists which clients it accepts. Thread-safe.
  */
 final class ClientTrust implements X509TrustManager {
-  private record Snapshot(X509TrustManager issuers, List<CRL> revocationLists) {
+  private record Snapshot(X509TrustManager issuers, RevocationLists revocationLists) {
     void verifyChain(X509Certificate[] chain) throws CertificateException {
       issuers.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
-      for (X509Certificate certificate : chain) {
-        if (isRevoked(certificate, revocationLists)) {
-          throw new CertificateException(
-              "The certificate with serialNumber=%X is revoked"
-                  .formatted(certificate.getSerialNumber()));
-        }
-      }
+      revocationLists.verifyChain(chain, issuers.getAcceptedIssuers(), Instant.now());
     }
   }
 
@@ -90,13 +85,13 @@ final class ClientTrust implements X509TrustManager {
   private Snapshot readSnapshot() {
     try (InputStream input = Files.newInputStream(Path.of(trustFile))) {
       var parser = CertificateFactory.getInstance("X.509");
-      List<CRL> revocationLists =
-          revocationFile.isEmpty() ? List.of() : readRevocationLists(parser);
+      var revocationLists =
+          new RevocationLists(revocationFile.isEmpty() ? List.of() : readRevocationLists(parser));
       var issuers = KeyStore.getInstance(KeyStore.getDefaultType());
       issuers.load(null, null);
       for (Certificate issuer : parser.generateCertificates(input)) {
         // A client's chain may omit an issuer that is in the trust file.
-        if (!isRevoked(issuer, revocationLists)) {
+        if (!revocationLists.isRevoked(issuer)) {
           issuers.setCertificateEntry(Integer.toString(issuers.size()), issuer);
         }
       }
@@ -111,18 +106,14 @@ final class ClientTrust implements X509TrustManager {
     }
   }
 
-  private List<CRL> readRevocationLists(CertificateFactory parser)
+  private List<X509CRL> readRevocationLists(CertificateFactory parser)
       throws IOException, CRLException {
     try (InputStream input = Files.newInputStream(Path.of(revocationFile))) {
-      List<CRL> revocationLists = List.copyOf(parser.generateCRLs(input));
+      List<X509CRL> revocationLists = parser.generateCRLs(input).stream().map(X509CRL.class::cast).toList();
       if (revocationLists.isEmpty()) {
         throw new CRLException(revocationFile + " has no revocation list");
       }
       return revocationLists;
     }
-  }
-
-  private static boolean isRevoked(Certificate certificate, List<CRL> revocationLists) {
-    return revocationLists.stream().anyMatch(list -> list.isRevoked(certificate));
   }
 }

@@ -1,0 +1,106 @@
+package io.tidelog.broker.security;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RevocationListsTest {
+  private static final String EXPIRED_TIME = "20200102000000Z";
+  private static final String FUTURE_TIME = "20990101000000Z";
+
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void createCertificates() throws Exception {
+    Files.writeString(directory.resolve("index"), "");
+    Files.writeString(directory.resolve("config"), "[test]\ndatabase=index\n");
+    createCertificate("root", "-subj /CN=root");
+    createCertificate("false-root", "-subj /CN=root");
+    createCertificate("issuer", "-subj /CN=issuer -CA root.pem -CAkey root.key");
+    createCertificate("false-issuer", "-subj /CN=issuer");
+    createCertificate("unrelated", "-subj /CN=unrelated");
+    createCertificate("client", "-subj /CN=client -CA issuer.pem -CAkey issuer.key");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"root," + FUTURE_TIME, "issuer," + FUTURE_TIME, "unrelated," + EXPIRED_TIME})
+  void acceptsAClientWhoseIssuersHaveValidListsOrNone(String signer, String expiry)
+      throws Exception {
+    String list = createList(signer, expiry);
+    assertDoesNotThrow(() -> verifyClient(list));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false-root," + FUTURE_TIME,
+    "false-issuer," + FUTURE_TIME,
+    "root," + EXPIRED_TIME,
+    "issuer," + EXPIRED_TIME
+  })
+  void refusesAClientIfAnIssuersListIsForgedOrExpired(String signer, String expiry)
+      throws Exception {
+    String list = createList(signer, expiry);
+    assertThrows(CertificateException.class, () -> verifyClient(list));
+  }
+
+  @Test
+  void acceptsAnExpiredListBesideItsSuccessor() throws Exception {
+    String lists = createList("issuer", EXPIRED_TIME) + createList("issuer", FUTURE_TIME);
+    assertDoesNotThrow(() -> verifyClient(lists));
+  }
+
+  private static void verifyClient(String lists) throws Exception {
+    Path listFile = Files.writeString(directory.resolve("lists.pem"), lists);
+    new ClientTrust(directory.resolve("root.pem").toString(), listFile.toString())
+        .checkClientTrusted(
+            new X509Certificate[] {readCertificate("client"), readCertificate("issuer")}, "EC");
+  }
+
+  private static X509Certificate readCertificate(String name) throws Exception {
+    try (InputStream input = Files.newInputStream(directory.resolve(name + ".pem"))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  private static void createCertificate(String name, String options) throws Exception {
+    assertEquals(
+        "",
+        runOpenssl(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout %s.key -out %1$s.pem %s"
+                .formatted(name, options)));
+  }
+
+  private static String createList(String signer, String expiry) throws Exception {
+    return runOpenssl(
+        "ca -gencrl -md sha256 -name test -config config -cert %s.pem -keyfile %1$s.key -crl_lastupdate 20200101000000Z -crl_nextupdate %s"
+            .formatted(signer, expiry));
+  }
+
+  private static String runOpenssl(String arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("openssl"));
+    command.addAll(List.of(arguments.split(" ", -1)));
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+    assertEquals(0, process.waitFor(), arguments);
+    return output;
+  }
+}
