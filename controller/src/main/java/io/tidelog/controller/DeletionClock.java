@@ -27,7 +27,8 @@ final class DeletionClock implements AutoCloseable {
   private final Scheduler scheduler;
   private final ClusterState state;
   private final Function<Command, CompletableFuture<CommandResult>> submit;
-  private final LongSupplier graceMs;
+  private final LongSupplier configuredGraceMs;
+  private final EraseDelays eraseDelays;
   private final long startClockMs;
   private final long startTimeNs;
   private Scheduler.@Nullable Timer timer;
@@ -38,11 +39,12 @@ final class DeletionClock implements AutoCloseable {
       Scheduler scheduler,
       ClusterState state,
       Function<Command, CompletableFuture<CommandResult>> submit,
-      LongSupplier graceMs) {
+      LongSupplier configuredGraceMs, EraseDelays eraseDelays) {
     this.scheduler = scheduler;
     this.state = state;
     this.submit = submit;
-    this.graceMs = graceMs;
+    this.configuredGraceMs = configuredGraceMs;
+    this.eraseDelays = eraseDelays;
     startClockMs = state.getDeletionClock().clockMs();
     startTimeNs = scheduler.getTimeNs();
   }
@@ -52,7 +54,7 @@ final class DeletionClock implements AutoCloseable {
     if (closed || submitting || state.getFeatureLevel() < FeatureLevel.RESTORABLE_DELETIONS) {
       return;
     }
-    long periodMs = graceMs.getAsLong();
+    long periodMs = getGraceMs();
     if (periodMs != state.getDeletionClock().graceMs()) {
       submitting = true;
       cancelTimer();
@@ -65,13 +67,18 @@ final class DeletionClock implements AutoCloseable {
     }
   }
 
+  private long getGraceMs() {
+    return Math.min(configuredGraceMs.getAsLong(), eraseDelays.getMaxGraceMs());
+  }
+
   private void advanceClock() {
     timer = null;
     submitting = true;
     long clockMs =
         startClockMs + TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - startTimeNs);
+    long maxGraceMs = Math.min(configuredGraceMs.getAsLong(), eraseDelays.getMaxPendingGraceMs());
     scheduler.onCompletion(
-        submit.apply(new AdvanceDeletionClock(clockMs, graceMs.getAsLong())),
+        submit.apply(new AdvanceDeletionClock(clockMs, getGraceMs(), maxGraceMs)),
         result -> finishAdvance(result.status() == CommandResult.Status.OK),
         _ -> finishAdvance(false));
   }

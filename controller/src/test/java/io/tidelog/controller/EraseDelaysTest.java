@@ -38,6 +38,19 @@ class EraseDelaysTest {
     assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
   }
 
+  @Test
+  void onlyTheFirstLimitShortensPendingDeletions() {
+    var delays = new EraseDelays(0);
+    delays.recordDelay(1, LONG_DELAY_MS, createBrokers(1));
+    assertEquals(LONG_DELAY_MS, delays.getMaxPendingGraceMs());
+    delays.recordDelay(2, SHORT_DELAY_MS, createBrokers(2));
+    assertEquals(LONG_DELAY_MS, delays.getMaxPendingGraceMs());
+
+    var nextTerm = new EraseDelays(SHORT_DELAY_MS);
+    nextTerm.recordDelay(2, SHORT_DELAY_MS, createBrokers(2));
+    assertEquals(Long.MAX_VALUE, nextTerm.getMaxPendingGraceMs());
+  }
+
   private static List<Broker> createBrokers(long... epochs) {
     var address = new Address("localhost", 1);
     return LongStream.of(epochs)

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousRetention null unless it has shortened the retention
  * @param nextLeaderEpoch 0, unless it has deleted the topic: then the first leader epoch that a new
  *     topic of that name had
+ * @param graceMs its grace period, or 0 until the clock's first reading after {@code deletionId}
  */
 @Since(FeatureLevel.RESTORABLE_DELETIONS)
 public record RestorableDeletion(
@@ -27,7 +28,8 @@ public record RestorableDeletion(
     long timeMs,
     long[] endOffsets,
     @Nullable Retention previousRetention,
-    int nextLeaderEpoch) {
+    int nextLeaderEpoch,
+    long graceMs) {
   public static final long NO_TIME = -1;
 
   /** The limits of a topic, each Long.MAX_VALUE if it or the cleanup policy disables it. */
@@ -43,7 +45,7 @@ public record RestorableDeletion(
   public static RestorableDeletion of(
       long version, @Nullable Retention previousRetention, int nextLeaderEpoch) {
     return new RestorableDeletion(
-        version, version, NO_TIME, NO_TIME, new long[0], previousRetention, nextLeaderEpoch);
+        version, version, NO_TIME, NO_TIME, new long[0], previousRetention, nextLeaderEpoch, 0);
   }
 
   public boolean deletesTopic() {
@@ -59,21 +61,21 @@ public record RestorableDeletion(
     long[] merged = Arrays.copyOf(offsets, Math.max(offsets.length, endOffsets.length));
     Arrays.setAll(merged, index -> Math.max(merged[index], getEndOffset(index)));
     return new RestorableDeletion(
-        deletionId, lastVersion, startTimeMs, timeMs, merged, previousRetention, nextLeaderEpoch);
+        deletionId, lastVersion, startTimeMs, timeMs, merged, previousRetention, nextLeaderEpoch, graceMs);
   }
 
-  /** Sets the times that are missing. */
-  public RestorableDeletion withTime(long clockMs) {
-    return timeMs != NO_TIME
+  /** Sets the times that are missing, and the grace period. */
+  public RestorableDeletion withTimes(long clockMs, long newGraceMs) {
+    return timeMs != NO_TIME && graceMs == newGraceMs
         ? this
         : new RestorableDeletion(
             deletionId,
             lastVersion,
             startTimeMs == NO_TIME ? clockMs : startTimeMs,
-            clockMs,
+            timeMs == NO_TIME ? clockMs : timeMs,
             endOffsets,
             previousRetention,
-            nextLeaderEpoch);
+            nextLeaderEpoch, newGraceMs);
   }
 
   /** Returns one deletion for this one and the next. Neither may delete the topic. */
@@ -86,7 +88,7 @@ public record RestorableDeletion(
                 next.timeMs,
                 endOffsets,
                 previousRetention,
-                0)
+                0, Math.max(graceMs, next.graceMs))
             .withEndOffsets(next.endOffsets);
     return next.previousRetention == null
         ? merged
@@ -102,6 +104,6 @@ public record RestorableDeletion(
         timeMs,
         endOffsets,
         previousRetention == null ? later : previousRetention.mergeLimits(later),
-        nextLeaderEpoch);
+        nextLeaderEpoch, graceMs);
   }
 }

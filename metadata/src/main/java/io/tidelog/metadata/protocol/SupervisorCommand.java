@@ -146,8 +146,14 @@ public sealed interface SupervisorCommand extends Command {
    * topics that it has removed.
    *
    * @param clockMs the previous leader's last value, plus the monotonic time of this leader's term
+   * @param graceMs the period of new deletions
+   * @param maxGraceMs up to this, an earlier deletion keeps a longer period
    */
   @Tag(441)
   @Since(FeatureLevel.RESTORABLE_DELETIONS)
-  record AdvanceDeletionClock(long clockMs, long graceMs) implements SupervisorCommand {}
+  record AdvanceDeletionClock(long clockMs, long graceMs, long maxGraceMs) implements SupervisorCommand {
+    public AdvanceDeletionClock(long clockMs, long graceMs) {
+      this(clockMs, graceMs, graceMs);
+    }
+  }
 }

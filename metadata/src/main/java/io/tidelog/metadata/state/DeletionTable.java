@@ -1,5 +1,6 @@
 package io.tidelog.metadata.state;
 
+import java.util.function.UnaryOperator;
 import io.tidelog.metadata.model.RestorableDeletion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,10 @@ final class DeletionTable {
 
   long getGraceMs() {
     return graceMs;
+  }
+
+  private long getGraceMs(RestorableDeletion deletion) {
+    return Math.max(graceMs, deletion.graceMs());
   }
 
   boolean isEmpty() {
@@ -72,11 +77,19 @@ final class DeletionTable {
     setDeletions(topicNumber, deletions);
   }
 
-  void advanceClock(long newClockMs, long newGraceMs) {
+  void advanceClock(long newClockMs, long newGraceMs, long maxGraceMs) {
     clockMs = Math.max(clockMs, newClockMs);
+    UnaryOperator<RestorableDeletion> update =
+        deletion ->
+            deletion.withTimes(
+                clockMs, Math.max(newGraceMs, Math.min(getGraceMs(deletion), maxGraceMs)));
+    deletionsByTopicNumber.replaceAll((_, deletions) -> deletions.stream().map(update).toList());
     graceMs = newGraceMs;
-    deletionsByTopicNumber.replaceAll(
-        (_, deletions) -> deletions.stream().map(deletion -> deletion.withTime(clockMs)).toList());
+  }
+
+  /** Returns what remains of the grace period, as of the latest reading of the clock. */
+  long getRemainingMs(RestorableDeletion deletion) {
+    return Math.max(0, getGraceMs(deletion) - getAgeMs(deletion.timeMs()));
   }
 
   /** Returns the time since {@code timeMs}, as of the latest reading of the clock. */

@@ -192,12 +192,12 @@ final class DeletionTransitions {
 
   /** Returns the number of topics removed. */
   int advanceClock(SupervisorCommand.AdvanceDeletionClock command) {
-    deletions.advanceClock(command.clockMs(), command.graceMs());
+    deletions.advanceClock(command.clockMs(), command.graceMs(), command.maxGraceMs());
     int topicCount = topics.getTopics().size();
     for (int topicNumber : deletions.listTopicNumbers()) {
       finalizeDeletions(
           getTopic(topicNumber),
-          deletion -> deletions.getAgeMs(deletion.timeMs()) >= command.graceMs());
+          deletion -> deletions.getRemainingMs(deletion) == 0);
     }
     return topicCount - topics.getTopics().size();
   }
@@ -384,7 +384,7 @@ final class DeletionTransitions {
                 deletion.previousRetention(),
                 offsetCount,
                 deletions.getAgeMs(deletion.startTimeMs()),
-                Math.max(0, deletions.getGraceMs() - deletions.getAgeMs(deletion.timeMs()))));
+                deletions.getRemainingMs(deletion)));
       }
     }
     return new ClusterQuery.Deletions(

@@ -51,6 +51,27 @@ class DeletionTransitionsTest {
     advanceClock(0);
   }
 
+  @Test
+  void aShorterEraseDeadlineShortensOnlyLaterDeletions() {
+    Topic later = fixture.createTopic("later", 1);
+    fixture.applyCommand(new TopicCommand.AdvanceLogStartOffsets(Map.of(partitionId, 10L)));
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS));
+    fixture.applyCommand(
+        new TopicCommand.AdvanceLogStartOffsets(
+            Map.of(PartitionIds.of(later.topicNumber(), 0), 10L)));
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS));
+    assertEquals(2, listDeletions().size());
+
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(1000, 1000, GRACE_MS));
+    assertEquals(
+        List.of(GRACE_MS - 1000),
+        listDeletions().stream().map(DeletionStatus::remainingMs).toList());
+
+    // A lower undelete.grace.ms applies to it.
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(1000, 1000, 1000));
+    assertEquals(List.of(), listDeletions());
+  }
+
   /** The leader stores no grace period before the upgrade is finished. */
   @Test
   void deletionsBeforeTheFirstGracePeriodStayFinal() {
