@@ -8,4 +8,6 @@
 **Cause.** A copy has the bucket's markers. Only PUTs waited for the probe that tells the two apart.
 
 **Fix.** Deletions of objects and of their earlier versions wait for it too. A broker's first deletion at an endpoint therefore needs one successful PUT. The script is `broker-deletes-from-bucket-copy.py`.
-`tidelog history repair` still checks only the markers.
+
+`tidelog history repair` checked only the markers, and so wrote rebuilt pages to a copy, or found an intact copy and reported no problem. It now probes every endpoint first (`WrongBucketTest`).
+The commands that only read keep working without the permission to write.

@@ -127,6 +127,11 @@ public final class ClusterAdmin implements AutoCloseable {
     return runQuery(new ClusterQuery.DescribeCluster());
   }
 
+  /** Returns whether the controllers' bucket lacks {@code key}, which this process has written. */
+  public boolean isBucketProbeMissing(String key) {
+    return awaitResult(client.isBucketProbeMissing(key));
+  }
+
   /** Returns the current topics and owners. Later calls transfer only the changes. */
   public synchronized ClusterView fetchView() {
     view =

@@ -1,5 +1,6 @@
 package io.tidelog.cli.history;
 
+import io.tidelog.cloud.object.BucketProbes;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.admin.ClusterAdmin;
@@ -58,6 +59,22 @@ public final class HistoryCommands {
       return awaitResult(operation.apply(context, store));
     } finally {
       Transport.closeGroup(group);
+    }
+  }
+
+  /** Throws if {@code settings} name a copy of the cluster's bucket. Writes to each endpoint. */
+  static void requireOriginalBucket(Settings settings) {
+    try (var admin = new ClusterAdmin(settings);
+        var bucket = new S3ObjectStore(settings, "probe", 1)) {
+      var store =
+          new VerifiedObjectStore(
+              bucket,
+              CompletableFuture.completedFuture(admin.fetchView().clusterId()),
+              System::nanoTime);
+      var probes = new BucketProbes(store, key -> CompletableFuture.supplyAsync(() -> admin.isBucketProbeMissing(key)));
+      for (int index = 0; index < store.getEndpointCount(); index++) {
+        awaitResult(probes.verifyEndpoint(index));
+      }
     }
   }
 

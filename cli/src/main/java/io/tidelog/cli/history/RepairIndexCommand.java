@@ -1,5 +1,6 @@
 package io.tidelog.cli.history;
 
+import io.tidelog.common.settings.Settings;
 import io.tidelog.cli.command.TargetOptions;
 import io.tidelog.history.repair.IndexRepair;
 import picocli.CommandLine.Command;
@@ -15,9 +16,9 @@ final class RepairIndexCommand implements Runnable {
 
   @Override
   public void run() {
-    IndexRepair.Report report =
-        HistoryCommands.runWithContext(
-            target.loadRunningClusterSettings(), IndexRepair::repairIndex);
+    Settings settings = target.loadRunningClusterSettings();
+    HistoryCommands.requireOriginalBucket(settings);
+    IndexRepair.Report report = HistoryCommands.runWithContext(settings, IndexRepair::repairIndex);
     report.repairedKeys().forEach(key -> System.out.println("Rebuilt " + key + "."));
     HistoryCommands.reportProblems(report.problems(), report.problems().size());
   }

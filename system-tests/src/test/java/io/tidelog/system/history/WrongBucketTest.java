@@ -1,5 +1,7 @@
 package io.tidelog.system.history;
 
+import io.tidelog.system.CommandRun;
+import java.util.Locale;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -79,6 +81,12 @@ final class WrongBucketTest {
           }
           wrongBucket.putObject(markerKeys.getFirst(), new ByteArrayBody(new byte[1])).join();
         }
+        Map<String, String> environment = new HashMap<>();
+        for (String key : cluster.getCluster().getClientEntries().keySet()) {
+          environment.put("TIDELOG_" + key.toUpperCase(Locale.ROOT).replace('.', '_'), entries.get(key));
+        }
+        CommandRun.startCommand(environment, "history", "repair").assertExitCode(1).assertErrorContains(expectedError);
+
         LocalNode broker = cluster.getBroker(0);
         broker.killProcess();
         cluster
