@@ -14,7 +14,8 @@ spun forever. A thread dump showed it. `RatisInternals.stopApplyingEntries` now 
 
 **Cost.** A controller whose disk refuses writes stays up and not ready, without its own metrics, instead of exiting.
 
-**What remains.** A new process that cannot start on a full disk still exits.
+**A new process** exited if it could not start on a full disk. If its start fails with less than 16 MiB free, it now waits in the same way
+(`FullControllerDiskTest.waitsForSpaceIfItStartsOnAFullDisk`). Any other failure, such as a missing permission, still ends it at once.
 
 **Test.** `FullControllerDiskTest` fills the disks of one and of three controllers, twice. The fault test's short faults rarely exhaust the
 space that Ratis preallocates, unless an election overlaps them. This run had six restarts and no violation:

@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -52,7 +53,15 @@ public final class RestartingController implements Node {
 
   public static Node startNode(Settings settings, PrometheusRegistry registry) {
     var controller = new RestartingController(settings);
-    controller.startInstance();
+    try {
+      controller.startInstance();
+    } catch (ConfigurationException | UncheckedIOException e) {
+      if (!isFull(Path.of(settings.getValue(NodeSettings.DATA_DIRECTORY)))) {
+        throw e;
+      }
+      LOG.error("Cannot start this controller on a full disk", e);
+      startThread(controller::restartInstance);
+    }
     registry.register((MultiCollector) controller::collectMetrics);
     return controller;
   }
@@ -134,12 +143,21 @@ public final class RestartingController implements Node {
     return false;
   }
 
+  private static boolean isFull(Path directory) {
+    try {
+      return Files.getFileStore(directory).getUsableSpace() < PROBE_SIZE_BYTES;
+    } catch (IOException e) {
+      LOG.debug("Cannot read the free space of {}", directory, e);
+      return false;
+    }
+  }
+
   private static boolean isWritable(Path directory) {
     try (var output =
         Files.newOutputStream(
             directory.resolve("write-probe"), CREATE, WRITE, SYNC, DELETE_ON_CLOSE)) {
       // A probe without enough space would take the rest from other users of the file system.
-      if (Files.getFileStore(directory).getUsableSpace() < PROBE_SIZE_BYTES) {
+      if (isFull(directory)) {
         return false;
       }
       output.write(new byte[PROBE_SIZE_BYTES]);

@@ -1,5 +1,7 @@
 package io.tidelog.system.faults;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import org.junit.jupiter.api.Test;
 import static io.tidelog.system.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -78,6 +80,33 @@ class FullControllerDiskTest {
       }
       assertTrue(admin.fetchView().entries().containsKey("first"));
       assertTrue(controllers.getFirst().scrapeMetrics().getSum("tidelog_controller_term") > 2);
+    }
+  }
+
+  @Test
+  void waitsForSpaceIfItStartsOnAFullDisk() throws Exception {
+    Programs.assumeUserNamespaces();
+    Path mountPoint = Files.createDirectory(directory.resolve("disk"));
+    Path script =
+        Files.writeString(
+            directory.resolve("mount-disk"),
+            "mount -t tmpfs -o size=%d tmpfs '%s' && ! cat /dev/zero >'%2$s/filler' && exec \"$@\""
+                .formatted(DISK_SIZE_BYTES, mountPoint));
+    try (var cluster = TestCluster.startCluster(1, 3, Map.of())) {
+      LocalNode controller = cluster.getCluster().getNode(Role.CONTROLLER, 0);
+      controller.killProcess();
+      cluster.getCluster().setOverride("controller-0/launch.prefix", "unshare --user --map-root-user --mount sh " + script);
+      cluster.getCluster().setOverride("controller-0/data.directory", mountPoint.resolve("data").toString());
+      controller.startProcess();
+      Long processId = controller.getPid();
+      waitUntil(
+          "the controller waits for space",
+          () -> assertDoesNotThrow(() -> Files.readString(controller.getLogFile())).contains("Restarting this controller once"));
+
+      Files.delete(Path.of("/proc/" + processId + "/root" + mountPoint, "filler"));
+
+      controller.waitUntilReady();
+      assertEquals(processId, controller.getPid());
     }
   }
 }
