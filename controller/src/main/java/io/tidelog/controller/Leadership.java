@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import io.tidelog.metadata.protocol.ClusterQuery;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
@@ -44,6 +45,7 @@ public final class Leadership implements AutoCloseable {
   private final BackupWriter backups;
   private final TrimFailures trimFailures;
   private final ReaderRegistry readers;
+  private final ViewVersions views;
   private final DeletionClock deletionClock;
   private final EraseDelays eraseDelays;
   private boolean closed;
@@ -64,6 +66,7 @@ public final class Leadership implements AutoCloseable {
     this.backups = backups;
     deferredTasks = new DeferredTasks(scheduler);
     readers = new ReaderRegistry(scheduler);
+    views = new ViewVersions(scheduler);
     trimFailures = new TrimFailures(state);
     polls = new UpdatePolls(scheduler, state, deferredTasks, workers);
     clocks = new ClockAgreement(scheduler, hostId, followerIds, state, submit);
@@ -75,10 +78,7 @@ public final class Leadership implements AutoCloseable {
             scheduler,
             state,
             submit,
-            () ->
-                Math.min(
-                    dynamicSettings.getValue(ClusterSettings.UNDELETE_GRACE_MS),
-                    eraseDelays.getMaxGraceMs()));
+            () -> dynamicSettings.getValue(ClusterSettings.UNDELETE_GRACE_MS), eraseDelays);
     deletionClock.scheduleAdvance();
     this.supervisor = supervisor;
     supervisor.startSupervision(backups::mayRecoverLostWal);
@@ -154,6 +154,11 @@ public final class Leadership implements AutoCloseable {
     if (query instanceof ReaderQuery request) {
       return query.getResultType().cast(readers.answerQuery(request));
     }
+    if (query instanceof ClusterQuery.ListStaleViews(long version)) {
+      List<String> holders =
+          views.listStaleViews(version, state.getFleet().getBrokers(), state.getFleet().getWals());
+      return query.getResultType().cast(new ClusterQuery.StaleViews(holders));
+    }
     if (query instanceof HistoryQuery.DescribeIndexes request) {
       return query.getResultType().cast(backups.describeIndexes(request));
     }
@@ -202,6 +207,7 @@ public final class Leadership implements AutoCloseable {
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
     supervisor.onUpdatePoll(poll.brokerId(), poll.knownVersion());
+    views.recordPoll(poll.brokerId(), poll.knownVersion());
     return polls.pollUpdate(poll);
   }
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * leaves the connection open after a timeout, so an old request does not adopt a newer version.
  */
 public final class ChangeSubmitter {
+  /** {@code answer} holds in the state with {@code version}. */
+  private record Outcome<T>(T answer, long version) {}
+
   static final int MAX_REBASE_AGE_MS = 1000;
 
   private final ControllerAccess controller;
@@ -62,7 +65,23 @@ public final class ChangeSubmitter {
    */
   public <T> CompletableFuture<T> submitChange(
       int timeoutMs, Function<ClusterView, Decision<T>> computeDecision) {
-    return attemptChange(computeDecision, controller.computeDeadlineNs(timeoutMs));
+    return attemptChange(computeDecision, controller.computeDeadlineNs(timeoutMs))
+        .thenApply(Outcome::answer);
+  }
+
+  /**
+   * As {@link #submitChange}, and then fails unless every node that serves clients has the change
+   * within the timeout. A decision without a command waits too, since it may repeat such a failure.
+   */
+  public <T> CompletableFuture<T> submitAndAwaitAllViews(
+      int timeoutMs, Function<ClusterView, Decision<T>> computeDecision) {
+    long deadlineNs = controller.computeDeadlineNs(timeoutMs);
+    return attemptChange(computeDecision, deadlineNs)
+        .thenCompose(
+            outcome ->
+                controller
+                    .awaitAllViews(outcome.version(), deadlineNs)
+                    .thenApply(_ -> outcome.answer()));
   }
 
   /** As {@link #submitChange}, and then fails unless {@code hasEffect} holds within the timeout. */
@@ -72,6 +91,7 @@ public final class ChangeSubmitter {
       BiPredicate<T, ClusterView> hasEffect) {
     long deadlineNs = controller.computeDeadlineNs(timeoutMs);
     return attemptChange(computeDecision, deadlineNs)
+        .thenApply(Outcome::answer)
         .thenCompose(
             answer ->
                 controller
@@ -79,7 +99,7 @@ public final class ChangeSubmitter {
                     .thenApply(_ -> answer));
   }
 
-  private <T> CompletableFuture<T> attemptChange(
+  private <T> CompletableFuture<Outcome<T>> attemptChange(
       Function<ClusterView, Decision<T>> computeDecision, long deadlineNs) {
     return controller
         .readCurrentView(deadlineNs)
@@ -93,7 +113,7 @@ public final class ChangeSubmitter {
                       maxBaseVersion.accumulateAndGet(mayRebase ? view.version() : 0, Math::max));
               Decision<T> decision = computeDecision.apply(view);
               if (decision.command() == null) {
-                return CompletableFuture.completedFuture(decision.buildAnswer().apply(List.of()));
+                return CompletableFuture.completedFuture(new Outcome<T>(decision.buildAnswer().apply(List.of()), view.version()));
               }
               Command command =
                   decision.command().withPrecondition(new Precondition(baseVersion, brokerEpoch));
@@ -104,7 +124,7 @@ public final class ChangeSubmitter {
                         if (result.status() == CommandResult.Status.OK) {
                           return controller
                               .awaitVersion(result.version(), deadlineNs)
-                              .thenApply(_ -> decision.buildAnswer().apply(result.items()));
+                              .thenApply(_ -> new Outcome<T>(decision.buildAnswer().apply(result.items()), result.version()));
                         }
                         if (result.status() == CommandResult.Status.CONFLICT && !mayRebase) {
                           throw Errors.NOT_CONTROLLER.exception(

@@ -1,5 +1,8 @@
 package io.tidelog.broker.control;
 
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.Scheduler;
 import io.tidelog.metadata.model.Actor;
@@ -32,6 +35,7 @@ public final class ControllerAccess {
 
   private static final int MAX_TIMEOUT_MS = 120_000;
   private static final long RETRY_DELAY_MS = 100;
+  private static final long FIRST_VIEW_CHECK_DELAY_MS = 2;
 
   private final Semaphore callPermits = new Semaphore(MAX_PENDING_CALL_COUNT);
   private final int brokerId;
@@ -145,10 +149,7 @@ public final class ControllerAccess {
         || getRemainingMs(deadlineNs) <= RETRY_DELAY_MS) {
       throw toApiError(refusal.status(), refusal.message()).exception();
     }
-    var delay = new CompletableFuture<Void>();
-    scheduler.execute(
-        () -> scheduler.scheduleMs(conflict ? 0 : RETRY_DELAY_MS, () -> delay.complete(null)));
-    return delay;
+    return createDelay(conflict ? 0 : RETRY_DELAY_MS);
   }
 
   /** Completes once this broker's view has {@code version}, or at the deadline. */
@@ -156,6 +157,40 @@ public final class ControllerAccess {
     return logAccess
         .waitUntil(() -> logAccess.getView().version() >= version, getRemainingMs(deadlineNs))
         .thenRunAsync(() -> {}, executor);
+  }
+
+  /** Completes once no broker or reader serves clients from a view that lacks {@code version}. */
+  CompletableFuture<Void> awaitAllViews(long version, long deadlineNs) {
+    if (ActiveFeatureLevel.getLevel(logAccess.getView().entries())
+        < FeatureLevel.AWAITED_ACCESS_CHANGES) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return awaitAllViews(version, deadlineNs, FIRST_VIEW_CHECK_DELAY_MS);
+  }
+
+  private CompletableFuture<Void> awaitAllViews(long version, long deadlineNs, long delayMs) {
+    return startCall(() -> client.runQuery(new ClusterQuery.ListStaleViews(version)), deadlineNs)
+        .thenCompose(
+            stale -> {
+              if (stale.holders().isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              if (getRemainingMs(deadlineNs) <= 2 * RETRY_DELAY_MS) {
+                throw Errors.REQUEST_TIMED_OUT.exception(
+                    "The change is committed, but may not be enforced yet by "
+                        + String.join(", ", stale.holders()));
+              }
+              return createDelay(delayMs)
+                  .thenComposeAsync(
+                      _ -> awaitAllViews(version, deadlineNs, Math.min(2 * delayMs, RETRY_DELAY_MS)),
+                      executor);
+            });
+  }
+
+  private CompletableFuture<Void> createDelay(long delayMs) {
+    var delay = new CompletableFuture<Void>();
+    scheduler.execute(() -> scheduler.scheduleMs(delayMs, () -> delay.complete(null)));
+    return delay;
   }
 
   CompletableFuture<Void> awaitEffect(Predicate<ClusterView> hasEffect, long deadlineNs) {

@@ -169,7 +169,7 @@ final class AclHandlers {
         ? CompletableFuture.completedFuture(ApiError.NONE)
         : Futures.captureApiError(
             () ->
-                submitter.submitChange(
+                submitter.submitAndAwaitAllViews(
                     ControllerAccess.DEFAULT_TIMEOUT_MS,
                     view ->
                         Decision.createDecision(
@@ -181,7 +181,7 @@ final class AclHandlers {
       ChangeSubmitter submitter,
       Function<ClusterView, Deletion> computeDeletion) {
     return submitter
-        .submitChange(
+        .submitAndAwaitAllViews(
             ControllerAccess.DEFAULT_TIMEOUT_MS,
             view -> decideNextCommand(view, computeDeletion.apply(view)))
         .thenCompose(

@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.rpc.RpcSettings;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -42,6 +43,7 @@ public final class BrokerSecurity implements AutoCloseable {
   private final AccessControl access;
   private final Credentials credentials;
   private final Quotas quotas;
+  private final boolean hasClusterSecret;
 
   /**
    * Throws ConfigurationException for unsafe or incomplete settings. Does not call {@code view}.
@@ -65,6 +67,7 @@ public final class BrokerSecurity implements AutoCloseable {
     access = new AccessControl(settings, view);
     credentials = new Credentials(settings, view);
     quotas = new Quotas(view, metrics);
+    hasClusterSecret = !settings.getValue(RpcSettings.CLUSTER_SECRET).isEmpty();
     for (ListenerSecurity security : listeners) {
       if (security.protocol() != SecurityProtocol.PLAINTEXT) {
         authenticatorsByListener.put(
@@ -133,7 +136,7 @@ public final class BrokerSecurity implements AutoCloseable {
     registry.registerHandler(ApiKeys.DESCRIBE_ACLS, 1, 3, acls::describeAcls);
     registry.registerHandler(ApiKeys.CREATE_ACLS, 1, 3, acls::createAcls);
     registry.registerHandler(ApiKeys.DELETE_ACLS, 1, 3, acls::deleteAcls);
-    var credentialHandlers = new CredentialHandlers(credentials, store);
+    var credentialHandlers = new CredentialHandlers(credentials, controller, hasClusterSecret);
     registry.registerHandler(
         ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, 0, 0, credentialHandlers::describeCredentials);
     registry.registerHandler(

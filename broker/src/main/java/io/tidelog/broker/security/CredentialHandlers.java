@@ -1,8 +1,8 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.broker.control.ControllerAccess;
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.ArrayList;
@@ -39,11 +39,13 @@ final class CredentialHandlers {
   private static final int MAX_ITERATIONS = 16_384;
 
   private final Credentials credentials;
-  private final EntryStore store;
+  private final ControllerAccess controller;
+  private final boolean hasClusterSecret;
 
-  CredentialHandlers(Credentials credentials, EntryStore store) {
+  CredentialHandlers(Credentials credentials, ControllerAccess controller, boolean hasClusterSecret) {
+    this.hasClusterSecret = hasClusterSecret;
     this.credentials = credentials;
-    this.store = store;
+    this.controller = controller;
   }
 
   CompletableFuture<DescribeUserScramCredentialsResponseData> describeCredentials(
@@ -57,8 +59,8 @@ final class CredentialHandlers {
   CompletableFuture<AlterUserScramCredentialsResponseData> alterCredentials(KafkaRequest request) {
     AlterUserScramCredentialsRequestData data =
         request.getBody(AlterUserScramCredentialsRequest.class).data();
-    return store.changeRecords(
-        request, entries -> applyAlterations(data, Credentials.FORMAT.readRecords(entries)));
+    return controller.createSubmitter(request).submitAndAwaitAllViews(
+        ControllerAccess.DEFAULT_TIMEOUT_MS, view -> applyAlterations(data, Credentials.FORMAT.readRecords(view.entries())));
   }
 
   /** The alterations of one user take effect together or not at all. */
@@ -99,7 +101,13 @@ final class CredentialHandlers {
       applyAlteration.accept(
           upsertion.name(),
           () -> {
-            validateIdentity(upsertion.name(), upsertion.mechanism(), altered);
+            UserScramCredentialRecord identity =
+                validateIdentity(upsertion.name(), upsertion.mechanism(), altered);
+            // The change of an existing password is a revocation, which must stay possible.
+            if (!hasClusterSecret && !existingIdentities.contains(identity)) {
+              throw new UnacceptableCredentialException(
+                  "A new credential needs cluster.secret, without which the backups in the bucket would have it unencrypted");
+            }
             updates.add(toRecord(upsertion));
           });
     }
@@ -112,7 +120,6 @@ final class CredentialHandlers {
         Credentials.FORMAT, updates, removals, buildResponse(errorsByUser));
   }
 
-  @CanIgnoreReturnValue
   private UserScramCredentialRecord validateIdentity(
       String user, byte mechanism, Set<UserScramCredentialRecord> altered) {
     if (user.isEmpty()) {

@@ -1,28 +1,16 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.broker.control.ChangeSubmitter;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.Collection;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.requests.ApiError;
 
 /** Reads and changes security records through the controller. Thread-safe. */
 record EntryStore(ControllerAccess controller) {
-  /** See {@link ChangeSubmitter#submitChange}. */
-  <T> CompletableFuture<T> changeRecords(
-      KafkaRequest request, Function<Map<String, byte[]>, Decision<T>> decideFromEntries) {
-    return controller
-        .createSubmitter(request)
-        .submitChange(
-            ControllerAccess.DEFAULT_TIMEOUT_MS, view -> decideFromEntries.apply(view.entries()));
-  }
-
   /**
    * Applies the changes atomically, and completes with their outcome once this broker acts on them.
    */
@@ -31,7 +19,7 @@ record EntryStore(ControllerAccess controller) {
     Decision<ApiError> decision = createDecision(format, updates, removals, ApiError.NONE);
     return decision.command() == null
         ? CompletableFuture.completedFuture(ApiError.NONE)
-        : Futures.captureApiError(() -> changeRecords(request, _ -> decision));
+        : Futures.captureApiError(() -> controller.createSubmitter(request).submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, _ -> decision));
   }
 
   static <R extends Message, T> Decision<T> createDecision(

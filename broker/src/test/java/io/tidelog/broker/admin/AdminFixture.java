@@ -1,5 +1,7 @@
 package io.tidelog.broker.admin;
 
+import java.util.List;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -50,6 +52,10 @@ import org.apache.kafka.common.security.auth.SecurityProtocol;
 final class AdminFixture implements ControllerClient, AutoCloseable {
   final ClusterState state = new ClusterState();
   boolean connectionClosed;
+
+  /** The version of the view of a second broker. */
+  long peerVersion = Long.MAX_VALUE;
+
   LeaderPartition ownedPartition;
   CompletableFuture<Boolean> commit = CompletableFuture.completedFuture(true);
   final ManualScheduler scheduler = new ManualScheduler();
@@ -60,7 +66,11 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
   private ClusterView localView = ClusterView.EMPTY;
 
   AdminFixture() {
-    var settings = new Settings(Map.of("node.id", "0", SecuritySettings.ACL_MODE.key(), "on"));
+    this("secret");
+  }
+
+  AdminFixture(String clusterSecret) {
+    var settings = new Settings(Map.of("node.id", "0", SecuritySettings.ACL_MODE.key(), "on", "cluster.secret", clusterSecret));
     var log =
         (Log)
             Proxy.newProxyInstance(
@@ -204,7 +214,12 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
 
   @Override
   public <R> CompletableFuture<R> runQuery(Query<R> query) {
-    return CompletableFuture.supplyAsync(() -> state.runQuery(query), calls::add);
+    return CompletableFuture.supplyAsync(
+        () ->
+            query instanceof ClusterQuery.ListStaleViews(long version)
+                ? query.getResultType().cast(new ClusterQuery.StaleViews(peerVersion < version ? List.of("broker 1") : List.of()))
+                : state.runQuery(query),
+        calls::add);
   }
 
   @Override

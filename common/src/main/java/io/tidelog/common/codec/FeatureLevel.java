@@ -85,6 +85,9 @@ public final class FeatureLevel {
   /** The controllers' state may have volume services that the settings do not list. */
   public static final int VOLUME_SERVICE_LIST = 2;
 
+  /** The controller leader tells which nodes may still enforce former ACLs and credentials. */
+  public static final int AWAITED_ACCESS_CHANGES = 3;
+
   /** The controllers' state has an audit log. */
   public static final int AUDIT_LOG = 3;
 

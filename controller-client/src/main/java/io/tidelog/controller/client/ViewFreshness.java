@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class ViewFreshness {
   /** The controller holds a poll for up to a second, so the normal age is up to two. */
-  private static final long MAX_POLL_AGE_NS = TimeUnit.SECONDS.toNanos(3);
+  public static final long MAX_POLL_AGE_NS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long MAX_HEARTBEAT_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 

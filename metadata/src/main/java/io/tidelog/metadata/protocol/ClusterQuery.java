@@ -70,6 +70,17 @@ public sealed interface ClusterQuery<R> extends Query<R> {
 
   record AuditEvents(List<AuditEvent> events) {}
 
+  /** Names the nodes that may still serve clients from a view that lacks {@code version}. */
+  @Tag(171)
+  record ListStaleViews(long version) implements ClusterQuery<StaleViews> {
+    @Override
+    public Class<StaleViews> getResultType() {
+      return StaleViews.class;
+    }
+  }
+
+  record StaleViews(List<String> holders) {}
+
   /** Lists the deletions that can still be undone, each topic's in their order. */
   @Tag(141)
   record ListDeletions() implements ClusterQuery<Deletions> {

@@ -25,6 +25,8 @@ final class ClusterQueries {
       case ClusterQuery.ListReassignments _ -> listReassignments();
       case ClusterQuery.DescribeCluster _ -> describeCluster();
       case ClusterQuery.ListDeletions _ -> new DeletionTransitions(tables).listDeletions();
+      case ClusterQuery.ListStaleViews _ ->
+          throw new IllegalArgumentException("Only the leader knows the versions of the views");
       case ClusterQuery.ListAuditEvents list -> tables.audit.prepareQuery(list).get();
       case ClusterQuery.ListWalPartitions(long walEpoch) ->
           new ClusterQuery.Partitions(
