@@ -39,7 +39,8 @@ final class DeletionClock implements AutoCloseable {
       Scheduler scheduler,
       ClusterState state,
       Function<Command, CompletableFuture<CommandResult>> submit,
-      LongSupplier configuredGraceMs, EraseDelays eraseDelays) {
+      LongSupplier configuredGraceMs,
+      EraseDelays eraseDelays) {
     this.scheduler = scheduler;
     this.state = state;
     this.submit = submit;

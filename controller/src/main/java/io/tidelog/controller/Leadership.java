@@ -1,6 +1,5 @@
 package io.tidelog.controller;
 
-import io.tidelog.metadata.protocol.ClusterQuery;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.common.Scheduler;
@@ -13,6 +12,7 @@ import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.protocol.ClockQuery;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.HistoryQuery;
@@ -78,7 +78,8 @@ public final class Leadership implements AutoCloseable {
             scheduler,
             state,
             submit,
-            () -> dynamicSettings.getValue(ClusterSettings.UNDELETE_GRACE_MS), eraseDelays);
+            () -> dynamicSettings.getValue(ClusterSettings.UNDELETE_GRACE_MS),
+            eraseDelays);
     deletionClock.scheduleAdvance();
     this.supervisor = supervisor;
     supervisor.startSupervision(backups::mayRecoverLostWal);

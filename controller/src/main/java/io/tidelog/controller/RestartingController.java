@@ -1,6 +1,5 @@
 package io.tidelog.controller;
 
-import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -15,6 +14,7 @@ import io.tidelog.common.settings.ConfigurationException;
 import io.tidelog.common.settings.NodeSettings;
 import io.tidelog.common.settings.Settings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

@@ -126,14 +126,21 @@ class ControllerNodeTest {
     try (var client = new RpcControllerClient(createSettings(0, Map.of()), group.next())) {
       long version =
           awaitResult(client.submitCommand(new BrokerCommand.AllocateProducerIds(1))).version();
+      // A new leader commits a few commands of its own meanwhile.
+      long minVersion = version + 20;
       CompletableFuture<ClusterUpdate> update =
-          client.pollUpdate(new UpdatePoll(0, version, version + 1));
-      assertEquals(
-          version, awaitResult(client.pollUpdate(new UpdatePoll(0, 0, version))).version());
+          client.pollUpdate(new UpdatePoll(0, version, minVersion));
+      assertTrue(
+          awaitResult(client.pollUpdate(new UpdatePoll(0, 0, version))).version() >= version);
       assertFalse(update.isDone());
       awaitResult(
           client.submitCommand(
               new TopicCommand.UpdateEntries(Map.of("key", new byte[1]), List.of())));
+      while (version < minVersion) {
+        version =
+            awaitResult(client.submitCommand(new BrokerCommand.AllocateProducerIds(1))).version();
+      }
+      assertTrue(awaitResult(update).version() >= minVersion);
       assertEquals(
           Set.of("key", ActiveFeatureLevel.ENTRY_KEY), awaitResult(update).entries().keySet());
     }

@@ -113,7 +113,8 @@ public final class ChangeSubmitter {
                       maxBaseVersion.accumulateAndGet(mayRebase ? view.version() : 0, Math::max));
               Decision<T> decision = computeDecision.apply(view);
               if (decision.command() == null) {
-                return CompletableFuture.completedFuture(new Outcome<T>(decision.buildAnswer().apply(List.of()), view.version()));
+                return CompletableFuture.completedFuture(
+                    new Outcome<T>(decision.buildAnswer().apply(List.of()), view.version()));
               }
               Command command =
                   decision.command().withPrecondition(new Precondition(baseVersion, brokerEpoch));
@@ -124,7 +125,11 @@ public final class ChangeSubmitter {
                         if (result.status() == CommandResult.Status.OK) {
                           return controller
                               .awaitVersion(result.version(), deadlineNs)
-                              .thenApply(_ -> new Outcome<T>(decision.buildAnswer().apply(result.items()), result.version()));
+                              .thenApply(
+                                  _ ->
+                                      new Outcome<T>(
+                                          decision.buildAnswer().apply(result.items()),
+                                          result.version()));
                         }
                         if (result.status() == CommandResult.Status.CONFLICT && !mayRebase) {
                           throw Errors.NOT_CONTROLLER.exception(

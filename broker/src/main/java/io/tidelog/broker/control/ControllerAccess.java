@@ -1,12 +1,12 @@
 package io.tidelog.broker.control;
 
-import io.tidelog.metadata.model.ActiveFeatureLevel;
-import io.tidelog.common.codec.FeatureLevel;
-import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Actor;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -182,7 +182,8 @@ public final class ControllerAccess {
               }
               return createDelay(delayMs)
                   .thenComposeAsync(
-                      _ -> awaitAllViews(version, deadlineNs, Math.min(2 * delayMs, RETRY_DELAY_MS)),
+                      _ ->
+                          awaitAllViews(version, deadlineNs, Math.min(2 * delayMs, RETRY_DELAY_MS)),
                       executor);
             });
   }

@@ -1,6 +1,5 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.rpc.RpcSettings;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -16,6 +15,7 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.DynamicSettings;
+import io.tidelog.rpc.RpcSettings;
 import io.tidelog.rpc.Transport;
 import java.util.HashMap;
 import java.util.List;

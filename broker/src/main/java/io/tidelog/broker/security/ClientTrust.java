@@ -1,7 +1,5 @@
 package io.tidelog.broker.security;
 
-import java.time.Instant;
-import java.security.cert.X509CRL;
 import io.tidelog.common.settings.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,7 +11,9 @@ import java.security.cert.CRLException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -109,7 +109,8 @@ final class ClientTrust implements X509TrustManager {
   private List<X509CRL> readRevocationLists(CertificateFactory parser)
       throws IOException, CRLException {
     try (InputStream input = Files.newInputStream(Path.of(revocationFile))) {
-      List<X509CRL> revocationLists = parser.generateCRLs(input).stream().map(X509CRL.class::cast).toList();
+      List<X509CRL> revocationLists =
+          parser.generateCRLs(input).stream().map(X509CRL.class::cast).toList();
       if (revocationLists.isEmpty()) {
         throw new CRLException(revocationFile + " has no revocation list");
       }

@@ -1,8 +1,8 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.broker.control.ControllerAccess;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.network.KafkaRequest;
 import java.util.ArrayList;
@@ -42,7 +42,8 @@ final class CredentialHandlers {
   private final ControllerAccess controller;
   private final boolean hasClusterSecret;
 
-  CredentialHandlers(Credentials credentials, ControllerAccess controller, boolean hasClusterSecret) {
+  CredentialHandlers(
+      Credentials credentials, ControllerAccess controller, boolean hasClusterSecret) {
     this.hasClusterSecret = hasClusterSecret;
     this.credentials = credentials;
     this.controller = controller;
@@ -59,8 +60,11 @@ final class CredentialHandlers {
   CompletableFuture<AlterUserScramCredentialsResponseData> alterCredentials(KafkaRequest request) {
     AlterUserScramCredentialsRequestData data =
         request.getBody(AlterUserScramCredentialsRequest.class).data();
-    return controller.createSubmitter(request).submitAndAwaitAllViews(
-        ControllerAccess.DEFAULT_TIMEOUT_MS, view -> applyAlterations(data, Credentials.FORMAT.readRecords(view.entries())));
+    return controller
+        .createSubmitter(request)
+        .submitAndAwaitAllViews(
+            ControllerAccess.DEFAULT_TIMEOUT_MS,
+            view -> applyAlterations(data, Credentials.FORMAT.readRecords(view.entries())));
   }
 
   /** The alterations of one user take effect together or not at all. */

@@ -19,7 +19,11 @@ record EntryStore(ControllerAccess controller) {
     Decision<ApiError> decision = createDecision(format, updates, removals, ApiError.NONE);
     return decision.command() == null
         ? CompletableFuture.completedFuture(ApiError.NONE)
-        : Futures.captureApiError(() -> controller.createSubmitter(request).submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, _ -> decision));
+        : Futures.captureApiError(
+            () ->
+                controller
+                    .createSubmitter(request)
+                    .submitChange(ControllerAccess.DEFAULT_TIMEOUT_MS, _ -> decision));
   }
 
   static <R extends Message, T> Decision<T> createDecision(

@@ -1,7 +1,5 @@
 package io.tidelog.broker.admin;
 
-import java.util.List;
-import io.tidelog.metadata.protocol.ClusterQuery;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.control.ControllerAccess;
@@ -20,6 +18,7 @@ import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.ControllerClient;
@@ -30,6 +29,7 @@ import io.tidelog.metadata.state.ClusterState;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -70,7 +70,15 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
   }
 
   AdminFixture(String clusterSecret) {
-    var settings = new Settings(Map.of("node.id", "0", SecuritySettings.ACL_MODE.key(), "on", "cluster.secret", clusterSecret));
+    var settings =
+        new Settings(
+            Map.of(
+                "node.id",
+                "0",
+                SecuritySettings.ACL_MODE.key(),
+                "on",
+                "cluster.secret",
+                clusterSecret));
     var log =
         (Log)
             Proxy.newProxyInstance(
@@ -217,7 +225,11 @@ final class AdminFixture implements ControllerClient, AutoCloseable {
     return CompletableFuture.supplyAsync(
         () ->
             query instanceof ClusterQuery.ListStaleViews(long version)
-                ? query.getResultType().cast(new ClusterQuery.StaleViews(peerVersion < version ? List.of("broker 1") : List.of()))
+                ? query
+                    .getResultType()
+                    .cast(
+                        new ClusterQuery.StaleViews(
+                            peerVersion < version ? List.of("broker 1") : List.of()))
                 : state.runQuery(query),
         calls::add);
   }

@@ -1,10 +1,10 @@
 package io.tidelog.cli.history;
 
-import io.tidelog.cloud.object.BucketProbes;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cloud.object.BucketProbes;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.cloud.object.VerifiedObjectStore;
 import io.tidelog.cloud.s3.S3ObjectStore;
@@ -71,7 +71,9 @@ public final class HistoryCommands {
               bucket,
               CompletableFuture.completedFuture(admin.fetchView().clusterId()),
               System::nanoTime);
-      var probes = new BucketProbes(store, key -> CompletableFuture.supplyAsync(() -> admin.isBucketProbeMissing(key)));
+      var probes =
+          new BucketProbes(
+              store, key -> CompletableFuture.supplyAsync(() -> admin.isBucketProbeMissing(key)));
       for (int index = 0; index < store.getEndpointCount(); index++) {
         awaitResult(probes.verifyEndpoint(index));
       }

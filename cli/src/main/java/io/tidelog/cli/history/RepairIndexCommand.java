@@ -1,7 +1,7 @@
 package io.tidelog.cli.history;
 
-import io.tidelog.common.settings.Settings;
 import io.tidelog.cli.command.TargetOptions;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.history.repair.IndexRepair;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,5 @@
 package io.tidelog.cli.local;
 
-import io.tidelog.common.settings.Settings;
-import io.tidelog.cloud.volume.VolumeSettings;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.broker.network.ListenerSettings;
 import io.tidelog.cli.config.Role;
 import io.tidelog.cli.config.SettingsCatalog;
+import io.tidelog.cloud.volume.VolumeSettings;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +74,8 @@ class NodeConfiguratorTest {
 
     assertEquals(false, new Settings(Map.of()).getValue(VolumeSettings.EMULATION_ENABLED));
     assertEquals("true", new NodeConfigurator(DIRECTORY, definition).getNodeEntries(node).get(key));
-    assertEquals("false", new NodeConfigurator(DIRECTORY, overridden).getNodeEntries(node).get(key));
+    assertEquals(
+        "false", new NodeConfigurator(DIRECTORY, overridden).getNodeEntries(node).get(key));
   }
 
   @Test

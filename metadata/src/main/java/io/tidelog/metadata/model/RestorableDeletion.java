@@ -61,7 +61,14 @@ public record RestorableDeletion(
     long[] merged = Arrays.copyOf(offsets, Math.max(offsets.length, endOffsets.length));
     Arrays.setAll(merged, index -> Math.max(merged[index], getEndOffset(index)));
     return new RestorableDeletion(
-        deletionId, lastVersion, startTimeMs, timeMs, merged, previousRetention, nextLeaderEpoch, graceMs);
+        deletionId,
+        lastVersion,
+        startTimeMs,
+        timeMs,
+        merged,
+        previousRetention,
+        nextLeaderEpoch,
+        graceMs);
   }
 
   /** Sets the times that are missing, and the grace period. */
@@ -75,7 +82,8 @@ public record RestorableDeletion(
             timeMs == NO_TIME ? clockMs : timeMs,
             endOffsets,
             previousRetention,
-            nextLeaderEpoch, newGraceMs);
+            nextLeaderEpoch,
+            newGraceMs);
   }
 
   /** Returns one deletion for this one and the next. Neither may delete the topic. */
@@ -88,7 +96,8 @@ public record RestorableDeletion(
                 next.timeMs,
                 endOffsets,
                 previousRetention,
-                0, Math.max(graceMs, next.graceMs))
+                0,
+                Math.max(graceMs, next.graceMs))
             .withEndOffsets(next.endOffsets);
     return next.previousRetention == null
         ? merged
@@ -104,6 +113,7 @@ public record RestorableDeletion(
         timeMs,
         endOffsets,
         previousRetention == null ? later : previousRetention.mergeLimits(later),
-        nextLeaderEpoch, graceMs);
+        nextLeaderEpoch,
+        graceMs);
   }
 }

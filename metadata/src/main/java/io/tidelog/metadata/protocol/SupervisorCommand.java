@@ -151,7 +151,8 @@ public sealed interface SupervisorCommand extends Command {
    */
   @Tag(441)
   @Since(FeatureLevel.RESTORABLE_DELETIONS)
-  record AdvanceDeletionClock(long clockMs, long graceMs, long maxGraceMs) implements SupervisorCommand {
+  record AdvanceDeletionClock(long clockMs, long graceMs, long maxGraceMs)
+      implements SupervisorCommand {
     public AdvanceDeletionClock(long clockMs, long graceMs) {
       this(clockMs, graceMs, graceMs);
     }

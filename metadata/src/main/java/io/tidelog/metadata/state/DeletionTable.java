@@ -1,12 +1,12 @@
 package io.tidelog.metadata.state;
 
-import java.util.function.UnaryOperator;
 import io.tidelog.metadata.model.RestorableDeletion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The {@link RestorableDeletion}s of each topic, the oldest first. Only commands mutate. */

@@ -195,9 +195,7 @@ final class DeletionTransitions {
     deletions.advanceClock(command.clockMs(), command.graceMs(), command.maxGraceMs());
     int topicCount = topics.getTopics().size();
     for (int topicNumber : deletions.listTopicNumbers()) {
-      finalizeDeletions(
-          getTopic(topicNumber),
-          deletion -> deletions.getRemainingMs(deletion) == 0);
+      finalizeDeletions(getTopic(topicNumber), deletion -> deletions.getRemainingMs(deletion) == 0);
     }
     return topicCount - topics.getTopics().size();
   }

@@ -1,8 +1,7 @@
 package io.tidelog.system.faults;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import org.junit.jupiter.api.Test;
 import static io.tidelog.system.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,13 +95,20 @@ class FullControllerDiskTest {
     try (var cluster = TestCluster.startCluster(1, 3, Map.of())) {
       LocalNode controller = cluster.getCluster().getNode(Role.CONTROLLER, 0);
       controller.killProcess();
-      cluster.getCluster().setOverride("controller-0/launch.prefix", "unshare --user --map-root-user --mount sh " + script);
-      cluster.getCluster().setOverride("controller-0/data.directory", mountPoint.resolve("data").toString());
+      cluster
+          .getCluster()
+          .setOverride(
+              "controller-0/launch.prefix", "unshare --user --map-root-user --mount sh " + script);
+      cluster
+          .getCluster()
+          .setOverride("controller-0/data.directory", mountPoint.resolve("data").toString());
       controller.startProcess();
       Long processId = controller.getPid();
       waitUntil(
           "the controller waits for space",
-          () -> assertDoesNotThrow(() -> Files.readString(controller.getLogFile())).contains("Restarting this controller once"));
+          () ->
+              assertDoesNotThrow(() -> Files.readString(controller.getLogFile()))
+                  .contains("Restarting this controller once"));
 
       Files.delete(Path.of("/proc/" + processId + "/root" + mountPoint, "filler"));
 

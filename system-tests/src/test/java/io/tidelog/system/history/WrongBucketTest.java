@@ -1,7 +1,5 @@
 package io.tidelog.system.history;
 
-import io.tidelog.system.CommandRun;
-import java.util.Locale;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,6 +14,7 @@ import io.tidelog.cloud.s3.S3ObjectStore;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.emulator.object.ObjectServiceNode;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.system.CommandRun;
 import io.tidelog.system.PortRange;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.VerifiedTopic;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,9 +83,12 @@ final class WrongBucketTest {
         }
         Map<String, String> environment = new HashMap<>();
         for (String key : cluster.getCluster().getClientEntries().keySet()) {
-          environment.put("TIDELOG_" + key.toUpperCase(Locale.ROOT).replace('.', '_'), entries.get(key));
+          environment.put(
+              "TIDELOG_" + key.toUpperCase(Locale.ROOT).replace('.', '_'), entries.get(key));
         }
-        CommandRun.startCommand(environment, "history", "repair").assertExitCode(1).assertErrorContains(expectedError);
+        CommandRun.startCommand(environment, "history", "repair")
+            .assertExitCode(1)
+            .assertErrorContains(expectedError);
 
         LocalNode broker = cluster.getBroker(0);
         broker.killProcess();
