@@ -64,7 +64,8 @@ final class ProducerHandlers {
             : coordinator.initializeProducer(
                 data.transactionalId(),
                 new ProducerIdentity(data.producerId(), data.producerEpoch()),
-                data.transactionTimeoutMs());
+                data.transactionTimeoutMs(),
+                request.isCancelled());
     return initialization.handle(
         (producer, failure) -> {
           ProducerIdentity identity = failure == null ? producer : ProducerIdentity.NONE;

@@ -115,8 +115,15 @@ final class TransactionCoordinator {
         () -> producerIds.refreshBlock().thenCompose(_ -> takeProducerId()));
   }
 
+  /**
+   * Changes nothing once {@code isCancelled} holds. The client repeats a request whose connection
+   * has closed, and the original could otherwise fence the identity that the retry received.
+   */
   CompletableFuture<ProducerIdentity> initializeProducer(
-      String transactionalId, ProducerIdentity expected, int timeoutMs) {
+      String transactionalId,
+      ProducerIdentity expected,
+      int timeoutMs,
+      BooleanSupplier isCancelled) {
     if (timeoutMs <= 0 || (timeoutMs > maxTimeoutMs && expected.equals(ProducerIdentity.NONE))) {
       return CompletableFuture.failedFuture(Errors.INVALID_TRANSACTION_TIMEOUT.exception());
     }
@@ -127,6 +134,9 @@ final class TransactionCoordinator {
                 applyTransition(
                     transactionalId,
                     current -> {
+                      if (isCancelled.getAsBoolean()) {
+                        throw Errors.CONCURRENT_TRANSACTIONS.exception();
+                      }
                       TransactionTransitions.checkTimeout(current, timeoutMs, maxTimeoutMs);
                       return current != null
                               && expected.equals(ProducerIdentity.NONE)
@@ -137,7 +147,7 @@ final class TransactionCoordinator {
         .thenCompose(
             record ->
                 record.state().isPrepared()
-                    ? initializeProducer(transactionalId, expected, timeoutMs)
+                    ? initializeProducer(transactionalId, expected, timeoutMs, isCancelled)
                     : CompletableFuture.completedFuture(record.producer()));
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,6 +147,8 @@ final class TransactionShard implements ShardTable.Shard {
       if (refusal instanceof InvalidTxnStateException) {
         // The response has no message, and the error is fatal for the producer.
         LOG.info("Refused to end transactionalId={} in its state: {}", transactionalId, current);
+      } else if (refusal instanceof ProducerFencedException) {
+        LOG.info("Refused a fenced producer of transactionalId={}: {}", transactionalId, current);
       }
       return logAccess
           .confirmAnswer(partition, refusal)

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -77,8 +78,15 @@ public final class EmbeddedTransactions {
   }
 
   public CompletableFuture<Answer> initializeProducer(String transactionalId, int timeoutMs) {
+    return initializeProducer(transactionalId, timeoutMs, () -> false);
+  }
+
+  /** {@code isCancelled} returns whether the request's connection has closed. */
+  public CompletableFuture<Answer> initializeProducer(
+      String transactionalId, int timeoutMs, BooleanSupplier isCancelled) {
     return toAnswer(
-        service.coordinator.initializeProducer(transactionalId, ProducerIdentity.NONE, timeoutMs));
+        service.coordinator.initializeProducer(
+            transactionalId, ProducerIdentity.NONE, timeoutMs, isCancelled));
   }
 
   public CompletableFuture<Answer> addPartitions(
