@@ -47,9 +47,16 @@ final class AdminOperations implements AutoCloseable {
   private final WorkloadContext context;
   private final Admin admin;
 
+  /**
+   * Nothing waits for a move, so a slow cluster can fill this client's queue. Each call then
+   * reaches its broker with almost no time left, which must not affect the other calls.
+   */
+  private final Admin moveAdmin;
+
   AdminOperations(WorkloadContext context) {
     this.context = context;
     admin = context.getClients().createAdmin();
+    moveAdmin = context.getClients().createAdmin();
   }
 
   /** Returns whether the topic is known to exist. */
@@ -257,14 +264,14 @@ final class AdminOperations implements AutoCloseable {
    */
   void startMove(TopicPartition partition, int brokerIndex) {
     var _ =
-        admin
+        moveAdmin
             .describeCluster()
             .nodes()
             .thenApply(
                 brokers -> {
                   int brokerId =
                       List.copyOf(brokers).get(Math.floorMod(brokerIndex, brokers.size())).id();
-                  return admin.alterPartitionReassignments(
+                  return moveAdmin.alterPartitionReassignments(
                       Map.of(
                           partition, Optional.of(new NewPartitionReassignment(List.of(brokerId)))));
                 });
@@ -290,6 +297,7 @@ final class AdminOperations implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+    moveAdmin.close(Duration.ZERO);
   }
 
   private static <V> Map<TopicPartition, V> mapEachTo(List<TopicPartition> partitions, V value) {
