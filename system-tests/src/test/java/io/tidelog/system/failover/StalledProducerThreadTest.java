@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
  */
 class StalledProducerThreadTest {
   private static final String TOPIC = "stalled";
+  private static final Pattern TOPIC_QUERY = Pattern.compile("Request metadata for [0-9]+ topic");
 
   /** Suspends the library's thread that first logs a message which matches {@code pattern}. */
   private static final class Breakpoint {
@@ -64,6 +66,7 @@ class StalledProducerThreadTest {
 
   private final List<Breakpoint> breakpoints = new CopyOnWriteArrayList<>();
   private final Map<String, Long> acknowledgedOffsets = new HashMap<>();
+  private final AtomicInteger pendingTopicQueryCount = new AtomicInteger();
   private Optional<String> fatalError = Optional.empty();
   private volatile boolean hasLoggedRefusal;
 
@@ -106,7 +109,7 @@ class StalledProducerThreadTest {
   }
 
   private void sendOvertakingBatch(FailoverFixture fixture, LibrdkafkaProducer client) {
-    Breakpoint metadataReceived = addBreakpoint("Received metadata");
+    Breakpoint metadataReceived = addBreakpoint("Received metadata.*application requested");
     Breakpoint overtakenSent = addBreakpoint("Sent ProduceRequest");
     Breakpoint overtakenRefused = addBreakpoint("\\[NOT LEADER]");
     Breakpoint overtakingStored = addBreakpoint("BaseSeq 1\\) (delivered|.*duplicate sequence)");
@@ -155,6 +158,10 @@ class StalledProducerThreadTest {
           message -> {
             if (message.contains("[NOT LEADER]")) {
               hasLoggedRefusal = true;
+            } else if (TOPIC_QUERY.matcher(message).find()) {
+              pendingTopicQueryCount.incrementAndGet();
+            } else if (message.contains("Received metadata (for ")) {
+              pendingTopicQueryCount.decrementAndGet();
             }
             breakpoints.forEach(breakpoint -> breakpoint.onLogMessage(message));
           });
@@ -166,6 +173,8 @@ class StalledProducerThreadTest {
       moveTopic(fixture, 0);
 
       client.loadMetadata(List.of(TOPIC));
+      // Opening the topic starts a second query, whose late response could name the next leader.
+      waitUntil("every Metadata request is answered", () -> pendingTopicQueryCount.get() <= 0);
 
       scenario.accept(fixture, client);
       producer.waitForAcknowledgements();
