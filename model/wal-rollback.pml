@@ -3,12 +3,15 @@
 
    A replica stores frames in order, each with a marker that has the positions which the replicas had
    confirmed when the writer sent that frame. The writer then fails, any replicas restart, and a
-   recoverer reads all three.
+   recoverer reads all three. An operator may have declared any of them lost, rightly or not. The
+   recoverer reads those only if fewer than two others exist.
 
    Properties
-     1. With at most one faulty replica, the recoverer finds every confirmed frame.
+     1. With at most one faulty or declared replica, the recoverer finds every confirmed frame.
      2. An end before a confirmed frame is stored as unverified.
      3. Such an end needs the vote of an old disk that no surviving marker contradicts.
+     4. With at most one empty disk and no old one, it finds every confirmed frame after any
+        declarations.
 
    Each WITHOUT_* macro removes one guard. */
 
@@ -22,7 +25,7 @@ byte sent_count, stored[3], confirmed[3];
 
 /* Row N is the marker that covers N frames. */
 byte marker_progress[3 * (FRAME_COUNT + 1)];
-bit restarted[3], reverted[3], lost[3];
+bit restarted[3], reverted[3], lost[3], declared[3];
 
 inline advance_replica(id) {
   if
@@ -32,7 +35,7 @@ inline advance_replica(id) {
 }
 
 init {
-  byte id, fault_count, trusted_count, vote_count, end_position;
+  byte id, fault_count, empty_count, old_count, remaining_count, trusted_count, vote_count, end_position;
   bit has_consistent_old_disk, unverified;
   do
   :: d_step { sent_count < FRAME_COUNT -> sent_count++;
@@ -54,9 +57,22 @@ init {
       if
       :: skip
       :: restarted[id] = 1
-      :: lost[id] = 1; stored[id] = 0; fault_count++
-      :: stored[id] > 0 -> restarted[id] = 1; reverted[id] = 1; fault_count++;
+      :: lost[id] = 1; stored[id] = 0; empty_count++
+      :: stored[id] > 0 -> restarted[id] = 1; reverted[id] = 1; old_count++;
          do :: stored[id] > 1 -> stored[id]-- :: stored[id]--; break od
+      fi;
+      if :: declared[id] = 1 :: skip fi;
+      fault_count = fault_count + (lost[id] || reverted[id] || declared[id]);
+      remaining_count = remaining_count + (!lost[id] && !declared[id])
+    }
+    for (id : 0 .. 2) {
+      if
+#ifdef WITHOUT_RETURNED_REPLICAS
+      :: declared[id] -> lost[id] = 1; stored[id] = 0
+#else
+      :: declared[id] && remaining_count >= 2 -> lost[id] = 1; stored[id] = 0
+#endif
+      :: else
       fi
     }
     end_position = MAX(MAX(stored[0], stored[1]), stored[2]);
@@ -76,6 +92,7 @@ init {
     unverified = trusted_count < 2;
 #endif
     assert(fault_count > 1 || (vote_count >= 2 && end_position >= QUORUM_END)); /* Property 1 */
+    assert(old_count > 0 || empty_count > 1 || (vote_count >= 2 && end_position >= QUORUM_END)); /* Property 4 */
     if
     :: vote_count >= 2 && end_position < QUORUM_END ->
        assert(unverified); /* Property 2 */

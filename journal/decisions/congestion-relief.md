@@ -70,3 +70,8 @@ With a changing tenth of slow machines, the simulated full-size day has 271 brok
 - A starved broker's queue is in its sockets, so its delay shows late. The wait for a core shows at once, but does not say whether clients suffer, and a takeover is not free for them. The unread bytes of the sockets would say it.
 - A handoff from a saturated link waits for the WAL's window. With broker 0's WAL limited to 40 Mbit/s by `tc`, the round had not ended after 1.8 s, the WAL was retired, and the pauses were 3.4 and 9.1 s. Up to 26% of the cores were stolen in that run,
   and the fleet was still behind from its start. A second pair of runs at 20 Mbit/s had 40% of steal time and shows nothing: 6.2 and 19.8 s, against 4.2 and 14.4 s before the change.
+
+## The model
+
+The handoff's timeout now grows with the delay of the last appends, and a writable WAL has 8 transfers in progress instead of 3. `model/ownership.pml` needs no change for either.
+It has no clock: the writer may resume at any step before it submits, and the controller may abort at any step, which includes every timeout. The transfers concern different partitions.

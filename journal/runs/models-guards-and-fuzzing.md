@@ -37,7 +37,7 @@
 | | | 1 frame, 2 faults and a power loss | 816,529 | |
 | | | 2 replicas, 3 frames | 304,635 | |
 | | | 1 replica, 3 frames | 1,845 | |
-| `wal-rollback.pml` | The detection and report of old disks on any number of replicas | 3 frames | 2,929,202 | 3 |
+| `wal-rollback.pml` | The detection and report of old disks on any number of replicas, after any declarations of loss | 3 frames | 19,411,302 | 4 |
 | `ownership.pml` | Confirmation, checkpoints, trim, upload, handoff, retirement, fencing, recovery, volume removal and reuse | 3 WALs, 2 attempts, 3 appends | 61,546,294 | 14 |
 | | | 2 WALs, 3 attempts, 2 appends | 22,005,143 | |
 | `objects.pml` | Upload, commit, compaction, deletion, orphan scan | 2 epochs, 4 objects | 1,501,392 | 5 |

@@ -10,11 +10,14 @@ import io.tidelog.metadata.model.Volume;
 import io.tidelog.metadata.model.Volume.Attachment;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.ClusterQuery;
+import io.tidelog.metadata.protocol.CommandResult;
+import io.tidelog.metadata.protocol.OperatorCommand;
 import io.tidelog.metadata.protocol.SupervisorCommand;
 import io.tidelog.volumeservice.VolumeStorage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,11 @@ class ReplicaRecoveryTest {
                     Arguments.of(fault, true, true),
                     Arguments.of(fault, true, false),
                     Arguments.of(fault, false, true)));
+  }
+
+  static Stream<Arguments> listWriterModes() {
+    return Stream.of(
+        Arguments.of(true, true), Arguments.of(true, false), Arguments.of(false, true));
   }
 
   @ParameterizedTest
@@ -140,6 +148,52 @@ class ReplicaRecoveryTest {
 
     assertTrue(loss.getMessage().contains("no lost write"), loss.getMessage());
     assertTrue(listNotices().getFirst().contains("were recovered from restarted volume services"));
+  }
+
+  /** The last acknowledged frames are only on the declared replica and the emptied one. */
+  @ParameterizedTest
+  @MethodSource("listWriterModes")
+  void recoversFromAWronglyDeclaredReplica(boolean hasStreams, boolean followed) {
+    startLoad(hasStreams, followed);
+
+    returnDeclaredReplica(false);
+
+    checkClusterAfterUpload();
+  }
+
+  @Test
+  void keepsTheWalOfflineIfADeclaredReplicaReturnsWithAnOldDisk() {
+    startLoad(true, true);
+    cluster.getTrace().tolerateCorruption();
+
+    returnDeclaredReplica(true);
+
+    assertEquals(
+        Wal.UNKNOWN_END, cluster.getState().getFleet().findWal(wal.walEpoch()).endPosition());
+  }
+
+  /** The first replica is declared lost and restarts, the second is empty, and the third lags. */
+  private void returnDeclaredReplica(boolean hasOldDisk) {
+    FakeVolumeNode laggingNode = cluster.getVolumes().getNode(wal.getVolumeIds().getLast());
+    laggingNode.setPaused(true);
+    cluster.getScheduler().runFor(200);
+    workload.stopLoad();
+    cluster.getBroker(0).killProcess(true);
+    var declaration = new OperatorCommand.DeclareVolumesLost(Set.of(wal.volumeId()));
+    assertEquals(
+        CommandResult.Status.OK,
+        cluster
+            .getScheduler()
+            .awaitResult(cluster.getOperator().submitCommand(declaration))
+            .status());
+    laggingNode.restartProcess();
+    cluster.getVolumes().destroyVolume(wal.getVolumeIds().get(1));
+    if (hasOldDisk) {
+      faultyNode.restartProcess(oldDisk);
+    } else {
+      faultyNode.restartProcess();
+    }
+    cluster.getScheduler().runFor(20_000);
   }
 
   /** {@code oldDiskSource} is called once the third replica receives no more frames. */
