@@ -267,6 +267,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     var _ = ((DuplexChannel) channel).shutdownOutput();
   }
 
+  boolean isOutputClosed() {
+    return outputClosed;
+  }
+
   /** See {@link RequestProcessor#prefetchState}. */
   public int prefetchState() {
     return (pendingResponses.isEmpty() ? 0 : 1)

@@ -40,6 +40,7 @@ final class DispatchedRequest {
   private final EncodingHandler handler;
   private final ClientState client;
   private final Object tenant;
+  private final boolean encrypted;
   private final long arrivalTimeNs;
 
   /** Completes with the response and its size field, or with the reason to close the connection. */
@@ -63,7 +64,8 @@ final class DispatchedRequest {
   private volatile long sharedBytes;
 
   DispatchedRequest(
-      RequestExecutors executors, EncodingHandler handler, ClientState client, long arrivalTimeNs) {
+      RequestExecutors executors, EncodingHandler handler, ClientState client, boolean encrypted, long arrivalTimeNs) {
+    this.encrypted = encrypted;
     this.arrivalTimeNs = arrivalTimeNs;
     this.executors = executors;
     this.handler = handler;
@@ -196,7 +198,8 @@ final class DispatchedRequest {
             ? 0
             : executors.quota.chargeThreadTime(
                 requestContext, client.unchargedThreadTimeNs.getAndSet(0));
-    long sizeBytes = body.unsharedBytes();
+    // TLS copies the shared part for each connection.
+    long sizeBytes = encrypted ? body.sizeBytes() : body.unsharedBytes();
     sharedBytes = body.sizeBytes() - sizeBytes;
     if (body.sizeBytes() <= SMALL_RESPONSE_BYTES) {
       completeResponse(RequestCodec.frameResponse(header, encodeBody(header, body), () -> {}));

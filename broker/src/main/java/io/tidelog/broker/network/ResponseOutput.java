@@ -104,11 +104,14 @@ public final class ResponseOutput {
 
   /** As the other overload, with {@code sharedBytes} in a {@link SharedResponsePart}. */
   void addResponse(ByteBuf response, long sharedBytes) {
-    // TLS copies the bytes when they are flushed.
-    if (!connection.isEncrypted()) {
-      queuedSharedBytes += Math.min(sharedBytes, response.readableBytes());
+    queuedSharedBytes += Math.min(sharedBytes, response.readableBytes());
+    if (connection.isEncrypted()) {
+      // The release ends the response's charge, and TLS releases it as soon as it has a copy.
+      addResponse(response.retain());
+      requireNonNull(lastWrite).addListener(_ -> response.release());
+    } else {
+      addResponse(response);
     }
-    addResponse(response);
   }
 
   /** Returns whether the socket has not yet accepted all bytes of the last flush. */
@@ -157,7 +160,8 @@ public final class ResponseOutput {
       limitUnsentBytes();
     }
     DirectSocket socket = connection.getReader().getSocket();
-    if (buffer != null && socket != null && lastWrite == null) {
+    // After a shutdown, EPIPE would close the input too. Netty only fails the write.
+    if (buffer != null && socket != null && lastWrite == null && !connection.isOutputClosed()) {
       try {
         socket.sendBytes(buffer);
       } catch (IOException e) {
