@@ -11,4 +11,11 @@
 
 **Fix.** It is charged the topic's `max.message.bytes`, as Fetch does for a WAL. The tester's script then held in 3 of 3 runs, at 43 MiB.
 
-**Cost.** With a large `max.message.bytes`, fewer reads run at once. Batches from before that setting was lowered can still exceed their charge.
+**Cost.** With a large `max.message.bytes`, fewer reads run at once.
+
+## After `max.message.bytes` was lowered
+
+**Found by** a review, and confirmed by `SharePartitionTest.keepsABatchAboveTheLoweredLimitOnlyWithMemory`: an older batch of 9 MiB was kept although the budget was exhausted.
+
+**Fix.** A result that exceeds its charge is dropped if the other reads exhaust the budget, and the repeated read is charged that size. Fetch already did so.
+Charging every read for the largest batch that a WAL can store was rejected, because it would allow fewer reads at once on every topic.

@@ -47,6 +47,9 @@ final class BatchSource {
   private @Nullable CompletableFuture<ReadResult> runningRead;
   private long retryTimeNs;
 
+  /** The size of the last result if it exceeded its charge, and otherwise 0. */
+  private int requiredBytes;
+
   /** The result of one cold read. It counts against the budget until no response needs it. */
   private final class Chunk extends AbstractReferenceCounted {
     final long startOffset;
@@ -234,7 +237,7 @@ final class BatchSource {
     // A result has at least one whole batch.
     int chargedBytes =
         Math.max(
-            maxBytes, context.maxBatchBytesByPartitionId().applyAsInt(partition.getPartitionId()));
+            Math.max(maxBytes, requiredBytes), context.maxBatchBytesByPartitionId().applyAsInt(partition.getPartitionId()));
     memory.addUsage(chargedBytes);
     CompletableFuture<ReadResult> read = partition.readCold(offset, limitOffset, maxBytes);
     runningRead = read;
@@ -244,7 +247,15 @@ final class BatchSource {
             read,
             result -> {
               memory.addUsage(-chargedBytes);
-              addChunk(new Chunk(offset, readCommitted, result));
+              // A batch may be from before max.message.bytes was lowered.
+              int sizeBytes = result.batches().readableBytes();
+              requiredBytes = sizeBytes > chargedBytes ? sizeBytes : 0;
+              if (requiredBytes > 0 && memory.isExhausted()) {
+                result.batches().release();
+                runningRead = null;
+              } else {
+                addChunk(new Chunk(offset, readCommitted, result));
+              }
             },
             failure -> {
               memory.addUsage(-chargedBytes);

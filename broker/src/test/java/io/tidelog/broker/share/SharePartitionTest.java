@@ -169,6 +169,27 @@ class SharePartitionTest {
     assertEquals(MAX_BATCH_BYTES, memory.getUsedBytes());
   }
 
+  @Test
+  void keepsABatchAboveTheLoweredLimitOnlyWithMemory() {
+    batches.add(
+        Unpooled.wrappedBuffer(
+            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[9 << 20]))
+                .buffer()));
+    highWatermark = 1;
+    openPartition();
+    partition.acquireRecords(new Acquisition("member", 100, 1 << 20, true));
+    memory.addUsage(memory.getLimitBytes());
+
+    scheduler.runFor(1);
+
+    long usedBytes = memory.getUsedBytes();
+    memory.addUsage(-memory.getLimitBytes());
+    assertEquals(memory.getLimitBytes(), usedBytes);
+    partition.acquireRecords(new Acquisition("member", 100, 1 << 20, true));
+    assertEquals(batches.getFirst().readableBytes(), memory.getUsedBytes());
+    assertEquals(List.of("0-0#1"), acquireRecords(100));
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 3", "500000, 0"})
   void keepsAColdReadForASlowMemberUnlessMemoryIsScarce(long otherBytes, int expectedCount) {
