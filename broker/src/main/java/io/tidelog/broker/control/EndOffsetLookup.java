@@ -4,6 +4,7 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.ReadablePartition;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
@@ -27,7 +28,7 @@ public final class EndOffsetLookup {
       new RpcMethod<>("group.findRanges.v1", Query.class, Ranges.class);
 
   /** The offsets that a partition has. */
-  public record Range(long logStartOffset, long highWatermark) {}
+  public record Range(long logStartOffset, long highWatermark, List<LostRange> lostRanges) {}
 
   /** Omits the partitions that the broker does not own. */
   public record Ranges(Map<Long, Range> rangeByPartitionId) {}
@@ -96,7 +97,7 @@ public final class EndOffsetLookup {
       ReadablePartition partition = logAccess.getLog().findReadablePartition(partitionId);
       if (partition != null) {
         ranges.put(
-            partitionId, new Range(partition.getLogStartOffset(), partition.getHighWatermark()));
+            partitionId, new Range(partition.getLogStartOffset(), partition.getHighWatermark(), partition.getLostRanges()));
       }
     }
     return new Ranges(ranges);

@@ -8,6 +8,7 @@ import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.broker.share.ShareLag;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -219,16 +220,9 @@ public record ShareGroupApis(
               ranges.forEach(
                   (partitionId, range) ->
                       requireNonNull(startedById.get(partitionId))
-                          .setLag(computeLag(requireNonNull(statesById.get(partitionId)), range)));
+                          .setLag(ShareLag.computeLag(requireNonNull(statesById.get(partitionId)), range)));
               return result;
             },
             request.executor());
-  }
-
-  private static long computeLag(ShareState state, EndOffsetLookup.Range range) {
-    return Math.clamp(
-        range.highWatermark() - state.startOffset() - state.completedCount(),
-        0,
-        Math.max(0, range.highWatermark() - range.logStartOffset()));
   }
 }
