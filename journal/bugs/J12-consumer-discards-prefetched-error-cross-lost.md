@@ -39,3 +39,12 @@ Each ran `AbandonWalTest`, whose Java consumers have `auto.offset.reset=earliest
 
 Both stop every group with `earliest`, in order to warn a consumer that seeks to the beginning across a loss that an operator has confirmed.
 With three WAL replicas, a lost range now needs the loss of two of them.
+
+## The proof, for any format
+
+Let consumer E have `earliest`, and let consumer N have `none` and an application that calls `seekToBeginning` after it has consumed the records before the range, without a further poll.
+Both have prefetched the range's first offset. E resets because of the response, and N discards it unread. Both then send ListOffsets for the log start, and fetch from there.
+The protocol has no field for the policy, so by induction they send the same requests for any responses that E survives, and those responses pass the range for both or for neither.
+Nothing here depends on what a broker stores or how it numbers offsets.
+
+Only the error itself could be omitted, so that every consumer crosses the range silently, as on Kafka. That would remove the promised report for all of them.

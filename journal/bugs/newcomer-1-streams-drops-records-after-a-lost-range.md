@@ -19,3 +19,7 @@ Without the error, the store would keep records that its changelog lacks. A fata
 `StreamsAfterLossTest` is marked as an intermittent expected failure. In its one run, all 12 tasks were corrupted and no record was dropped, so the remainder has not been seen.
 
 **Script.** `newcomer/streams-after-restore.py` held in 2 of 2 runs.
+
+**Why no broker can remove the remainder.** The store has updates that no copy of the changelog has, so it must be wiped, and only Streams can do that. A broker can answer the restore consumer with records,
+which leaves the store wrong; with no answer or a fatal error, which stops the job; or with an out-of-range or truncation error. Streams handles both of those as a corrupted task, and that handling drops the records.
+The checkpoint is a file of the client, so no stored format or numbering of offsets changes these cases.

@@ -28,3 +28,7 @@ flag; such a retry gets a sequence error, which aborts its transaction.
 (`RecordAccumulator.insertInSequenceOrder`), so it repeats the batch at 0 and never the one before it, until they expire. Storing that batch would reorder
 the records, and acknowledging it would lose them. The script passed once, and once ended with 2: four sends failed, and every acknowledged record was stored.
 `SequenceWrapTest` shows this with a plain move, and is expected to fail.
+
+**Why no response helps.** Once the client has queued both batches for a retry, it sends only the later one. A success loses or reorders the earlier batch, a retriable error repeats the request, and
+any other error fails the send. Only a new epoch before the wrap would avoid that state. A broker can force one only with a sequence error, after which Java renumbers its unacknowledged batches,
+so a stored one whose response was lost is stored twice. That trades a reported failure for a silent duplicate. The order of retries is the client's own, so a change of leader on Kafka has the same trigger.
