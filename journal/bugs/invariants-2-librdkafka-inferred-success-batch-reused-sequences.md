@@ -1,7 +1,7 @@
 # invariants-2: librdkafka inferred the success of a batch with reused sequences
 
-**State:** client defect.
-**Expected-to-fail test:** `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner`
+**State:** fixed for every client that is recognized as librdkafka.
+**Test:** `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner`
 
 **Found by** the independent test of invariants. After an abort as in [invariants-1](invariants-1-committed-transaction-lost-records-passed-retries.md), a batch that matched no stored one
 was reported as delivered without an offset, and its transaction committed without it.
@@ -30,10 +30,25 @@ The median abort of 2.14.1 took 12.8 ms instead of 11.7 ms, in one run each on a
 | 2.14.1, drains | 16 timeouts | 27 timeouts |
 | 2.0.2, drains | 25 timeouts | 16 timeouts |
 
-**Still open** for librdkafka before 2.0, which is older than the oldest supported version, and for a wrapper whose ApiVersions request does not give the library's version.
+**At first it stayed open** for librdkafka before 2.0, which is older than the oldest supported version, and for a wrapper whose ApiVersions request does not give the library's version.
 In the source of 1.9.2, `rd_kafka_txn_handle_EndTxn` fails the abort after this error without requesting an epoch, so such a client could never abort. These clients get a success response.
 
 **Tests.** Those of invariants-1, `CASE=implicit commit_after_abort_loses_records.py` and `aborts_during_kills.py`.
 In `SequenceRestartTest`, `acknowledgesNoSuccessorOfAnUnstoredBatchAfterAnAbort` and `requiresANewEpochOnlyAfterAbortsOfClientsThatCanRequestOne` cover the second path,
-and `withholdsSuccessAfterAReusedSequenceThatMissedTheOwner` is expected to fail for the remaining clients.
+and `withholdsSuccessAfterAReusedSequenceThatMissedTheOwner` covers the remaining clients.
 `aborts_bump_epoch.py` checks aborts with records and offsets, and fencing. It fails without the fix, and passed with nine releases from 2.0.2 to 2.14.1.
+
+## Without a new epoch
+
+The partition cannot refuse the successor, but the loss also needs the client's inference, and only error code 0 triggers that. So each stored transactional batch of a librdkafka that does not
+report version 2.0 or later gets `DUPLICATE_SEQUENCE_NUMBER` with its offset, as for a [resumed producer](../decisions/producer-sequences.md). The earlier batch stays queued, its retry
+is refused as a reused sequence, and the transaction can only abort.
+
+| Rejected option | Reason |
+|---|---|
+| Give that answer only after an abort in the epoch | The producer's entry has no free bit. Its flag for a resumed producer also changes the meaning of other fields |
+| Take a hidden version for 2.0 or later | A hidden 1.x could never abort |
+| Give that answer to every unknown software name | A library that does not expect the code would fail every transaction. A wrapper that replaces every name therefore keeps the defect, if a refusal is lost or it is routed to owners |
+
+**Cost.** Those clients count each transactional Produce response as an error in their statistics. The application sees a success with the offset.
+`refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt` now names version 2.0.2, because it expects code 0 for its first batch. `SequencePolicyTest` has the other versions.

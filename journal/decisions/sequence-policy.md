@@ -56,7 +56,7 @@ Their overhead filled the budget of `ExpiredProducerTest` for good, so small chu
 | Has the stored records | Success, with its offset and append time |
 | Has other records | `OUT_OF_ORDER_SEQUENCE_NUMBER` |
 | Has sequence 0, the stored records and another base timestamp | That error for franz-go and Sarama. For others, only if it is not among the last five batches |
-| Has no known offset, and is not the original batch at sequence 0 | That error at sequence 0 and for Sarama. Otherwise `DUPLICATE_SEQUENCE_NUMBER` |
+| Has no known offset, and is not the original batch at sequence 0 | That error for every client that may reuse its sequence; at first only at sequence 0 and for Sarama. Otherwise `DUPLICATE_SEQUENCE_NUMBER` |
 
 Apparent duplicates that are pipelined behind a refused sequence 0 get `NOT_ENOUGH_REPLICAS`. Once a producer has reused a sequence, its
 apparent duplicates on that connection get the sequence error unless their hashes match. Sarama then gets it for matching ones above

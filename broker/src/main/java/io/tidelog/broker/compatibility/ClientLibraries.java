@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Recognizes client libraries and assigns their traits. */
 final class ClientLibraries {
   private static final String SARAMA_NAME = "sarama";
+  private static final String PLATFORMATIC_NAME = "platformatic-kafka";
   private static final String LIBRDKAFKA_CLIENT_ID = "rdkafka";
 
   // The client ids of the consumers with which Kafka Streams fills its state stores end in these.
@@ -19,6 +20,9 @@ final class ClientLibraries {
 
   /** The software names of the load generator and of the broker's warm-up. */
   private static final Set<String> OWN_CLIENT_NAMES = Set.of("tidelog-bench", "warm-up");
+
+  /** The software names of the libraries that get no trait for their whole connection. */
+  private static final Set<String> OTHER_LIBRARY_NAMES = Set.of("kafka-python", PLATFORMATIC_NAME);
 
   /** Captures librdkafka's major and minor version in "NAME VERSION". A wrapper may hide them. */
   private static final Pattern LIBRDKAFKA_VERSION =
@@ -44,6 +48,7 @@ final class ClientLibraries {
   private static final short BROD_BEFORE_4_4_FETCH_VERSION = 7;
   private static final short PLATFORMATIC_LIST_GROUPS_VERSION = 5;
 
+  private static final short LIBRDKAFKA_API_VERSIONS_VERSION = 3;
   private static final short LIBRDKAFKA_2_10_METADATA_VERSION = 13;
 
   private static final Set<ClientTrait> JAVA_TRAITS =
@@ -105,6 +110,9 @@ final class ClientLibraries {
     } else if (isLibrdkafka(client)) {
       traits.addAll(LIBRDKAFKA_TRAITS);
       addLibrdkafkaVersionTraits(client, traits);
+      if (!traits.contains(ClientTrait.BUMPS_EPOCH_IN_ABORT)) {
+        traits.add(ClientTrait.REUSES_SEQUENCES_AFTER_ABORT);
+      }
     } else if (name.equals("kgo")) {
       traits.addAll(FRANZ_GO_TRAITS);
     } else if (OWN_CLIENT_NAMES.contains(name)) {
@@ -112,6 +120,10 @@ final class ClientLibraries {
       traits.add(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH);
     } else if (name.equals(SARAMA_NAME) || client.defaultClientId().equals(SARAMA_NAME)) {
       traits.add(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH);
+    } else if (client.apiVersionsVersion() == LIBRDKAFKA_API_VERSIONS_VERSION
+        && !OTHER_LIBRARY_NAMES.contains(name)) {
+      // It may be a wrapper of librdkafka that replaces every name.
+      traits.add(ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS);
     } else if (hasKafkaJsHandshake(client)
         && client.metadataVersion() == KAFKAJS_METADATA_VERSION) {
       traits.add(ClientTrait.NEEDS_HOME_ON_EVERY_LISTENER);
@@ -173,7 +185,7 @@ final class ClientLibraries {
               && isRequest(header, ApiKeys.LIST_GROUPS, KAFKA_GO_LIST_GROUPS_VERSION);
       // @platformatic/kafka sends ApiVersions on only one connection.
       case MERGES_STALE_GROUP_LISTINGS ->
-          (!hasHandshake(client) || client.softwareName().equals("platformatic-kafka"))
+          (!hasHandshake(client) || client.softwareName().equals(PLATFORMATIC_NAME))
               && isRequest(header, ApiKeys.LIST_GROUPS, PLATFORMATIC_LIST_GROUPS_VERSION);
       case RECOVERS_ONLY_FROM_FENCING -> isJava(client) && clientId.contains("-StreamThread-");
       default -> false;

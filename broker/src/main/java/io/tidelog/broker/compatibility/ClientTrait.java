@@ -100,6 +100,8 @@ public enum ClientTrait {
   ABORTS_AFTER_INVALID_MAPPING,
   /** Completes an abort with InitProducerId after INVALID_PRODUCER_ID_MAPPING. */
   BUMPS_EPOCH_IN_ABORT,
+  /** May send new records with the sequences of an aborted transaction, in the same epoch. */
+  REUSES_SEQUENCES_AFTER_ABORT,
   /** Requires the abort again, without end, after INVALID_PRODUCER_ID_MAPPING. */
   REPEATS_ABORT_AFTER_INVALID_MAPPING,
   /** Stops after an EndTxn error that the request's version does not define. */

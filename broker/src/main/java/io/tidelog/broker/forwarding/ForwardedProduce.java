@@ -2,9 +2,11 @@ package io.tidelog.broker.forwarding;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.forwarding.PooledProducer.Sequence;
 import io.tidelog.broker.partition.WireTopic;
 import io.tidelog.broker.partition.WireTopicTable;
+import io.tidelog.broker.produce.SequencePolicy;
 import io.tidelog.broker.protocol.WireReader;
 import io.tidelog.history.api.RecordBatches;
 import java.nio.ByteBuffer;
@@ -30,10 +32,14 @@ final class ForwardedProduce {
 
   /** A partition's part of a response, without its tagged fields. */
   record Result(Errors error, byte[] bytes) {
-    Result withoutError() {
+    Result withError(Errors replacement) {
       return new Result(
-          Errors.NONE,
-          ByteBuffer.wrap(bytes.clone()).putShort(Integer.BYTES, Errors.NONE.code()).array());
+          replacement,
+          ByteBuffer.wrap(bytes.clone()).putShort(Integer.BYTES, replacement.code()).array());
+    }
+
+    long getBaseOffset() {
+      return ByteBuffer.wrap(bytes).getLong(Integer.BYTES + Short.BYTES);
     }
   }
 
@@ -114,6 +120,18 @@ final class ForwardedProduce {
       return assignedSequence != null;
     }
 
+    /** Returns what an owner's DUPLICATE_SEQUENCE_NUMBER means for the client. */
+    Errors translateDuplicate(long baseOffset) {
+      if (hasAssignedSequence()) {
+        return Errors.NONE;
+      }
+      // Without an offset, the owner could compare the records only at sequence 0.
+      int sequence = RecordBatches.getBaseSequence(bytes, position);
+      return baseOffset < 0 && sequence > 0 && SequencePolicy.mayReuseSequence(client, sequence)
+          ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+          : Errors.DUPLICATE_SEQUENCE_NUMBER;
+    }
+
     /** The batch must not be stored with that sequence. */
     void removeAssignedSequence() {
       RecordBatches.replaceProducerFields(
@@ -150,6 +168,7 @@ final class ForwardedProduce {
   /** When the response was written, which also waits for those of earlier requests. */
   volatile OptionalLong responseTimeNs = OptionalLong.empty();
 
+  private final ClientProfile client;
   private final long timeoutNs;
   private final ByteBuf bytes;
   private int completedCount;
@@ -157,7 +176,8 @@ final class ForwardedProduce {
   /**
    * Parses the body at which {@code reader} is positioned, and keeps its bytes until completion.
    */
-  ForwardedProduce(RequestHeader header, WireReader reader, WireTopicTable topics, long nowNs) {
+  ForwardedProduce(RequestHeader header, WireReader reader, WireTopicTable topics, ClientProfile client, long nowNs) {
+    this.client = client;
     this.header = header;
     transactionalId = reader.readNullableString();
     acks = reader.readShort();

@@ -212,7 +212,7 @@ final class ProduceForwarder {
     if (batch.getRequest().transactionalId != null) {
       return 1;
     }
-    // An older duplicate succeeds without its offset, which a client's own sequences must not risk.
+    // An older duplicate has no offset and may be refused, which a client's own sequences must not risk.
     return batch.isIdempotent() && !batch.hasAssignedSequence()
         ? MAX_IDEMPOTENT_IN_FLIGHT_COUNT
         : Integer.MAX_VALUE;
@@ -240,8 +240,8 @@ final class ProduceForwarder {
           for (int index = 0; index < batches.size(); index++) {
             Batch batch = batches.get(index);
             Result result = results.get(index);
-            if (batch.hasAssignedSequence() && result.error() == Errors.DUPLICATE_SEQUENCE_NUMBER) {
-              result = result.withoutError();
+            if (result.error() == Errors.DUPLICATE_SEQUENCE_NUMBER) {
+              result = result.withError(batch.translateDuplicate(result.getBaseOffset()));
             }
             handleResult(batch, result.error(), result);
           }

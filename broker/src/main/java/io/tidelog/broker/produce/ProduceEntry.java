@@ -55,6 +55,9 @@ final class ProduceEntry {
 
   boolean transactional;
 
+  /** Whether a home has sent the batch. Is set before the response is chosen. */
+  boolean forwarded;
+
   /** The leader epoch for which the transaction is being verified or has been. */
   int verifiedLeaderEpoch;
 

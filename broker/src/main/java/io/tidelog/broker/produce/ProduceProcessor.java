@@ -154,6 +154,7 @@ final class ProduceProcessor implements RequestProcessor {
 
   /** Chooses the entry's error, and returns whether its response has an offset. */
   private boolean completeEntry(ProduceRequest request, ProduceEntry entry) {
+    entry.forwarded = connection.getClient().isForwarded();
     retries.completeBatch(entry, request.client);
     hasRetries = !retries.isEmpty();
     if (entry.baseOffset >= 0) {

@@ -10,7 +10,7 @@ import org.apache.kafka.common.protocol.Errors;
 /// log's facts, the client's traits and the connection's {@link RetryHistory}.
 /// `model/sequences.pml` checks the rows for gaps and reused sequences, and `model/restarts.pml`
 /// those for sequence 0.
-final class SequencePolicy {
+public final class SequencePolicy {
   /** A response, with the reason that {@link RetryHistory} needs. */
   enum Decision {
     ACKNOWLEDGE(Errors.NONE),
@@ -37,7 +37,7 @@ final class SequencePolicy {
   private SequencePolicy() {}
 
   /** Returns whether the client may send new records with a used {@code baseSequence}. */
-  static boolean mayReuseSequence(ClientProfile client, int baseSequence) {
+  public static boolean mayReuseSequence(ClientProfile client, int baseSequence) {
     return !client.hasTrait(ClientTrait.RESTARTS_SEQUENCES_WITH_NEW_EPOCH)
         && (baseSequence == 0 || !client.hasTrait(ClientTrait.RESTARTS_AT_SEQUENCE_ZERO));
   }
@@ -70,9 +70,7 @@ final class SequencePolicy {
               batch,
               client,
               history,
-              // Its records cannot be compared. Kafka refuses it for every client.
-              client.hasTrait(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH)
-                      && batch.duplicateEvidence != DuplicateEvidence.SAME_CHECKSUM
+              mayHaveNewRecords(batch, client)
                   ? Decision.REFUSE_SEQUENCE
                   : Decision.ACKNOWLEDGE_WITHOUT_OFFSET);
       case UNKNOWN_SEQUENCE -> Decision.RETRY_UNTIL_OLDEST;
@@ -88,8 +86,21 @@ final class SequencePolicy {
     };
   }
 
+  /**
+   * For an old duplicate, whose records cannot be compared. Kafka refuses it for every client. A
+   * forwarded one may have the home's own sequence, so {@code ProduceForwarder} decides it.
+   */
+  private static boolean mayHaveNewRecords(ProduceEntry batch, ClientProfile client) {
+    return batch.duplicateEvidence != DuplicateEvidence.SAME_CHECKSUM
+        && mayReuseSequence(client, batch.baseSequence)
+        && (!batch.forwarded || client.hasTrait(ClientTrait.REUSES_SEQUENCES_OF_EARLIER_EPOCH));
+  }
+
   private static Decision acknowledgeBatch(ProduceEntry batch, ClientProfile client) {
-    return batch.resumed && client.hasTrait(ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS)
+    boolean mayFollowUnstoredBatch =
+        batch.resumed
+            || (batch.transactional && client.hasTrait(ClientTrait.REUSES_SEQUENCES_AFTER_ABORT));
+    return mayFollowUnstoredBatch && client.hasTrait(ClientTrait.INFERS_EARLIER_ACKNOWLEDGEMENTS)
         ? Decision.ACKNOWLEDGE_ALONE
         : Decision.ACKNOWLEDGE;
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
+import io.tidelog.broker.compatibility.ClientProfile;
 import io.tidelog.broker.produce.RefusedPartitions;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.PartitionIds;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ProduceForwarderTest {
@@ -56,6 +58,8 @@ class ProduceForwarderTest {
 
   private boolean producerStateFull;
   private short acks = -1;
+  private ClientProfile client = ClientProfile.UNKNOWN;
+  private long forcedOffset = -1;
 
   /** Unless it is NONE, the owners answer each batch with it, and store nothing. */
   private Errors forcedError = Errors.NONE;
@@ -282,6 +286,27 @@ class ProduceForwarderTest {
     assertFalse(producer.recordRefusal(earlier, /* mayBeStored= */ true, 0));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "other, true, 1, -1, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    "other, true, 1, 7, DUPLICATE_SEQUENCE_NUMBER",
+    "other, true, 0, -1, DUPLICATE_SEQUENCE_NUMBER",
+    "other, false, 1, -1, NONE",
+    "apache-kafka-java, true, 1, -1, DUPLICATE_SEQUENCE_NUMBER"
+  })
+  void refusesAnUncomparedDuplicateOnlyIfItsClientMayReuseSequences(
+      String softwareName, boolean idempotent, int sequence, long baseOffset, Errors expected) {
+    client = ClientProfile.UNKNOWN.withHandshake((short) 3, softwareName, "1");
+    nextSequences[0] = sequence;
+    forcedError = Errors.DUPLICATE_SEQUENCE_NUMBER;
+    forcedOffset = baseOffset;
+
+    ForwardedProduce request = startRequest(idempotent, 0);
+    answerAllRequests();
+
+    assertErrors(request, expected);
+  }
+
   private void answerAllRequests() {
     for (int step = 0; step < 100; step++) {
       peers.scheduler.runFor(30);
@@ -315,6 +340,7 @@ class ProduceForwarderTest {
             header,
             FakePeers.createReader(header, body),
             FakePeers.TOPICS,
+            client,
             peers.scheduler.getTimeNs());
     forwarder.startRequest(request);
     return request;
@@ -335,7 +361,7 @@ class ProduceForwarderTest {
       var result = new ProduceResponseData.PartitionProduceResponse().setIndex(index);
       RecordBatch batch = ((MemoryRecords) partition.records()).firstBatch();
       if (forcedError != Errors.NONE) {
-        result.setErrorCode(forcedError.code());
+        result.setErrorCode(forcedError.code()).setBaseOffset(forcedOffset);
       } else if (invalidSequences.contains(batch.maxTimestamp())) {
         result.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
       } else if (!refusals.tryAdmitBatch(index, call.header().correlationId())

@@ -43,7 +43,7 @@ class SequencePolicyTest {
           DUPLICATE,             OLD_SEQUENCE,       0, EMPTY,         offset offset refuse refuse refuse
           OLD_DUPLICATE,         SAME_CHECKSUM,      0, EMPTY,         stored stored stored stored stored
           OLD_DUPLICATE,         OLD_SEQUENCE,       0, EMPTY,         stored stored refuse refuse refuse
-          OLD_DUPLICATE,         OLD_SEQUENCE,       1, EMPTY,         stored stored stored refuse stored
+          OLD_DUPLICATE,         OLD_SEQUENCE,       1, EMPTY,         stored stored stored refuse refuse
           OLD_DUPLICATE,         OLD_SEQUENCE,       1, REUSED,        stored stored stored refuse refuse
           OLD_DUPLICATE,         OLD_SEQUENCE,       1, REFUSED_FIRST, stored stored retry  refuse retry
           UNKNOWN_SEQUENCE,      NONE,               1, EMPTY,         retry  retry  retry  retry  retry
@@ -69,7 +69,7 @@ class SequencePolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"librdkafka, DUPLICATE_SEQUENCE_NUMBER", "apache-kafka-java, NONE"})
+  @CsvSource({"librdkafka, DUPLICATE_SEQUENCE_NUMBER", "wrapper, DUPLICATE_SEQUENCE_NUMBER", "apache-kafka-java, NONE", "kafka-python, NONE", "platformatic-kafka, NONE"})
   void acknowledgesNoEarlierBatchOfAResumedProducer(String softwareName, Errors expected) {
     ProduceEntry batch = createBatch(Status.APPENDED, DuplicateEvidence.NONE, 5);
     batch.resumed = true;
@@ -78,6 +78,37 @@ class SequencePolicyTest {
 
     assertEquals(expected, batch.error);
     assertEquals(0, batch.baseOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 1.9.2, true, DUPLICATE_SEQUENCE_NUMBER",
+    "node-rdkafka, 2.14.0, true, DUPLICATE_SEQUENCE_NUMBER",
+    "librdkafka, 1.9.2, false, NONE",
+    "librdkafka, 2.0.2, true, NONE",
+    "other, 1, true, NONE"
+  })
+  void acknowledgesNoEarlierBatchOfATransactionThatMayReuseSequences(
+      String softwareName, String softwareVersion, boolean transactional, Errors expected) {
+    ProduceEntry batch = createBatch(Status.APPENDED, DuplicateEvidence.NONE, 5);
+    batch.transactional = transactional;
+
+    new RetryHistory()
+        .completeBatch(
+            batch, ClientProfile.UNKNOWN.withHandshake((short) 3, softwareName, softwareVersion));
+
+    assertEquals(expected, batch.error);
+    assertEquals(0, batch.baseOffset);
+  }
+
+  @Test
+  void leavesAnOldDuplicateToTheHomeThatMayHaveAssignedItsSequence() {
+    ProduceEntry batch = createBatch(Status.OLD_DUPLICATE, DuplicateEvidence.OLD_SEQUENCE, 1);
+    batch.forwarded = true;
+
+    new RetryHistory().completeBatch(batch, ClientProfile.UNKNOWN);
+
+    assertEquals("stored", describeResponse(batch));
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tidelog.system.KafkaClients;
 import io.tidelog.system.TestCluster;
 import io.tidelog.system.compatibility.WireClient;
 import io.tidelog.system.failover.RecordingProducer.Library;
+import io.tidelog.tools.client.KafkaConnection;
 import io.tidelog.tools.client.LibrdkafkaProducer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -94,6 +95,12 @@ class StalledProducerThreadTest {
         },
         List.of("overtaken", "overtaking"));
     assertFalse(hasLoggedRefusal);
+  }
+
+  @Test
+  void acknowledgesNoOvertakenBatchOfARenamedWrapperThatIsRoutedToOwners()
+      throws ReflectiveOperationException {
+    assertOvertakenBatchFails("wrapper", KafkaConnection.DEFAULT_CLIENT_ID);
   }
 
   @Test

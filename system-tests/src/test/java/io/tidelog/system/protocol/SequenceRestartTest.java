@@ -9,7 +9,6 @@ import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
@@ -140,7 +139,6 @@ class SequenceRestartTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "pipelines-1")
   void refusesFirstReusedSequenceOfUnknownClientWithoutAKnownOffset() {
     storeBatches("other", 20, "CreateTime");
 
@@ -269,7 +267,7 @@ class SequenceRestartTest {
   void refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt(
       String softwareName, int recordCount, Errors expected) {
     InitProducerIdResponseData producer = endThreeBatches(false);
-    sendSoftwareName(softwareName);
+    sendSoftwareVersion(client, softwareName, "2.0.2");
     assertAppended(4, sendTransactionalBatch(producer, 3));
     var records = new SimpleRecord[recordCount];
     Arrays.fill(records, new SimpleRecord(1000, new byte[1]));
@@ -348,7 +346,6 @@ class SequenceRestartTest {
 
   /** librdkafka keeps its epoch after an abort unless it reports a version from 2.0 on. */
   @Test
-  @ExpectedFailure(bug = "invariants-2")
   void withholdsSuccessAfterAReusedSequenceThatMissedTheOwner() {
     InitProducerIdResponseData producer = endThreeBatches(false);
     try (WireClient formerOwner = client) {
