@@ -1,7 +1,7 @@
 # pressure-3: slow consumers of large batches stop all fast replays
 
 **State:** open.
-**Test:** None.
+**Expected-to-fail test:** `UnsentResponseTest.admitsAFastClientWhileOthersReadLargeBatchesSlowly`
 
 **Found by** [the independent test of the memory fixes](../reports/pressure-after-the-memory-fixes.md), in 4 of 4 runs.
 

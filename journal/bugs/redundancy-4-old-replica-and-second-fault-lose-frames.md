@@ -28,3 +28,7 @@ its disks equal those of a run that loses nothing and must recover by itself, so
 and `status` names those WALs for seven days. That is a notice and not a problem, since it also follows every power loss. Two faulty replicas are outside the failure model.
 
 The model has 2.9 million states with three frames. Four frames did not finish in ten minutes.
+
+**For any format.** Let the writer acknowledge once A and B have answered, in any number of rounds, while C is cut off. Then give A its disk from before that write, and B an empty one.
+No byte that depends on the write is left, so the disks equal those of a run without it. Only a third witness helps: C, or the controllers. Waiting for C lets one replica stall producers,
+and waiting for the controllers makes each Produce depend on them. The guarantees exclude both.

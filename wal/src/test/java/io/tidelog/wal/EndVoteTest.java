@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Wal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +48,6 @@ class EndVoteTest {
     writeBothRings(stateWriter, 0, 1, 2);
     oldContent = fixture.contents.get(0).clone();
     writeBothRings(stateWriter, 0, 1);
-    fixture.writer.stopWrites();
   }
 
   @ParameterizedTest
@@ -124,6 +124,20 @@ class EndVoteTest {
     CompletableFuture<Long> end = recoverRing(dataRing);
     fixture.runReplicas(0, 1, 2);
 
+    assertEquals(END_POSITION, end.resultNow());
+  }
+
+  /** The same disks result if replica 1 had confirmed the third frame, and returns old. */
+  @Test
+  @ExpectedFailure(bug = "unlisted-22")
+  void endsBeforeAnUnconfirmedFrameWhoseOnlyCopyIsDamaged() {
+    fixture.appendFrame(0);
+    fixture.readerVolumes.forEach(SteppedVolume::markAsRestarted);
+    fixture.contents.get(0)[(int) dataRing.toVolumePosition(END_POSITION)] ^= 1;
+    CompletableFuture<Long> end = recoverRing(dataRing);
+    fixture.runReplicas(0, 1, 2);
+
+    assertFalse(end.isCompletedExceptionally(), () -> end.exceptionNow().toString());
     assertEquals(END_POSITION, end.resultNow());
   }
 
@@ -205,6 +219,7 @@ class EndVoteTest {
   }
 
   private CompletableFuture<Long> recoverRing(Ring ring) {
+    fixture.writer.stopWrites();
     WalStore store = fixture.createReaderStore();
     lastStore = store;
     var replicator = new FrameReplicator(store, Runnable::run);

@@ -97,7 +97,11 @@ public final class EndOffsetLookup {
       ReadablePartition partition = logAccess.getLog().findReadablePartition(partitionId);
       if (partition != null) {
         ranges.put(
-            partitionId, new Range(partition.getLogStartOffset(), partition.getHighWatermark(), partition.getLostRanges()));
+            partitionId,
+            new Range(
+                partition.getLogStartOffset(),
+                partition.getHighWatermark(),
+                partition.getLostRanges()));
       }
     }
     return new Ranges(ranges);

@@ -279,7 +279,7 @@ final class FetchProcessor implements RequestProcessor, PendingResponse {
 
   /** Returns false if the request must wait for evidence that this broker was not taken over. */
   private boolean checkFence(long nowNs) {
-    request.mayBeFenced = !service.fenceCheck.checkOwnership(request.startNs, nowNs);
+    request.mayBeFenced = !service.fenceCheck.checkOffsets(request.startNs, nowNs);
     if (request.mayBeFenced) {
       if (!awaitingFenceCheck) {
         awaitingFenceCheck = true;

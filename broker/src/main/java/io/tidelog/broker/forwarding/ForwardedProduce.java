@@ -176,7 +176,12 @@ final class ForwardedProduce {
   /**
    * Parses the body at which {@code reader} is positioned, and keeps its bytes until completion.
    */
-  ForwardedProduce(RequestHeader header, WireReader reader, WireTopicTable topics, ClientProfile client, long nowNs) {
+  ForwardedProduce(
+      RequestHeader header,
+      WireReader reader,
+      WireTopicTable topics,
+      ClientProfile client,
+      long nowNs) {
     this.client = client;
     this.header = header;
     transactionalId = reader.readNullableString();

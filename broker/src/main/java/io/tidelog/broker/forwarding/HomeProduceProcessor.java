@@ -43,7 +43,9 @@ final class HomeProduceProcessor implements RoutingProcessor.HomeProcessor {
     quota.beginRequest(header.apiVersion(), reader);
     // A throttled client that reconnects would otherwise escape the pause of its connection.
     int delayMs = hasStartedRequest ? 0 : quota.checkThrottleTimeMs();
-    var request = new ForwardedProduce(header, reader, topics, connection.getClient().getProfile(), connection.getTimeNs());
+    var request =
+        new ForwardedProduce(
+            header, reader, topics, connection.getClient().getProfile(), connection.getTimeNs());
     boolean cannotWait = delayMs > 0 && memory.getUsedBytes() > memory.getLimitBytes() / 2;
     // The first request was read with the permission of another budget, so nothing else limits it.
     boolean lacksMemory =

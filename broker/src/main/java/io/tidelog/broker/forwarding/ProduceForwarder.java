@@ -212,7 +212,8 @@ final class ProduceForwarder {
     if (batch.getRequest().transactionalId != null) {
       return 1;
     }
-    // An older duplicate has no offset and may be refused, which a client's own sequences must not risk.
+    // An older duplicate has no offset and may be refused, which a client's own sequences must not
+    // risk.
     return batch.isIdempotent() && !batch.hasAssignedSequence()
         ? MAX_IDEMPOTENT_IN_FLIGHT_COUNT
         : Integer.MAX_VALUE;

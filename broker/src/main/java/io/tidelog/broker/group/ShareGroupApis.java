@@ -7,8 +7,8 @@ import io.tidelog.broker.control.EndOffsetLookup;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
-import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.broker.share.ShareLag;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Topic;
@@ -220,7 +220,9 @@ public record ShareGroupApis(
               ranges.forEach(
                   (partitionId, range) ->
                       requireNonNull(startedById.get(partitionId))
-                          .setLag(ShareLag.computeLag(requireNonNull(statesById.get(partitionId)), range)));
+                          .setLag(
+                              ShareLag.computeLag(
+                                  requireNonNull(statesById.get(partitionId)), range)));
               return result;
             },
             request.executor());

@@ -64,7 +64,11 @@ final class DispatchedRequest {
   private volatile long sharedBytes;
 
   DispatchedRequest(
-      RequestExecutors executors, EncodingHandler handler, ClientState client, boolean encrypted, long arrivalTimeNs) {
+      RequestExecutors executors,
+      EncodingHandler handler,
+      ClientState client,
+      boolean encrypted,
+      long arrivalTimeNs) {
     this.encrypted = encrypted;
     this.arrivalTimeNs = arrivalTimeNs;
     this.executors = executors;

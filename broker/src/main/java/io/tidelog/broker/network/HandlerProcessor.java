@@ -30,7 +30,11 @@ public final class HandlerProcessor implements RequestProcessor {
   public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
     var request =
         new DispatchedRequest(
-            executors, handler, connection.getClient(), connection.isEncrypted(), connection.getReader().getArrivalTimeNs());
+            executors,
+            handler,
+            connection.getClient(),
+            connection.isEncrypted(),
+            connection.getReader().getArrivalTimeNs());
     lastStarted = request;
     request.startRequest(copyRequest(reader), connection.getResources().maxRequestFieldCount());
     var _ = request.response.whenComplete((_, _) -> connection.wakeUp());

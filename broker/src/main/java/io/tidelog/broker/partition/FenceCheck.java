@@ -48,6 +48,14 @@ public final class FenceCheck {
     return viewFreshness.get().isCurrent(nowNs) || checkFence(startNs, nowNs);
   }
 
+  /**
+   * As {@link #checkOwnership}, but a fence read from before {@code startNs} must also be recent at
+   * {@code nowNs}. A Fetch that has waited for records then reports no stale end of a partition.
+   */
+  public boolean checkOffsets(long startNs, long nowNs) {
+    return checkOwnership(startNs + Math.min(nowNs - startNs, MAX_READ_AGE_NS), nowNs);
+  }
+
   /** Returns whether a request from {@code startNs} may be answered from the view. */
   public boolean checkView(long startNs, long nowNs) {
     return viewFreshness.get().isRecent(nowNs) || checkFence(startNs, nowNs);

@@ -237,7 +237,8 @@ final class BatchSource {
     // A result has at least one whole batch.
     int chargedBytes =
         Math.max(
-            Math.max(maxBytes, requiredBytes), context.maxBatchBytesByPartitionId().applyAsInt(partition.getPartitionId()));
+            Math.max(maxBytes, requiredBytes),
+            context.maxBatchBytesByPartitionId().applyAsInt(partition.getPartitionId()));
     memory.addUsage(chargedBytes);
     CompletableFuture<ReadResult> read = partition.readCold(offset, limitOffset, maxBytes);
     runningRead = read;

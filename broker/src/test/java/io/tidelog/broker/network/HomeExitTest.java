@@ -38,7 +38,9 @@ class HomeExitTest implements ConnectionAdmission, RequestProcessor, PendingResp
   private volatile boolean forwarded;
   private @Nullable TestTls tls;
 
-  /** With {@code responds}, the first request has a response, which is ready after the exit began. */
+  /**
+   * With {@code responds}, the first request has a response, which is ready after the exit began.
+   */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void forwardsWhatAClientSendsUntilItNoticesTheClose(

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.log.api.CachedSegment;
 import io.tidelog.rpc.EventLoopScheduler;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,31 @@ class UnsentResponseTest {
 
     var _ = first.readResponse();
     assertTrue(second.fetchBatch(LIMIT_BYTES));
+  }
+
+  /** Each batch exceeds the sixteenth of the memory that is reserved for fast clients. */
+  @Test
+  @ExpectedFailure(bug = "pressure-3")
+  void admitsAFastClientWhileOthersReadLargeBatchesSlowly() {
+    int batchBytes = LIMIT_BYTES / 4;
+    var fast = new Client();
+    fast.reading = true;
+    assertTrue(fast.fetchBatch(batchBytes));
+    List<Client> slowClients = Stream.generate(Client::new).limit(20).toList();
+    slowClients.forEach(slow -> slow.fetchBatch(batchBytes));
+    fillMemory();
+
+    for (int second = 1; second <= 10; second++) {
+      for (Client slow : slowClients) {
+        slow.channel.unsafe().outboundBuffer().addFlush();
+        if (slow.admitted) {
+          slow.channel.unsafe().outboundBuffer().progress(1000);
+        }
+        slow.checkTimeoutsAfter(second);
+      }
+    }
+
+    assertTrue(fast.fetchBatch(batchBytes));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidelog.broker.partition;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.controller.client.ViewFreshness;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,26 @@ class FenceCheckTest {
     assertFalse(checkOwnership(6500));
     fenceRead.complete(false);
     assertFalse(checkOwnership(6500));
+  }
+
+  @Test
+  void acceptsNoEarlierFenceReadForAFetchThatHasWaited() {
+    assertFalse(checkOwnership(5000));
+    fenceRead.complete(true);
+    assertTrue(check.checkOffsets(toNs(5200), toNs(5200)));
+
+    assertFalse(check.checkOffsets(toNs(5200), toNs(5700)));
+    fenceRead.complete(true);
+    assertTrue(check.checkOffsets(toNs(5200), toNs(7000)));
+  }
+
+  /** The broker's connections are reset at 10 ms, and the next owner has acknowledged at 250 ms. */
+  @Test
+  @ExpectedFailure(bug = "record-7")
+  void acceptsNoHeartbeatFromBeforeAFetch() {
+    freshness.recordHeartbeat(toNs(1), toNs(2));
+
+    assertFalse(check.checkOffsets(toNs(300), toNs(300)));
   }
 
   @Test

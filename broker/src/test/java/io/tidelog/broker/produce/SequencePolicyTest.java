@@ -69,7 +69,13 @@ class SequencePolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"librdkafka, DUPLICATE_SEQUENCE_NUMBER", "wrapper, DUPLICATE_SEQUENCE_NUMBER", "apache-kafka-java, NONE", "kafka-python, NONE", "platformatic-kafka, NONE"})
+  @CsvSource({
+    "librdkafka, DUPLICATE_SEQUENCE_NUMBER",
+    "wrapper, DUPLICATE_SEQUENCE_NUMBER",
+    "apache-kafka-java, NONE",
+    "kafka-python, NONE",
+    "platformatic-kafka, NONE"
+  })
   void acknowledgesNoEarlierBatchOfAResumedProducer(String softwareName, Errors expected) {
     ProduceEntry batch = createBatch(Status.APPENDED, DuplicateEvidence.NONE, 5);
     batch.resumed = true;
