@@ -7,7 +7,6 @@ import io.tidelog.broker.control.EndOffsetLookup;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.broker.network.ApiRegistry;
 import io.tidelog.broker.network.KafkaRequest;
-import io.tidelog.broker.share.ShareLag;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;

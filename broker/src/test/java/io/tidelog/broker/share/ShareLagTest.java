@@ -3,6 +3,7 @@ package io.tidelog.broker.share;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.broker.control.EndOffsetLookup.Range;
+import io.tidelog.broker.group.ShareLag;
 import io.tidelog.metadata.model.LostRange;
 import java.util.List;
 import org.apache.kafka.coordinator.group.ShareState;
