@@ -211,7 +211,7 @@ public final class LinkCommands {
   @Command(
       name = "promote",
       description =
-          "Waits until the copy is complete, makes it writable, and makes the source refuse writes. This cannot be undone.")
+          "Waits until the copy is complete, and makes it writable. This cannot be undone.")
   static final class Promote extends NamedCommand {
     @Option(
         names = "--topics",

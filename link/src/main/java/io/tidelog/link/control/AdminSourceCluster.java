@@ -27,7 +27,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.BoundedAdminFactory;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -104,7 +103,8 @@ public final class AdminSourceCluster implements SourceCluster {
   @Override
   public Results<String, Map<String, ConfigValue>> describeConfigs(Collection<String> topicNames) {
     var all = new Results<String, Map<String, ConfigValue>>(new HashMap<>(), new HashMap<>());
-    Function<String, ConfigResource> toResource = AdminSourceCluster::toResource;
+    Function<String, ConfigResource> toResource =
+        name -> new ConfigResource(ConfigResource.Type.TOPIC, name);
     for (List<String> names :
         topicNames.stream().gather(Gatherers.windowFixed(TOPICS_PER_CONFIG_REQUEST)).toList()) {
       var futures = getAdmin().describeConfigs(names.stream().map(toResource).toList()).values();
@@ -115,29 +115,6 @@ public final class AdminSourceCluster implements SourceCluster {
       all.failures().putAll(results.failures());
     }
     return all;
-  }
-
-  @Override
-  public Results<String, Boolean> setConfig(
-      Collection<String> topicNames, String key, String value) {
-    var all = new Results<String, Boolean>(new HashMap<>(), new HashMap<>());
-    Collection<AlterConfigOp> change =
-        List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET));
-    for (List<String> names :
-        topicNames.stream().gather(Gatherers.windowFixed(TOPICS_PER_CONFIG_REQUEST)).toList()) {
-      List<ConfigResource> resources = names.stream().map(AdminSourceCluster::toResource).toList();
-      var futures = getAdmin().incrementalAlterConfigs(mapKeys(resources, change)).values();
-      Results<String, Boolean> results =
-          awaitResults(
-              names, () -> name -> requireNonNull(futures.get(toResource(name))), _ -> true);
-      all.values().putAll(results.values());
-      all.failures().putAll(results.failures());
-    }
-    return all;
-  }
-
-  private static ConfigResource toResource(String topicName) {
-    return new ConfigResource(ConfigResource.Type.TOPIC, topicName);
   }
 
   @Override

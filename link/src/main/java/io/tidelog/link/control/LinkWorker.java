@@ -212,14 +212,9 @@ final class LinkWorker {
       // The lock's previous holder may have promoted the topics.
       context = getContext.get();
       if (context.link().isPromoted()) {
-        // The manager may have failed between the promotion and the fence.
-        return Stream.concat(
-                Stream.of("Link '%s' is already promoted.".formatted(context.link().name())),
-                SourceFence.fenceTopics(context, pattern).stream())
-            .toList();
+        return List.of("Link '%s' is already promoted.".formatted(context.link().name()));
       }
       report = new ArrayList<>(attemptPromotion(context, pattern));
-      report.addAll(SourceFence.fenceTopics(context, pattern));
     } finally {
       topicLock.unlock();
     }

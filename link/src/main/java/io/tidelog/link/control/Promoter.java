@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>No timeout affects what is copied. The intervals only bound the pause, and decide how slow a
- * direct writer may be to be found. {@link SourceFence} stops a slower one afterwards.
+ * direct writer may be to be found. {@link OffsetMonitor} reports a slower one afterwards.
  */
 final class Promoter {
   static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);

@@ -59,9 +59,6 @@ public interface SourceCluster extends AutoCloseable {
 
   Results<String, Map<String, ConfigValue>> describeConfigs(Collection<String> topicNames);
 
-  /** Overrides one config of each topic, and keeps the others. */
-  Results<String, Boolean> setConfig(Collection<String> topicNames, String key, String value);
-
   Results<TopicPartition, EpochOffset> listOffsets(
       Collection<TopicPartition> partitions, OffsetKind kind, Duration timeout);
 

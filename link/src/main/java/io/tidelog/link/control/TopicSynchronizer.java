@@ -202,9 +202,7 @@ final class TopicSynchronizer {
         .forEach(
             (name, sourceConfigs) -> {
               TopicConfigTranslator.Translation translation =
-                  SourceFence.omitFence(
-                      translator.translateConfigs(sourceConfigs),
-                      context.target().getView().topicsByName().get(name));
+                  translator.translateConfigs(sourceConfigs);
               configs.put(name, translation.overrides());
               omissionsByTopic.put(name, translation.omissions());
             });

@@ -21,7 +21,6 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 final class FakeSource implements SourceCluster {
   String clusterId = "source";
   boolean reachable = true;
-  boolean allowsConfigChanges = true;
   int leaderEpoch = 7;
   Runnable beforeListOffsets = () -> {};
   final Map<String, TopicLayout> layouts = new TreeMap<>();
@@ -63,24 +62,6 @@ final class FakeSource implements SourceCluster {
   @Override
   public Results<String, Map<String, ConfigValue>> describeConfigs(Collection<String> topicNames) {
     return answerKeys(topicNames, configs::get);
-  }
-
-  @Override
-  public Results<String, Boolean> setConfig(
-      Collection<String> topicNames, String key, String value) {
-    if (!allowsConfigChanges) {
-      throw LinkException.createRefusal("Topic authorization failed.");
-    }
-    topicNames.forEach(name -> configs.get(name).put(key, new ConfigValue(value, true)));
-    return answerKeys(topicNames, _ -> true);
-  }
-
-  /** Appends a record, unless its batch of {@code sizeBytes} exceeds the topic's limit. */
-  boolean tryAppendBatch(TopicPartition partition, int sizeBytes) {
-    ConfigValue limit = configs.get(partition.topic()).get("max.message.bytes");
-    boolean accepted = limit == null || sizeBytes <= Integer.parseInt(limit.value());
-    ends.merge(partition, accepted ? 1L : 0L, Long::sum);
-    return accepted;
   }
 
   @Override

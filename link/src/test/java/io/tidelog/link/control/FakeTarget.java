@@ -118,8 +118,6 @@ final class FakeTarget implements TargetCluster {
         "1000",
         "cleanup.policy",
         "delete",
-        "max.message.bytes",
-        "1000",
         "segment.bytes",
         "100",
         "message.timestamp.before.max.ms",

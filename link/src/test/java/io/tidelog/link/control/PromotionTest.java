@@ -93,40 +93,11 @@ class PromotionTest extends LinkFixture {
   }
 
   @Test
-  void aProducerThatIsSilentDuringTheAttemptStrandsNothing() {
-    assertOutcome(DONE, "Set max.message.bytes=78 for 2 topics on the source", PROMOTE);
-    assertFalse(source.tryAppendBatch(ORDERS, 100));
-    assertEquals(0, getStatus().strandedRecords());
-  }
-
-  @Test
   @ExpectedFailure(bug = "unlisted-2")
-  void aSilentProducerStrandsNothingIfTheLinkCannotChangeTheSource() {
-    source.allowsConfigChanges = false;
+  void aProducerThatIsSilentDuringTheAttemptStrandsNothing() {
     boolean promoted = manager.handleRequest(PROMOTE).outcome() == DONE;
-    assertFalse(promoted && source.tryAppendBatch(ORDERS, 100));
-  }
-
-  @Test
-  void aRepeatedPromotionCompletesTheFence() {
-    source.allowsConfigChanges = false;
-    assertOutcome(DONE, "The source may still accept writes to", PROMOTE);
-    source.allowsConfigChanges = true;
-    source.createTopic(PAYMENTS.topic(), 1);
-    assertOutcome(DONE, "for 1 topic on the source", PROMOTE);
-
-    assertFalse(source.tryAppendBatch(ORDERS, 100));
-    assertTrue(source.tryAppendBatch(PAYMENTS, 100));
-  }
-
-  @Test
-  void aRefusedOrForcedPromotionLeavesTheSourceWritable() {
-    target.openTransactions.add(PAYMENTS);
-    assertOutcome(REFUSED, "open transaction", PROMOTE);
-    assertOutcome(DONE, "by force", FORCE);
-    assertOutcome(DONE, "already promoted", PROMOTE);
-
-    assertTrue(source.tryAppendBatch(ORDERS, 100));
+    source.ends.put(ORDERS, 101L);
+    assertFalse(promoted && getStatus().strandedRecords() > 0);
   }
 
   @Test
@@ -166,11 +137,7 @@ class PromotionTest extends LinkFixture {
           }
         };
     assertOutcome(DONE, "Promoted 2 topics", PROMOTE);
-    assertEquals(
-        List.of(
-            "Link 'kafka' is already promoted.",
-            "Set max.message.bytes=78 for 2 topics on the source, so that it refuses their writes."),
-        second.get().lines());
+    assertEquals(List.of("Link 'kafka' is already promoted."), second.get().lines());
   }
 
   @ParameterizedTest

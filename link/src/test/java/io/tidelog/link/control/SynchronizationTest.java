@@ -65,21 +65,6 @@ class SynchronizationTest extends LinkFixture {
   }
 
   @Test
-  void theFenceOfAnotherPromotionIsNotCopied() {
-    source.configs.put("orders", Map.of("max.message.bytes", new ConfigValue("5000", true)));
-    var fenced = Map.of("max.message.bytes", new ConfigValue("78", true));
-    source.configs.put("payments", fenced);
-    createLink();
-    source.configs.put("orders", fenced);
-    manager = createManager();
-    runPeriodicSteps();
-
-    assertEquals(Map.of("max.message.bytes", "5000"), target.getTopic("orders").configs());
-    assertEquals(Map.of(), target.getTopic("payments").configs());
-    assertTrue(getStatus().notCopied().getFirst().contains("comes from another promotion"));
-  }
-
-  @Test
   void anotherBrokerFollowsNewTopicsPartitionsAndConfigs() {
     createLink();
     manager = createManager();

@@ -81,19 +81,9 @@ class SecondSiteTest {
       getResult(admin.deleteTopics(List.of("events")).all());
     }
     runLink(first.cluster, 0, "create", "--source", second.getBootstrap());
-    String returnReport = runLink(first.cluster, 0, "promote").getOutput();
-    assertTrue(returnReport.contains("Set max.message.bytes=78 for 1 topic"), returnReport);
+    runLink(first.cluster, 0, "promote");
     produceRecords(firstClient, "last");
     assertEquals(List.of("returned", "last"), consumeValues(firstClient, 2));
-
-    // The limit of that promotion ends with the second site's topic.
-    runLink(first.cluster, 0, "delete");
-    try (Admin admin = Admin.create(secondClient)) {
-      getResult(admin.deleteTopics(List.of("events")).all());
-    }
-    createLink();
-    runLink(second, 0, "promote");
-    produceRecords(secondClient, "a value that exceeds the limit");
   }
 
   @Test

@@ -5,8 +5,6 @@ import static io.tidelog.system.KafkaClients.createProducer;
 import static io.tidelog.system.KafkaClients.getResult;
 import static io.tidelog.system.KafkaClients.pollRecords;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -37,8 +34,6 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
@@ -246,37 +241,9 @@ class MigrationTest {
     }
   }
 
-  /** Kafka refuses the second initialization until the first transaction has its marker. */
-  private void verifyThatTheFenceAcceptsAMarker() {
-    for (int attempt = 0; attempt < 2; attempt++) {
-      try (var producer =
-          createProducer(kafka.getBootstrap(), Map.of("transactional.id", "late"))) {
-        producer.initTransactions();
-        producer.beginTransaction();
-        var refused = producer.send(new ProducerRecord<>("payments", 1, "key", "too late by far"));
-        assertThrows(ExecutionException.class, refused::get);
-        producer.abortTransaction();
-      }
-    }
-  }
-
   private void verifyAlertAfterALateWrite() throws IOException {
-    var payments = new ConfigResource(ConfigResource.Type.TOPIC, "payments");
     try (var producer = createProducer(kafka.getBootstrap(), Map.of())) {
-      TestCluster.waitUntil(
-          "the source has applied the promotion's fence",
-          () ->
-              getResult(kafkaAdmin.describeConfigs(List.of(payments)).all())
-                  .get(payments)
-                  .get("max.message.bytes")
-                  .value()
-                  .equals("78"));
-      var refused = producer.send(new ProducerRecord<>("payments", 0, "key", "too late by far"));
-      assertInstanceOf(
-          RecordTooLargeException.class,
-          assertThrows(ExecutionException.class, refused::get).getCause());
-      // Only a batch that is no larger than a transaction marker passes the fence.
-      getResult(producer.send(new ProducerRecord<>("payments", 0, "key", "late")));
+      getResult(producer.send(new ProducerRecord<>("payments", 0, "key", "late".repeat(25))));
     }
     JsonNode status = new ObjectMapper().readTree(runLink(0, "status", "--json").getOutput());
     assertEquals(
@@ -289,7 +256,6 @@ class MigrationTest {
     assertTrue(
         problems.contains("The source of link kafka has 1 records from after the promotion"),
         problems);
-    verifyThatTheFenceAcceptsAMarker();
     runLink(0, "delete");
     assertEquals(1, KafkaClients.readRecords(cluster.getBootstrap(), "payments", 1).size());
   }
