@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.group.LinkedDeletionGuard;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
@@ -167,6 +168,9 @@ public final class ControlPlane implements AutoCloseable {
     links.addHandlers(rpcServer, linkProgress, metrics);
     log.addListener(links);
     registry.wrapHandler(ApiKeys.OFFSET_FETCH, handler -> positions.wrapHandler(handler, links));
+    var deletionGuard = new LinkedDeletionGuard(positions, links);
+    registry.wrapHandler(ApiKeys.DELETE_GROUPS, deletionGuard::wrapGroupDeletions);
+    registry.wrapHandler(ApiKeys.OFFSET_DELETE, deletionGuard::wrapOffsetDeletions);
     new StreamsGroupApis(
             groups,
             new CreateTopicsHandler(controller, topicCreator)::createTopics,

@@ -53,6 +53,9 @@ public final class LinkedPositions {
 
     /** Fails while a position is unknown. */
     CompletableFuture<Void> refreshPositions(String groupId, List<TopicPartition> partitions);
+
+    /** Fails with a Kafka error unless the sources are known to lack these positions. */
+    CompletableFuture<Void> checkDeletion(String groupId, List<TopicPartition> partitions);
   }
 
   private final GroupService service;
@@ -144,6 +147,28 @@ public final class LinkedPositions {
                           () -> handler.handleRequest(request).thenApply(response -> response)),
               request.executor());
     };
+  }
+
+  /** Returns where the group has a position, copied or not, in a topic with a source's offsets. */
+  CompletableFuture<List<TopicPartition>> listLinkedPartitions(
+      KafkaRequest request, String groupId) {
+    return readOffsets(request, new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(null))
+        .thenApplyAsync(
+            stored ->
+                stored.topics().stream()
+                    .filter(
+                        entry -> {
+                          Topic topic = getView.get().topicsByName().get(entry.name());
+                          return topic != null && PositionCopier.hasSourceOffsets(topic);
+                        })
+                    .flatMap(
+                        topic ->
+                            topic.partitions().stream()
+                                .map(
+                                    entry ->
+                                        new TopicPartition(topic.name(), entry.partitionIndex())))
+                    .toList(),
+            request.executor());
   }
 
   /** Returns the error with which to refuse the request, or NONE. */

@@ -1,5 +1,6 @@
 package io.tidelog.broker.link;
 
+import java.util.function.BiConsumer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
@@ -157,6 +158,29 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
 
   @Override
   public CompletableFuture<Void> refreshPositions(String groupId, List<TopicPartition> partitions) {
+    return runForEachLink(
+        partitions,
+        (link, linked) ->
+            connections.getConnection(link).positions().refreshPositions(groupId, linked));
+  }
+
+  @Override
+  public CompletableFuture<Void> checkDeletion(String groupId, List<TopicPartition> partitions) {
+    return runForEachLink(
+        partitions,
+        (link, linked) -> {
+          try {
+            connections.getConnection(link).positions().checkDeletion(groupId, linked);
+          } catch (LinkException e) {
+            throw (e.isRetriable() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.POLICY_VIOLATION)
+                .exception(e.getMessage());
+          }
+        });
+  }
+
+  /** Passes each link that copies positions its part of {@code partitions}, unless that is empty. */
+  private CompletableFuture<Void> runForEachLink(
+      List<TopicPartition> partitions, BiConsumer<Link, List<TopicPartition>> action) {
     if (partitions.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -173,7 +197,7 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
                         })
                     .toList();
             if (!linked.isEmpty() && PositionCopier.copiesPositions(link)) {
-              connections.getConnection(link).positions().refreshPositions(groupId, linked);
+              action.accept(link, linked);
             }
           }
         },

@@ -161,6 +161,39 @@ public final class PositionCopier {
     }
   }
 
+  /**
+   * Throws {@link LinkException} if the source has a position of the group in {@code partitions},
+   * whose next copy would undo a deletion here. It is retriable while the source does not answer.
+   */
+  public void checkDeletion(String groupId, Collection<TopicPartition> partitions) {
+    Map<TopicPartition, Optional<Position>> positions;
+    Set<String> currentNames;
+    // A copy in progress may still store what the source has deleted since.
+    lockGroups(List.of(groupId));
+    try {
+      positions = readPositions(groupId, partitions);
+      currentNames = selectCurrentTopics(partitions.stream(), CONSUMER_TIMEOUT);
+    } catch (LinkException e) {
+      recordFailures(List.of(groupId));
+      throw LinkException.createRetriable(
+          "The source of link '%s' may have positions of group '%s'. %s"
+              .formatted(linkName, groupId, e.getMessage()));
+    } finally {
+      unlockGroups(List.of(groupId));
+    }
+    List<TopicPartition> copied =
+        partitions.stream()
+            .filter(partition -> currentNames.contains(partition.topic()))
+            // An omitted partition has a position in an open transaction.
+            .filter(partition -> !Optional.empty().equals(positions.get(partition)))
+            .toList();
+    if (!copied.isEmpty()) {
+      throw LinkException.createRefusal(
+          "Link '%s' would copy the positions of group '%s' in %s again. Delete them on the source first, or delete the link."
+              .formatted(linkName, groupId, Phrases.abbreviateList(copied)));
+    }
+  }
+
   /** A group that the link may not read has no positions. */
   private Map<TopicPartition, Optional<Position>> readPositions(
       String groupId, Collection<TopicPartition> partitions) {

@@ -1,11 +1,14 @@
 package io.tidelog.link.control;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.tidelog.link.control.LinkResponse.Outcome.DONE;
 import static io.tidelog.link.control.LinkResponse.Outcome.REFUSED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.api.function.Executable;
 import io.tidelog.metadata.protocol.LinkCommand;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,23 @@ class PositionsTest extends LinkFixture {
     source.commitOffset("group", ORDERS, 70);
     startConsumer();
     assertEquals(Map.of(ORDERS, 70L), storedOffsets);
+  }
+
+  @Test
+  void aDeletionIsRefusedUntilTheSourceIsKnownToLackThePositions() {
+    Executable deleteGroup = () -> copier.checkDeletion("group", List.of(ORDERS));
+    source.commitOffset("group", ORDERS, 70);
+    assertFalse(assertThrows(LinkException.class, deleteGroup).isRetriable());
+    copier.checkDeletion("group", List.of(PAYMENTS));
+
+    source.positions.remove("group");
+    source.unstablePartitions.add(ORDERS);
+    assertFalse(assertThrows(LinkException.class, deleteGroup).isRetriable());
+    source.unstablePartitions.clear();
+    source.reachable = false;
+    assertTrue(assertThrows(LinkException.class, deleteGroup).isRetriable());
+    source.reachable = true;
+    assertDoesNotThrow(deleteGroup);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidelog.system.upgrade;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static io.tidelog.system.KafkaClients.createConsumer;
 import static io.tidelog.system.KafkaClients.createProducer;
 import static io.tidelog.system.KafkaClients.getResult;
@@ -7,6 +9,8 @@ import static io.tidelog.system.KafkaClients.pollRecords;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -108,6 +112,7 @@ class MigrationTest {
     assertEquals(new OffsetAndMetadata(consumedCount, "metadata"), getPosition(tidelogAdmin));
 
     verifyThatAnOwnPositionStays();
+    verifyThatAGroupIsDeletedOnTheSourceFirst();
     refusePromotionDuringATransaction();
     runLink(0, "promote");
     consumeRecords(kafka.getBootstrap());
@@ -199,6 +204,30 @@ class MigrationTest {
                           .listConsumerGroupOffsets("rewound")
                           .partitionsToOffsetAndMetadata())));
     }
+  }
+
+  private void verifyThatAGroupIsDeletedOnTheSourceFirst() {
+    var positions = Map.of(ORDERS, new OffsetAndMetadata(3));
+    getResult(kafkaAdmin.alterConsumerGroupOffsets("retired", positions).all());
+    for (String groupId : List.of("retired", "local")) {
+      getResult(tidelogAdmin.alterConsumerGroupOffsets(groupId, positions).all());
+    }
+    var deletions = tidelogAdmin.deleteConsumerGroups(List.of("retired", "local")).deletedGroups();
+    getResult(deletions.get("local"));
+    for (var refused :
+        List.of(
+            deletions.get("retired"),
+            tidelogAdmin.deleteConsumerGroupOffsets("retired", positions.keySet()).all())) {
+      assertInstanceOf(
+          PolicyViolationException.class,
+          assertThrows(ExecutionException.class, refused::get).getCause());
+    }
+    getResult(kafkaAdmin.deleteConsumerGroups(List.of("retired")).all());
+    getResult(tidelogAdmin.deleteConsumerGroups(List.of("retired")).all());
+    assertEquals(
+        Map.of(),
+        getResult(
+            tidelogAdmin.listConsumerGroupOffsets("retired").partitionsToOffsetAndMetadata()));
   }
 
   private void verifyThatAnOwnPositionStays() {
