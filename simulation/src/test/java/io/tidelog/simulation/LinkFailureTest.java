@@ -3,6 +3,8 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.Topic;
+import java.util.stream.IntStream;
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.metadata.model.PartitionIds;
@@ -317,6 +319,31 @@ class LinkFailureTest {
     assertEquals(
         operator.getTopic(TOPIC).link().promotion().getEndOffset(0),
         operator.getTopic("other").link().promotion().getEndOffset(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void aBatchThatIsTooLargeToReadStopsOnlyItsTopic(int otherTopicCount) {
+    startLink(Map.of(), Map.of(), 0);
+    List<Topic> others =
+        IntStream.range(0, otherTopicCount)
+            .mapToObj(index -> operator.createTopic("other" + index, Map.of(), List.of(0L, 0L, 0L)))
+            .toList();
+    cluster.getScheduler().runFor(2000);
+    cluster.getSource().maxResponseBytes = 10_000;
+    var _ =
+        source.appendBatch(
+            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[20_000])));
+    cluster.getSource().getLogs().forEach(log -> log.appendBatch(createBatch()));
+
+    assertFailure("The source's batch at offset 0 is too large");
+    for (Topic topic : others) {
+      assertEquals(TopicLink.State.MIRRORING, operator.getTopic(topic.name()).link().state());
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        long otherId = PartitionIds.of(topic.topicNumber(), index);
+        assertEquals(1, cluster.findActivePartition(otherId).getHighWatermark());
+      }
+    }
   }
 
   @Test

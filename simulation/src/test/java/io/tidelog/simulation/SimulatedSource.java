@@ -62,6 +62,9 @@ final class SimulatedSource {
   /** What a broker that has lost its controller still answers. */
   private final Map<Integer, MetadataResponse> staleMetadataByBrokerId = new TreeMap<>();
 
+  /** A client refuses a larger Fetch response. */
+  int maxResponseBytes = Integer.MAX_VALUE;
+
   SimulatedSource(SimulatedCluster cluster) {
     this.cluster = cluster;
     process = cluster.createProcess("source");
@@ -128,6 +131,13 @@ final class SimulatedSource {
           case OffsetsForLeaderEpochRequest epochs -> findEpochEnds(brokerId, epochs);
           default -> throw new IllegalArgumentException("Unexpected " + request);
         });
+  }
+
+  private static long countRecordBytes(FetchResponse response) {
+    return response.data().responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .mapToLong(FetchResponse::recordsSize)
+        .sum();
   }
 
   private static FetchResponse repeatEnds(FetchRequest request) {
@@ -324,7 +334,11 @@ final class SimulatedSource {
                   () -> handleRequest(endpoint.address().port(), request)),
           body -> {
             busyEndpoints.remove(endpoint);
-            onResponse.accept(new Response(body, request.version(), Unpooled.EMPTY_BUFFER));
+            if (body instanceof FetchResponse fetch && countRecordBytes(fetch) > maxResponseBytes) {
+              onFailure.accept(new Failure("The response exceeds its maximum size", true, true));
+            } else {
+              onResponse.accept(new Response(body, request.version(), Unpooled.EMPTY_BUFFER));
+            }
           },
           error -> {
             busyEndpoints.remove(endpoint);

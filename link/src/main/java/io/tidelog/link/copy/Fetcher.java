@@ -2,6 +2,9 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Collection;
 import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
 import io.tidelog.link.source.SourceClient;
@@ -30,6 +33,9 @@ final class Fetcher {
   private static final int TIMEOUT_MS = 30_000;
   private static final int MAX_CURRENT_PARTITION_BYTES = 1 << 20;
 
+  /** Exceeds the client's reconnection backoff, in which a request would fail at once. */
+  private static final long RECONNECT_DELAY_MS = 100;
+
   private final SourceReader reader;
   private final SourceClient client;
   private final Scheduler scheduler;
@@ -39,6 +45,12 @@ final class Fetcher {
 
   /** With their attempt numbers. The least recently served is first, as in a broker's session. */
   private final LinkedHashMap<Cursor, Integer> cursors = new LinkedHashMap<>();
+
+  /**
+   * One of these has a batch that made a response too large to read. Each request has half of them
+   * and no others, until one is left.
+   */
+  private final Set<Cursor> suspectCursors = new LinkedHashSet<>();
 
   private boolean running;
 
@@ -65,6 +77,7 @@ final class Fetcher {
 
   private void sendRequest() {
     cursors.entrySet().removeIf(entry -> !isCurrent(entry.getKey(), entry.getValue()));
+    suspectCursors.retainAll(cursors.keySet());
     if (cursors.isEmpty()) {
       running = false;
       return;
@@ -78,10 +91,14 @@ final class Fetcher {
     int partitionBytes = backfills ? maxBytes : Math.min(maxBytes, MAX_CURRENT_PARTITION_BYTES);
     FetchSessionHandler.Builder builder = session.newBuilder(cursors.size(), false);
     Map<TopicPartition, Attempt> attempts = LinkedHashMap.newLinkedHashMap(cursors.size());
-    cursors.forEach(
-        (cursor, attemptNumber) -> {
+    Collection<Cursor> requested =
+        suspectCursors.isEmpty()
+            ? cursors.keySet()
+            : suspectCursors.stream().limit(Math.ceilDiv(suspectCursors.size(), 2)).toList();
+    requested.forEach(
+        cursor -> {
           int epoch = requireNonNull(cursor.leader).epoch();
-          attempts.put(cursor.topicPartition, new Attempt(cursor, attemptNumber));
+          attempts.put(cursor.topicPartition, new Attempt(cursor, cursor.attemptNumber));
           builder.add(
               cursor.topicPartition,
               new FetchRequest.PartitionData(
@@ -112,7 +129,11 @@ final class Fetcher {
         },
         failure -> {
           session.handleError(new IOException(failure.reason()));
-          failRequest(request, failure.reason());
+          if (failure.wasOversized()) {
+            isolateOversizedBatch(request, failure.reason());
+          } else {
+            failRequest(request, failure.reason());
+          }
         });
   }
 
@@ -127,6 +148,21 @@ final class Fetcher {
       }
     }
     scheduleRequest(request, false);
+  }
+
+  private void isolateOversizedBatch(Request request, String reason) {
+    suspectCursors.clear();
+    for (Attempt attempt : request.attempts().values()) {
+      if (request.attempts().size() > 1) {
+        suspectCursors.add(attempt.cursor());
+      } else if (isCurrent(attempt.cursor(), attempt.number())) {
+        reader.handleUncopyable(
+            attempt.cursor(),
+            "The source's batch at offset %d is too large. %s"
+                .formatted(attempt.cursor().getFetchOffset(), reason));
+      }
+    }
+    scheduler.scheduleMs(RECONNECT_DELAY_MS, this::sendRequest);
   }
 
   private void handleResponse(Request request, SourceClient.Response response) {
@@ -155,6 +191,7 @@ final class Fetcher {
       }
     }
     for (Attempt attempt : request.attempts().values()) {
+      suspectCursors.remove(attempt.cursor());
       if (isCurrent(attempt.cursor(), attempt.number())) {
         attempt.cursor().recordSuccess(request.timeNs());
       }

@@ -216,7 +216,7 @@ final class SourceReader {
     }
   }
 
-  private void handleUncopyable(Cursor cursor, String reason) {
+  void handleUncopyable(Cursor cursor, String reason) {
     cursor.task.lagging = true;
     if (++cursor.uncopyableCount < MAX_UNCOPYABLE_COUNT) {
       retryLater(cursor, reason);

@@ -162,7 +162,8 @@ public final class KafkaSourceClient implements SourceClient {
       LinkCredentials credentials, Metrics metrics, LogContext logContext) {
     var opened =
         new Selector(
-            SourceChannels.MAX_RESPONSE_BYTES,
+            // The pool limits the size.
+            NetworkReceive.UNLIMITED,
             MAX_IDLE_MS,
             metrics,
             Time.SYSTEM,
@@ -223,6 +224,7 @@ public final class KafkaSourceClient implements SourceClient {
   }
 
   private void handleResponses(List<ClientResponse> responses) {
+    boolean hasRefusedSize = pool.takeSizeRefusal();
     if (responses.isEmpty() && requireNonNull(selector).completedReceives().isEmpty()) {
       return;
     }
@@ -241,7 +243,7 @@ public final class KafkaSourceClient implements SourceClient {
                   new Response(
                       response.responseBody(), response.requestHeader().apiVersion(), bytes));
         } else {
-          call.onFailure().accept(describeFailure(call, response));
+          call.onFailure().accept(describeFailure(call, response, hasRefusedSize));
         }
       }
     } finally {
@@ -249,10 +251,17 @@ public final class KafkaSourceClient implements SourceClient {
     }
   }
 
-  private static Failure describeFailure(Call call, ClientResponse response) {
+  private static Failure describeFailure(Call call, ClientResponse response, boolean hasRefusedSize) {
     if (response.versionMismatch() != null) {
       return new Failure(
           formatAddress(call) + " is too old: " + response.versionMismatch().getMessage(), false);
+    }
+    if (hasRefusedSize && !response.wasTimedOut()) {
+      return new Failure(
+          "The response of %s exceeds %d bytes"
+              .formatted(formatAddress(call), SourceChannels.MAX_RESPONSE_BYTES),
+          /* wasSent= */ true,
+          /* wasOversized= */ true);
     }
     return new Failure(
         response.wasTimedOut()

@@ -1,5 +1,6 @@
 package io.tidelog.link.source;
 
+import org.apache.kafka.common.network.InvalidReceiveException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -78,9 +79,17 @@ public final class ResponseMemory {
   /** The allocator of one of Kafka's selectors. Confined to its thread. */
   final class Pool implements MemoryPool {
     private final IdentityHashMap<ByteBuffer, Allocation> allocations = new IdentityHashMap<>();
+    private boolean hasRefusedSize;
 
     @Override
     public @Nullable ByteBuffer tryAllocate(int sizeBytes) {
+      if (sizeBytes > SourceChannels.MAX_RESPONSE_BYTES) {
+        hasRefusedSize = true;
+        // The selector closes the connection, as for its own limit, whose cause it does not report.
+        throw new InvalidReceiveException(
+            "The response has sizeBytes=%d, and the maximum is %d"
+                .formatted(sizeBytes, SourceChannels.MAX_RESPONSE_BYTES));
+      }
       if (sizeBytes >= MIN_LARGE_BYTES && isExhausted()) {
         return null;
       }
@@ -88,6 +97,13 @@ public final class ResponseMemory {
       ByteBuffer buffer = allocation.bytes.nioBuffer(0, sizeBytes).slice();
       allocations.put(buffer, allocation);
       return buffer;
+    }
+
+    /** Returns whether a response has exceeded the maximum size since the previous call. */
+    boolean takeSizeRefusal() {
+      boolean result = hasRefusedSize;
+      hasRefusedSize = false;
+      return result;
     }
 
     /** Transfers the memory of a complete response to the caller. */

@@ -35,8 +35,14 @@ public interface SourceClient extends AutoCloseable {
    * A request without a response.
    *
    * @param wasSent whether the source may have executed it
+   * @param wasOversized whether the client has refused a response for its size. That may have been
+   *     the response on another connection that closed at the same time
    */
-  record Failure(String reason, boolean wasSent) {}
+  record Failure(String reason, boolean wasSent, boolean wasOversized) {
+    public Failure(String reason, boolean wasSent) {
+      this(reason, wasSent, /* wasOversized= */ false);
+    }
+  }
 
   /** Thread-safe. Tasks that are submitted after the client's end never run. */
   Scheduler getScheduler();
