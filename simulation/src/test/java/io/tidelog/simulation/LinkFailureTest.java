@@ -429,6 +429,61 @@ class LinkFailureTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"compact, true", "compact, false", "delete, true"})
+  void aRetentionThatTheSourceHasLoweredDuringAnInterruptionApplies(
+      String cleanupPolicy, boolean pausesLink) {
+    startLink(Map.of(), Map.of("cleanup.policy", cleanupPolicy), 0);
+    appendRecords(1);
+    waitUntilCopied();
+    if (pausesLink) {
+      setPaused(true);
+    } else {
+      source.electLeader(-1);
+    }
+    source.configs = Map.of("cleanup.policy", "compact", "delete.retention.ms", "1000");
+    appendRecords(3);
+    cluster.getScheduler().runFor(20_000);
+    source.compactRecords();
+    source.electLeader(0);
+    setPaused(false);
+    assertFailure("more than delete.retention.ms=1000");
+    assertEquals(1, findPartition().getHighWatermark());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "links-1")
+  void aStopOfAllBrokersCountsEvenIfTheirClocksAreSetBackByItsLength() {
+    startLink(Map.of(), Map.of("cleanup.policy", "compact", "delete.retention.ms", "660000"), 0);
+    appendRecords(1);
+    waitUntilCopied();
+    cluster.getBrokers().forEach(broker -> broker.killProcess(true));
+    appendRecords(3);
+    source.compactRecords();
+    cluster.getScheduler().runFor(720_000);
+    cluster.restartBroker(0);
+    cluster.restartBroker(1);
+    cluster.getBrokers().forEach(broker -> broker.getProcess().setWallTimeOffsetMs(-720_000));
+    cluster.runUntil("the partition has an owner", () -> findPartition() != null);
+    cluster.getScheduler().runFor(10_000);
+    assertEquals(TopicLink.State.FAILED, operator.getTopic(TOPIC).link().state());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unlisted-19")
+  void aCompactedTopicWithoutTombstonesContinuesAfterALongPause() {
+    startLink(Map.of(), Map.of("cleanup.policy", "compact", "delete.retention.ms", "1000"), 0);
+    appendRecords(1);
+    waitUntilCopied();
+    setPaused(true);
+    appendRecords(3);
+    cluster.getScheduler().runFor(20_000);
+    source.compactRecords();
+    setPaused(false);
+    cluster.getScheduler().runFor(10_000);
+    assertEquals(source.endOffset, findPartition().getHighWatermark());
+  }
+
   @Test
   void aFormerOwnerAcknowledgesNothingThatThePromotionHasMissed() {
     startLink(Map.of(), Map.of(), 0);

@@ -45,6 +45,7 @@ final class LinkOperator {
   /** Creates the topic in the source and in the cluster. */
   Topic createTopic(String name, Map<String, String> configs, List<Long> sourceStartOffsets) {
     UUID topicId = cluster.getSource().createTopic(name, sourceStartOffsets);
+    cluster.getSource().getLog(name, 0).configs = configs;
     var topic =
         new LinkCommand.SourceTopic(
             topicId,

@@ -1,5 +1,10 @@
 package io.tidelog.simulation;
 
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.TopicLookup;
 import io.tidelog.common.Scheduler;
@@ -129,6 +134,7 @@ final class SimulatedSource {
           case ProduceRequest produce -> appendBatches(brokerId, produce.data());
           case ListOffsetsRequest list -> listStartOffsets(brokerId, list);
           case OffsetsForLeaderEpochRequest epochs -> findEpochEnds(brokerId, epochs);
+          case DescribeConfigsRequest configs -> describeConfigs(configs);
           default -> throw new IllegalArgumentException("Unexpected " + request);
         });
   }
@@ -179,6 +185,22 @@ final class SimulatedSource {
       }
     }
     return new MetadataResponse(data, request.version());
+  }
+
+  private DescribeConfigsResponse describeConfigs(DescribeConfigsRequest request) {
+    var data = new DescribeConfigsResponseData();
+    for (var resource : request.data().resources()) {
+      var result = new DescribeConfigsResult().setResourceName(resource.resourceName());
+      data.results().add(result);
+      getLog(resource.resourceName(), 0)
+          .configs
+          .forEach(
+              (name, value) ->
+                  result
+                      .configs()
+                      .add(new DescribeConfigsResourceResult().setName(name).setValue(value)));
+    }
+    return new DescribeConfigsResponse(data);
   }
 
   private void pollRecords(

@@ -27,6 +27,9 @@ final class SourceLog {
   long startOffset;
   long endOffset;
 
+  /** The topic's settings, as the leader of partition 0 describes them. */
+  Map<String, String> configs = Map.of();
+
   /** Whether Fetch gets no records, as if its responses were delayed. */
   boolean withholdsBatches;
 

@@ -23,7 +23,15 @@ final class BatchScanner {
    * @param batchIndexes of the batches to append. The offsets of the others are left as gaps
    * @param lastEpoch the leader epoch of the batch that ends at {@code endOffset}, or -1
    */
-  record Result(IntArrayList batchIndexes, long endOffset, int lastEpoch) {}
+  record Result(IntArrayList batchIndexes, long endOffset, int lastEpoch) {
+    long countRecords(ByteBuf batches) {
+      long recordCount = 0;
+      for (int index = 0; index < batchIndexes.size(); index++) {
+        recordCount += getRecordCount(batches, batchIndexes.getInt(index));
+      }
+      return recordCount;
+    }
+  }
 
   private static final int COMPRESSION_MASK = 0x07;
   private static final int MAX_MARKER_BYTES = 1024;

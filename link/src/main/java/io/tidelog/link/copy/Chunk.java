@@ -12,6 +12,7 @@ import org.agrona.collections.IntArrayList;
  * @param sourceStartOffset the copy's log will start there, so the gaps below it may have had any
  *     records
  * @param reachesEnd whether the source had no later batch
+ * @param tombstoneRetentionMs what the source has just reported, or else Long.MAX_VALUE
  * @param memory holds {@code batches}. The receiver releases it
  */
 record Chunk(
@@ -24,6 +25,7 @@ record Chunk(
     long sourceStartOffset,
     boolean reachesEnd,
     long receiveTimeNs,
+    long tombstoneRetentionMs,
     ReferenceCounted memory) {
   /** Returns whether the copy keeps no earlier record, which a missed tombstone could delete. */
   boolean startsLog() {

@@ -285,10 +285,12 @@ final class ChunkAppender {
     long lagMs = target.getLagMs();
     RetentionPolicy policy =
         RetentionPolicy.of(log.getView().findTopic(target.partition.getPartitionId()));
-    if (policy.compacted() && lagMs > policy.deleteRetentionMs()) {
+    long retentionMs =
+        Math.min(RetentionProbe.getTombstoneRetentionMs(policy), chunk.tombstoneRetentionMs());
+    if (lagMs > retentionMs) {
       throw new UncopyableDataException(
           "The copy is %d ms behind, more than delete.retention.ms=%d, so the source may have removed tombstones or abort markers after offset %d"
-              .formatted(lagMs, policy.deleteRetentionMs(), target.mirror.getEndOffset()));
+              .formatted(lagMs, retentionMs, target.mirror.getEndOffset()));
     }
   }
 }

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class Cursor {
   private static final long CHECKPOINT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The link's manager has copied a changed setting by then. */
+  private static final long MAX_RETENTION_AGE_NS = TimeUnit.MINUTES.toNanos(1);
+
+  /** How long the source kept tombstones at {@code timeNs}. */
+  record RetentionSample(long retentionMs, long timeNs) {}
+
   final CopyTask task;
   final TopicPartition topicPartition;
   final Uuid topicId;
@@ -42,6 +48,9 @@ final class Cursor {
   /** Whether it reads on the connection for large responses. */
   boolean backfills;
 
+  /** Null after each interruption, in which the topic's settings may not have been copied. */
+  @Nullable RetentionSample retention;
+
   private CopyTask.@Nullable Checkpoint nextCheckpoint;
 
   Cursor(CopyTask task) {
@@ -55,6 +64,13 @@ final class Cursor {
 
   long getFetchOffset() {
     return Math.max(endOffset, startOffset);
+  }
+
+  /** See {@link Chunk#tombstoneRetentionMs}. */
+  long getTombstoneRetentionMs(long nowNs) {
+    return retention != null && nowNs - retention.timeNs() < MAX_RETENTION_AGE_NS
+        ? retention.retentionMs()
+        : Long.MAX_VALUE;
   }
 
   /** Follows each successful Fetch, which a session answers only for the changed partitions. */

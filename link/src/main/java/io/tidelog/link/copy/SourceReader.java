@@ -47,12 +47,12 @@ final class SourceReader {
 
   /** The connections to one leader. */
   private record Connections(
-      Fetcher current, Fetcher backfill, OffsetProbe epochEnds, OffsetProbe logStarts) {
+      Fetcher current, Fetcher backfill, OffsetProbe epochEnds, OffsetProbe logStarts, RetentionProbe retentions) {
     boolean isRunning() {
       return current.isRunning()
           || backfill.isRunning()
           || epochEnds.isRunning()
-          || logStarts.isRunning();
+          || logStarts.isRunning() || retentions.isRunning();
     }
   }
 
@@ -106,6 +106,7 @@ final class SourceReader {
   void retryLater(Cursor cursor, String reason) {
     cursor.task.error = reason;
     cursor.leader = null;
+    cursor.retention = null;
     cursor.attemptNumber++;
     long delayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(cursor.failureCount++, 8));
     client.getScheduler().scheduleMs(delayMs, () -> awaitRoute(cursor));
@@ -138,7 +139,11 @@ final class SourceReader {
             ? Unpooled.wrappedBuffer(records.buffer())
             : Unpooled.EMPTY_BUFFER;
     try {
-      addChunk(cursor, batches, data, memory);
+      if (!tryAddChunk(cursor, batches, data, memory)) {
+        cursor.task.sourceEndOffset = Math.max(cursor.task.sourceEndOffset, data.highWatermark());
+        refetchWithRetention(cursor);
+        return;
+      }
     } catch (UncopyableDataException e) {
       handleUncopyable(cursor, requireNonNull(e.getMessage()));
       return;
@@ -167,7 +172,8 @@ final class SourceReader {
     }
   }
 
-  private void addChunk(
+  /** Returns false if the batches have a gap, and the cursor lacks the retention to check it. */
+  private boolean tryAddChunk(
       Cursor cursor, ByteBuf batches, FetchResponseData.PartitionData data, ReferenceCounted memory)
       throws UncopyableDataException {
     long highWatermark = data.highWatermark();
@@ -185,7 +191,13 @@ final class SourceReader {
       endOffset = highWatermark;
       endEpoch = requireNonNull(cursor.leader).epoch();
     }
+    if (cursor.retention == null
+        && cursor.endOffset > cursor.startOffset
+        && scanned.countRecords(batches) < endOffset - cursor.endOffset) {
+      return false;
+    }
     if (endOffset > cursor.endOffset) {
+      long nowNs = client.getScheduler().getTimeNs();
       chunks.add(
           new Chunk(
               cursor.task,
@@ -196,11 +208,26 @@ final class SourceReader {
               endEpoch,
               cursor.startOffset,
               endOffset == highWatermark,
-              client.getScheduler().getTimeNs(),
+              nowNs,
+              cursor.getTombstoneRetentionMs(nowNs),
               memory.retain()));
       cursor.endOffset = endOffset;
       cursor.sourceEpoch = endEpoch < 0 ? cursor.sourceEpoch : endEpoch;
     }
+    return true;
+  }
+
+  private void refetchWithRetention(Cursor cursor) {
+    cursor.attemptNumber++;
+    getConnections(cursor)
+        .retentions()
+        .requestRetention(
+            cursor,
+            retentionMs -> {
+              cursor.retention =
+                  new Cursor.RetentionSample(retentionMs, client.getScheduler().getTimeNs());
+              startFetching(cursor);
+            });
   }
 
   private void skipTo(Cursor cursor, long logStartOffset) {
@@ -332,6 +359,7 @@ final class SourceReader {
                 new Fetcher(this, client, address, /* backfills= */ false),
                 new Fetcher(this, client, address, /* backfills= */ true),
                 new OffsetProbe(this, client, address, OffsetProbe.Kind.EPOCH_END),
-                new OffsetProbe(this, client, address, OffsetProbe.Kind.LOG_START)));
+                new OffsetProbe(this, client, address, OffsetProbe.Kind.LOG_START),
+ new RetentionProbe(this, client, address)));
   }
 }
