@@ -3,6 +3,7 @@ package io.tidelog.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.Topic;
 import java.util.stream.IntStream;
 import io.tidelog.common.ExpectedFailure;
@@ -280,16 +281,61 @@ class LinkFailureTest {
     assertFailure("This cluster has lost its copy of the offsets from 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void copiesTheRecordsBehindALostRangeOfTheSource(int rangeCount) {
+    startLink(Map.of(), Map.of(), 0);
+    setPaused(true);
+    appendRecords(3);
+    for (int index = 0; index < rangeCount; index++) {
+      source.appendLostRange(1000, /* wasOpen= */ true);
+    }
+    setPaused(false);
+    waitUntilCopied();
+    // The new owner validates the copy's last epoch.
+    source.electLeader(1);
+    movePartition();
+    appendRecords(3);
+    waitUntilCopied();
+
+    assertEquals(
+        source.lostRanges.stream()
+            .map(
+                range ->
+                    new LostRange(LostRange.SOURCE_EPOCH, range.startOffset(), range.endOffset()))
+            .toList(),
+        findPartition().getLostRanges());
+    assertTrue(
+        cluster
+            .getScheduler()
+            .awaitResult(operator.promoteTopics(List.of(operator.getTopic(TOPIC)))));
+  }
+
   @Test
-  @ExpectedFailure(bug = "linking-5")
-  void copiesTheRecordsBehindALostRangeOfTheSource() {
+  void aLostRangeOfTheSourceIsCopiedOnlyOnceItIsRecorded() {
     startLink(Map.of(), Map.of(), 0);
     appendRecords(3);
     waitUntilCopied();
-    source.lostOffset = source.endOffset++;
+    source.appendLostRange(1000, /* wasOpen= */ true);
     appendRecords(3);
-    cluster.getScheduler().runFor(10_000);
-    assertEquals(source.endOffset, findPartition().getHighWatermark());
+    for (int count = 0; count < 10_000; count++) {
+      cluster.getScheduler().runFor(1);
+      LeaderPartition partition = findPartition();
+      assertTrue(partition.getHighWatermark() == 3 || !partition.getLostRanges().isEmpty());
+    }
+    assertEquals(1006, findPartition().getHighWatermark());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceThatHasLostCopiedRecordsStopsTheTopic(boolean wasOpen) {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(3);
+    waitUntilCopied();
+    source.endOffset--;
+    source.appendLostRange(1000, wasOpen);
+    assertFailure(wasOpen ? "truncated its log" : "it has no offset 3");
+    assertEquals(List.of(), findPartition().getLostRanges());
   }
 
   @Test

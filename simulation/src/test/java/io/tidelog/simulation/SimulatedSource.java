@@ -1,5 +1,8 @@
 package io.tidelog.simulation;
 
+import io.tidelog.broker.network.LostRangeTracker;
+import java.util.HashMap;
+import io.tidelog.metadata.model.LostRange;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
@@ -112,7 +115,7 @@ final class SimulatedSource {
     return new Client(broker);
   }
 
-  private CompletableFuture<AbstractResponse> handleRequest(int brokerId, AbstractRequest request) {
+  private CompletableFuture<AbstractResponse> handleRequest(int brokerId, LostRangeTracker tracker, AbstractRequest request) {
     MetadataResponse staleMetadata = staleMetadataByBrokerId.get(brokerId);
     if (staleMetadata != null) {
       var response = new CompletableFuture<AbstractResponse>();
@@ -125,14 +128,14 @@ final class SimulatedSource {
     }
     if (request instanceof FetchRequest fetch) {
       var response = new CompletableFuture<AbstractResponse>();
-      pollRecords(brokerId, fetch.data(), fetch.maxWait(), response);
+      pollRecords(brokerId, tracker, fetch.data(), fetch.maxWait(), response);
       return response;
     }
     return CompletableFuture.completedFuture(
         switch (request) {
           case MetadataRequest metadata -> describeTopics(metadata);
           case ProduceRequest produce -> appendBatches(brokerId, produce.data());
-          case ListOffsetsRequest list -> listStartOffsets(brokerId, list);
+          case ListOffsetsRequest list -> listStartOffsets(brokerId, tracker, list);
           case OffsetsForLeaderEpochRequest epochs -> findEpochEnds(brokerId, epochs);
           case DescribeConfigsRequest configs -> describeConfigs(configs);
           default -> throw new IllegalArgumentException("Unexpected " + request);
@@ -205,6 +208,7 @@ final class SimulatedSource {
 
   private void pollRecords(
       int brokerId,
+      LostRangeTracker tracker,
       FetchRequestData request,
       long waitMs,
       CompletableFuture<AbstractResponse> response) {
@@ -217,9 +221,10 @@ final class SimulatedSource {
       for (var partition : topic.partitions()) {
         SourceLog log = getLog(topic.topic(), partition.partition());
         Errors error = checkLeader(brokerId, log, topic.topicId(), partition.currentLeaderEpoch());
+        long limitOffset = findUnreadableOffset(log, tracker, partition.fetchOffset());
         if (error == Errors.NONE
             && (partition.fetchOffset() < log.startOffset
-                || partition.fetchOffset() == log.lostOffset
+                || partition.fetchOffset() >= limitOffset
                 || partition.fetchOffset() > log.endOffset)) {
           error = Errors.OFFSET_OUT_OF_RANGE;
         }
@@ -232,6 +237,7 @@ final class SimulatedSource {
           answer.setRecords(
               log.readBatches(
                   partition.fetchOffset(),
+                  limitOffset,
                   Math.min(remainingBytes, partition.partitionMaxBytes())));
           remainingBytes -= FetchResponse.recordsSize(answer);
         }
@@ -243,8 +249,23 @@ final class SimulatedSource {
     } else {
       process.scheduleMs(
           POLL_INTERVAL_MS,
-          () -> pollRecords(brokerId, request, waitMs - POLL_INTERVAL_MS, response));
+          () -> pollRecords(brokerId, tracker, request, waitMs - POLL_INTERVAL_MS, response));
     }
+  }
+
+  /** Returns the start of the next lost range that the tracker's connection may not read. */
+  private long findUnreadableOffset(SourceLog log, LostRangeTracker tracker, long fetchOffset) {
+    int logIndex = logs.indexOf(log);
+    tracker.recordFetch(logIndex, fetchOffset, log.startOffset, /* resetsToLogStart= */ true);
+    for (LostRange range : log.lostRanges) {
+      if (range.endOffset() > fetchOffset && !tracker.isReadable(logIndex, range)) {
+        if (range.containsOffset(fetchOffset)) {
+          tracker.recordError(logIndex, range);
+        }
+        return range.startOffset();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private ProduceResponse appendBatches(int brokerId, ProduceRequestData request) {
@@ -274,13 +295,14 @@ final class SimulatedSource {
     return new ProduceResponse(data);
   }
 
-  private ListOffsetsResponse listStartOffsets(int brokerId, ListOffsetsRequest request) {
+  private ListOffsetsResponse listStartOffsets(int brokerId, LostRangeTracker tracker, ListOffsetsRequest request) {
     var data = new ListOffsetsResponseData();
     for (var topic : request.topics()) {
       var answers = new ListOffsetsTopicResponse().setName(topic.name());
       data.topics().add(answers);
       for (var partition : topic.partitions()) {
         SourceLog log = getLog(topic.name(), partition.partitionIndex());
+        tracker.recordLookup(logs.indexOf(log));
         answers
             .partitions()
             .add(
@@ -330,6 +352,7 @@ final class SimulatedSource {
   private final class Client implements SourceClient, Scheduler {
     private final SimulatedProcess broker;
     private final Set<Endpoint> busyEndpoints = new HashSet<>();
+    private final Map<Endpoint, LostRangeTracker> trackersByEndpoint = new HashMap<>();
     private boolean closed;
 
     Client(SimulatedProcess broker) {
@@ -353,7 +376,7 @@ final class SimulatedSource {
                   broker,
                   process,
                   timeoutMs,
-                  () -> handleRequest(endpoint.address().port(), request)),
+                  () -> handleRequest(endpoint.address().port(), trackersByEndpoint.computeIfAbsent(endpoint, _ -> new LostRangeTracker()), request)),
           body -> {
             busyEndpoints.remove(endpoint);
             if (body instanceof FetchResponse fetch && countRecordBytes(fetch) > maxResponseBytes) {

@@ -1,5 +1,8 @@
 package io.tidelog.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.tidelog.metadata.model.LostRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
@@ -33,8 +36,8 @@ final class SourceLog {
   /** Whether Fetch gets no records, as if its responses were delayed. */
   boolean withholdsBatches;
 
-  /** Fetch refuses this offset, as a Tidelog source refuses a lost range. */
-  long lostOffset = -1;
+  /** Fetch refuses these offsets as a Tidelog source does. */
+  final List<LostRange> lostRanges = new ArrayList<>();
 
   private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
@@ -63,6 +66,16 @@ final class SourceLog {
     endOffset = batchesByOffset.pollLastEntry().getKey();
     originalsByOffset.remove(endOffset);
     electLeader(leaderId);
+  }
+
+  /** Does what abandon-wal does to a tail. The epoch of an open one ends at the range's start. */
+  void appendLostRange(int offsetCount, boolean wasOpen) {
+    var range = new LostRange(leaderEpoch, endOffset, endOffset + offsetCount);
+    lostRanges.add(range);
+    startOffsetsByEpoch.put(++leaderEpoch, wasOpen ? range.startOffset() : range.endOffset());
+    ByteBuf empty = RecordBatches.createEmptyBatch(range.startOffset(), range.endOffset(), -1);
+    batchesByOffset.put(endOffset, MemoryRecords.readableRecords(empty.nioBuffer()));
+    endOffset = range.endOffset();
   }
 
   /** Does what Kafka's cleaner does to its producer's last marker. */
@@ -141,12 +154,13 @@ final class SourceLog {
   }
 
   /** Returns at least one batch if there is one, and like Kafka may end within another. */
-  MemoryRecords readBatches(long offset, int maxBytes) {
+  MemoryRecords readBatches(long offset, long limitOffset, int maxBytes) {
     ByteBuf bytes = Unpooled.buffer();
     Long floorOffset = batchesByOffset.floorKey(offset);
     for (MemoryRecords batch :
         batchesByOffset.tailMap(floorOffset == null ? offset : floorOffset).values()) {
-      if (offset < lostOffset && batch.firstBatch().baseOffset() > lostOffset) {
+      long baseOffset = batch.firstBatch().baseOffset();
+      if (baseOffset >= limitOffset) {
         break;
       }
       if (batch.firstBatch().nextOffset() > offset) {

@@ -164,7 +164,7 @@ public final class ListOffsetsHandler implements ApiHandler {
   private int getEarliestLeaderEpoch(ReadablePartition leader, long offset) {
     Topic topic = directory.getLog().getView().findTopic(leader.getPartitionId());
     return leader.getLostRanges().stream()
-        .filter(range -> range.endOffset() <= offset)
+        .filter(range -> range.isLocal() && range.endOffset() <= offset)
         .mapToInt(range -> range.leaderEpoch() + 1)
         .max()
         .orElse(topic == null ? leader.getLeaderEpoch() : topic.firstLeaderEpoch());

@@ -79,6 +79,9 @@ public final class FeatureLevel {
   /** A link may copy topics from another cluster. */
   public static final int LINKS = 2;
 
+  /** A linked partition may have the lost ranges of its source. */
+  public static final int COPIED_LOST_RANGES = 3;
+
   /** The records of share groups in the offsets topic, which an older broker would not delete. */
   public static final int SHARE_GROUPS = 3;
 

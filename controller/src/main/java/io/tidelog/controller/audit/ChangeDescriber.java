@@ -45,7 +45,8 @@ record ChangeDescriber(ClusterState state) {
   static boolean managesLink(Command command) {
     return command instanceof LinkCommand
         && !(command instanceof LinkCommand.MirrorTopics
-            || command instanceof LinkCommand.FailTopic);
+            || command instanceof LinkCommand.FailTopic
+            || command instanceof LinkCommand.CopyLostRange);
   }
 
   /** Kafka Streams deletes the consumed records of these topics every 30 s. */
@@ -220,6 +221,8 @@ record ChangeDescriber(ClusterState state) {
       case LinkCommand.FailTopic fail ->
           describeLinkedTopics(
               "Stop copying topic", List.of(fail.topicId()), TopicLink.State.FAILED);
+      // Like the copy of a record, it changes nothing but the partition's contents.
+      case LinkCommand.CopyLostRange _ -> Stream.empty();
       case LinkCommand.BeginDrain drain ->
           describeLinkedTopics("Begin promotion", drain.topicIds(), TopicLink.State.DRAINING);
       case LinkCommand.CancelDrain cancel ->

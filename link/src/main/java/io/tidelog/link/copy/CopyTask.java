@@ -1,5 +1,7 @@
 package io.tidelog.link.copy;
 
+import java.util.List;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
@@ -36,6 +38,9 @@ final class CopyTask {
 
   /** Why the copy does not advance, or empty. */
   volatile String error = "";
+
+  /** The partition's recorded ranges. The copy of the source's may start once they are here. */
+  volatile List<LostRange> lostRanges = List.of();
 
   CopyTask(Topic topic, long partitionId, long initialEndOffset, int initialSourceEpoch) {
     this.topic = topic;

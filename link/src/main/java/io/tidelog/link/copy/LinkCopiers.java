@@ -2,6 +2,8 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.ActiveFeatureLevel;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.RecordBatches;
@@ -305,6 +307,17 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
           () -> {
             if (!task.cancelled) {
               getPartition(task).failCopy(reason);
+            }
+          });
+    }
+
+    @Override
+    public void recordLostRange(CopyTask task, LostRange range) {
+      scheduler.execute(
+          () -> {
+            if (!task.cancelled) {
+              getPartition(task)
+                  .recordLostRange(range, ActiveFeatureLevel.getLevel(log.getView().entries()));
             }
           });
     }

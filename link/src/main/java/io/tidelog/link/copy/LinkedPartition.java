@@ -2,6 +2,7 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.Scheduler;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.log.api.LeaderPartition;
@@ -74,6 +75,7 @@ final class LinkedPartition {
   private LinkCommand.@Nullable FailTopic failure;
 
   private CompletableFuture<?> failureSubmission = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> rangeSubmission = CompletableFuture.completedFuture(null);
 
   LinkedPartition(
       LeaderPartition partition,
@@ -105,8 +107,9 @@ final class LinkedPartition {
 
   /** Copies through {@code newSession}, or stops if it is null. */
   void followSession(@Nullable LinkSession newSession, Topic currentTopic) {
-    if (failure == null && currentTopic.isCopied() && !partition.getLostRanges().isEmpty()) {
-      LostRange range = partition.getLostRanges().getFirst();
+    LostRange range =
+        partition.getLostRanges().stream().filter(LostRange::isLocal).findFirst().orElse(null);
+    if (failure == null && currentTopic.isCopied() && range != null) {
       failCopy(
           "This cluster has lost its copy of the offsets from %d to %d, which the source may still have"
               .formatted(range.startOffset(), range.endOffset() - 1));
@@ -141,6 +144,24 @@ final class LinkedPartition {
     }
     task = null;
     session = null;
+  }
+
+  /** The task repeats this call until its {@link CopyTask#lostRanges} have {@code range}. */
+  void recordLostRange(LostRange range, int featureLevel) {
+    if (featureLevel < FeatureLevel.COPIED_LOST_RANGES) {
+      failCopy(
+          "The source has lost the offsets from %d to %d, and copying that range needs feature level %d"
+              .formatted(
+                  range.startOffset(), range.endOffset() - 1, FeatureLevel.COPIED_LOST_RANGES));
+      return;
+    }
+    requireNonNull(task).lostRanges = partition.getLostRanges();
+    if (!partition.getLostRanges().contains(range) && rangeSubmission.isDone()) {
+      rangeSubmission =
+          controller.submitCommand(
+              new LinkCommand.CopyLostRange(
+                  partition.getPartitionId(), range.startOffset(), range.endOffset()));
+    }
   }
 
   /** Stops the whole topic for good. */

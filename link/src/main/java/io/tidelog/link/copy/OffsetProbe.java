@@ -141,7 +141,7 @@ final class OffsetProbe {
     return OffsetsForLeaderEpochRequest.Builder.forConsumer(topics);
   }
 
-  private static AbstractRequest.Builder<?> createStartRequest(Map<String, List<Cursor>> cursors) {
+  static AbstractRequest.Builder<?> createStartRequest(Map<String, List<Cursor>> cursors) {
     List<ListOffsetsTopic> topics = new ArrayList<>();
     cursors.forEach(
         (name, topicCursors) -> {

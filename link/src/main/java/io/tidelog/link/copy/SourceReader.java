@@ -2,6 +2,7 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.LostRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCounted;
@@ -37,6 +38,9 @@ final class SourceReader {
     void acceptChunks(List<Chunk> chunks);
 
     void failTask(CopyTask task, String reason);
+
+    /** Adds the source's {@code range} to {@link CopyTask#lostRanges}, in this or a later call. */
+    void recordLostRange(CopyTask task, LostRange range);
   }
 
   private static final long MIN_BACKOFF_MS = 25;
@@ -47,12 +51,12 @@ final class SourceReader {
 
   /** The connections to one leader. */
   private record Connections(
-      Fetcher current, Fetcher backfill, OffsetProbe epochEnds, OffsetProbe logStarts, RetentionProbe retentions) {
+      Fetcher current, Fetcher backfill, OffsetProbe epochEnds, OffsetProbe logStarts, RetentionProbe retentions, LostRangeProbe lostRanges) {
     boolean isRunning() {
       return current.isRunning()
           || backfill.isRunning()
           || epochEnds.isRunning()
-          || logStarts.isRunning() || retentions.isRunning();
+          || logStarts.isRunning() || retentions.isRunning() || lostRanges.isRunning();
     }
   }
 
@@ -236,10 +240,42 @@ final class SourceReader {
       cursor.attemptNumber++;
       startFetching(cursor);
     } else {
-      handleUncopyable(
+      getConnections(cursor)
+          .lostRanges()
+          .requestRange(
+              cursor,
+              logStartOffset,
+              (range, data, memory) -> {
+                Errors error = Errors.forCode(data.errorCode());
+                if (range != null) {
+                  copyLostRange(cursor, range, data, memory);
+                } else if (error != Errors.NONE && error != Errors.OFFSET_OUT_OF_RANGE) {
+                  handleError(cursor, "Fetch", error);
+                } else {
+                  handleUncopyable(
+                      cursor,
+                      "The source has lost records: it has no offset %d, although its log starts at %d"
+                          .formatted(cursor.getFetchOffset(), logStartOffset));
+                }
+              });
+    }
+  }
+
+  /** Records the range first, or a consumer of the copy could cross it without an error. */
+  private void copyLostRange(
+      Cursor cursor, LostRange range, FetchResponseData.PartitionData data, ReferenceCounted memory) {
+    if (cursor.task.lostRanges.contains(range)) {
+      cursor.attemptNumber++;
+      startFetching(cursor);
+      handlePartition(cursor, data, memory, /* maxBytes= */ Integer.MAX_VALUE);
+      flushChunks();
+    } else {
+      output.recordLostRange(cursor.task, range);
+      cursor.task.lagging = true;
+      retryLater(
           cursor,
-          "The source has lost records: it has no offset %d, although its log starts at %d"
-              .formatted(cursor.getFetchOffset(), logStartOffset));
+          "The source has lost the offsets from %d to %d, which the controller has yet to record"
+              .formatted(range.startOffset(), range.endOffset() - 1));
     }
   }
 
@@ -360,6 +396,7 @@ final class SourceReader {
                 new Fetcher(this, client, address, /* backfills= */ true),
                 new OffsetProbe(this, client, address, OffsetProbe.Kind.EPOCH_END),
                 new OffsetProbe(this, client, address, OffsetProbe.Kind.LOG_START),
- new RetentionProbe(this, client, address)));
+ new RetentionProbe(this, client, address),
+ new LostRangeProbe(this, client, address)));
   }
 }

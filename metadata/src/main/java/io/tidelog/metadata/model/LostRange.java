@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The offsets of a tail whose WAL an operator has declared lost. They hold transaction markers, and
- * then one batch without records.
+ * then one batch without records. A link copies its source's ranges with {@link #SOURCE_EPOCH}.
  */
 public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
   /**
@@ -12,6 +12,9 @@ public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
    * that its backup may lack. A batch cannot span a single range of that size.
    */
   public static final int RESTORE_RANGE_COUNT = 4;
+
+  /** The leader epoch of a range that a link's source has lost, which belongs to no tail here. */
+  public static final int SOURCE_EPOCH = -2;
 
   public static LostRange of(Tail tail) {
     return new LostRange(
@@ -42,7 +45,12 @@ public record LostRange(int leaderEpoch, long startOffset, long endOffset) {
 
   /** Returns whether the end of the lost tail was unknown. */
   public boolean wasOpen() {
-    return endOffset - startOffset == Wal.LOST_OFFSET_COUNT;
+    return isLocal() && endOffset - startOffset == Wal.LOST_OFFSET_COUNT;
+  }
+
+  /** Returns whether this cluster has lost the range, and not a link's source. */
+  public boolean isLocal() {
+    return leaderEpoch != SOURCE_EPOCH;
   }
 
   public boolean containsOffset(long offset) {

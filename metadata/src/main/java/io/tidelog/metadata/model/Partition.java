@@ -50,6 +50,7 @@ public record Partition(
    */
   public boolean lacksAbortedTransactions(long offset) {
     return lostRanges.stream()
+        .filter(LostRange::isLocal)
         .anyMatch(range -> Math.max(offset, tails.getFirst().startOffset()) < range.startOffset());
   }
 

@@ -95,4 +95,12 @@ public sealed interface LinkCommand extends Command {
       Map<UUID, TopicLink.Promotion> promotionsByTopicId,
       boolean completesLink)
       implements LinkCommand {}
+
+  /**
+   * Records that the source has lost these offsets, before their copy, so that consumers get the
+   * same error here. Ignores a topic that is not copied, and a range that is already recorded.
+   */
+  @Tag(539)
+  @Since(FeatureLevel.COPIED_LOST_RANGES)
+  record CopyLostRange(long partitionId, long startOffset, long endOffset) implements LinkCommand {}
 }

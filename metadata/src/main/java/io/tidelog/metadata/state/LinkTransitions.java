@@ -4,6 +4,8 @@ import static io.tidelog.metadata.state.CommandRefusedException.requireCondition
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.PartitionIds;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
@@ -68,6 +70,7 @@ final class LinkTransitions {
       case LinkCommand.CancelDrain(UUID linkId, long drainVersion) ->
           cancelDrain(requireLink(linkId), drainVersion);
       case LinkCommand.PromoteTopics promote -> promoteTopics(promote);
+      case LinkCommand.CopyLostRange copy -> copyLostRange(copy);
     }
     return new CommandResult(Status.OK, "", version, 0, items);
   }
@@ -179,6 +182,20 @@ final class LinkTransitions {
     if (topic != null && topic.link() != null && topic.link().isCopied()) {
       String shortReason = reason.substring(0, Math.min(reason.length(), MAX_FAILURE_LENGTH));
       tables.replaceTopic(topic, topic.withLink(topic.link().withFailure(shortReason, version)));
+    }
+  }
+
+  private void copyLostRange(LinkCommand.CopyLostRange command) {
+    requireCondition(
+        command.startOffset() >= 0 && command.startOffset() < command.endOffset(),
+        Status.INVALID,
+        "Invalid lost range: %s",
+        command);
+    Topic topic = topics.findTopic(PartitionIds.getTopicNumber(command.partitionId()));
+    if (topic != null && topic.isCopied() && tables.findPartition(command.partitionId()) != null) {
+      tables.partitions.addLostRange(
+          command.partitionId(),
+          new LostRange(LostRange.SOURCE_EPOCH, command.startOffset(), command.endOffset()));
     }
   }
 

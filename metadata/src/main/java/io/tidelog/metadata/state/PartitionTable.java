@@ -234,6 +234,15 @@ public final class PartitionTable {
     }
   }
 
+  void addLostRange(long partitionId, LostRange range) {
+    Partition partition = getPartition(partitionId);
+    replaceOffsets(
+        partition,
+        partition.getRetainedStartOffset(),
+        partition.tails(),
+        Stream.concat(partition.lostRanges().stream(), Stream.of(range)).distinct());
+  }
+
   /** Seals each open tail of a lost WAL without a holder, and adds another lost tail after it. */
   void appendLostTails(long walEpoch) {
     for (long partitionId : List.copyOf(getOwnedIds(walEpoch))) {
