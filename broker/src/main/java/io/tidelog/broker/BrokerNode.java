@@ -1,5 +1,6 @@
 package io.tidelog.broker;
 
+import io.tidelog.broker.link.LinkMetrics;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -180,6 +181,7 @@ public final class BrokerNode implements Node {
             new CopiedBatchHasher(),
             linkMemory.getLimitBytes());
     log.addListener(copiers);
+    LinkMetrics.registerCopiedBytes(copiers::getCopiedBytes, metrics);
     var fenceCheck = new FenceCheck(this::getViewFreshness, log::confirmOwnership);
     RpcOwnerClient.servePolls(rpcServer, rpcLoop.next(), log, fenceCheck);
     var apis = new ApiRegistry();

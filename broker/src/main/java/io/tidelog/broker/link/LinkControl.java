@@ -122,6 +122,7 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
         LinkProtocol.COPY_POSITIONS,
         copy ->
             awaitView(copy.query().minVersion()).thenApplyAsync(_ -> copyPositions(copy), threads));
+    LinkMetrics.registerLinks(this::getLinks, metrics);
     LinkMetrics.registerMetrics(manager::listLastStatuses, metrics);
   }
 

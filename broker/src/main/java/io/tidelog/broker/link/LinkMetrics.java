@@ -1,5 +1,8 @@
 package io.tidelog.broker.link;
 
+import io.tidelog.metadata.model.Link;
+import java.util.function.LongSupplier;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.link.control.LinkStatus;
@@ -8,10 +11,35 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The metrics of the links, which only their manager reports. */
-final class LinkMetrics {
+/** The metrics of the links. */
+public final class LinkMetrics {
   private LinkMetrics() {}
 
+  public static void registerCopiedBytes(LongSupplier getCopiedBytes, PrometheusRegistry registry) {
+    CounterWithCallback.builder()
+        .name("tidelog_link_copied_bytes_total")
+        .help("Bytes of the batches that links have copied to this broker, including relayed ones")
+        .callback(callback -> callback.call((double) getCopiedBytes.getAsLong()))
+        .register(registry);
+  }
+
+  /** Every broker reports these, so that a link is known while no manager has its status. */
+  static void registerLinks(Supplier<List<Link>> listLinks, PrometheusRegistry registry) {
+    GaugeWithCallback.builder()
+        .name("tidelog_link_paused")
+        .help("1 if the link is paused, and otherwise 0")
+        .labelNames("link")
+        .callback(
+            callback ->
+                listLinks
+                    .get()
+                    .forEach(
+                        link ->
+                            callback.call(link.phase() == Link.Phase.PAUSED ? 1 : 0, link.name())))
+        .register(registry);
+  }
+
+  /** Only the links' manager has statuses. */
   static void registerMetrics(
       Supplier<List<LinkStatus>> listStatuses, PrometheusRegistry registry) {
     record Gauge(String name, String help, Function<LinkStatus, @Nullable Long> getValue) {}

@@ -1,5 +1,6 @@
 package io.tidelog.cli.health;
 
+import java.util.stream.Stream;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
@@ -41,9 +42,9 @@ public record HealthSample(
     }
   }
 
-  /** What the broker that manages a link reports of it. An unknown count is null. */
+  /** What the brokers report of a link. An unknown count is null. */
   public record LinkSummary(
-      String name, @Nullable Long lagRecords, @Nullable Long strandedRecords, long alertCount) {}
+      String name, boolean paused, @Nullable Long lagRecords, @Nullable Long strandedRecords, @Nullable Long alertCount) {}
 
   /** Takes the larger figure while two brokers report a link. */
   public List<LinkSummary> listLinks() {
@@ -60,14 +61,19 @@ public record HealthSample(
                         TreeMap::new));
     Map<String, Double> stranded = getValues.apply("tidelog_link_stranded_records");
     Map<String, Double> alerts = getValues.apply("tidelog_link_alerts");
-    return getValues.apply("tidelog_link_lag_records").entrySet().stream()
+    Map<String, Double> lags = getValues.apply("tidelog_link_lag_records");
+    Map<String, Double> pauses = getValues.apply("tidelog_link_paused");
+    return Stream.concat(pauses.keySet().stream(), lags.keySet().stream())
+        .distinct()
+        .sorted()
         .map(
-            lag ->
+            name ->
                 new LinkSummary(
-                    lag.getKey(),
-                    toCount(lag.getValue()),
-                    toCount(stranded.getOrDefault(lag.getKey(), Double.NaN)),
-                    alerts.getOrDefault(lag.getKey(), 0.0).longValue()))
+                    name,
+                    pauses.getOrDefault(name, 0.0) > 0,
+                    toCount(lags.getOrDefault(name, Double.NaN)),
+                    toCount(stranded.getOrDefault(name, Double.NaN)),
+                    toCount(alerts.getOrDefault(name, Double.NaN))))
         .toList();
   }
 

@@ -55,9 +55,7 @@ public final class ProblemFinder {
       finder.checkDisks(sample.cluster().volumeServices());
     }
     finder.explainMissingLeader();
-    sample.listLinks().stream()
-        .filter(link -> link.alertCount() > 0)
-        .forEach(finder::addLinkProblem);
+    sample.listLinks().forEach(finder::checkLink);
     return finder.problems.stream().sorted(Comparator.comparing(Problem::kind)).toList();
   }
 
@@ -82,16 +80,24 @@ public final class ProblemFinder {
     }
   }
 
-  private void addLinkProblem(HealthSample.LinkSummary link) {
+  private void checkLink(HealthSample.LinkSummary link) {
+    if (link.alertCount() == null) {
+      addLinkProblem(link, "No broker has reported the status of link " + link.name());
+    } else if (link.strandedRecords() != null && link.strandedRecords() > 0 && link.alertCount() > 0) {
+      addLinkProblem(
+          link,
+          "The source of link %s has %d records from after the promotion"
+              .formatted(link.name(), link.strandedRecords()));
+    } else if (link.alertCount() > 0) {
+      addLinkProblem(
+          link, "Link " + link.name() + " cannot read its source, or one of its topics has failed");
+    }
+  }
+
+  private void addLinkProblem(HealthSample.LinkSummary link, String cause) {
     problems.add(
-        Problem.of(
-            Kind.LINK_ALERT,
-            link.strandedRecords() != null && link.strandedRecords() > 0
-                ? "The source of link %s has %d records from after the promotion"
-                    .formatted(link.name(), link.strandedRecords())
-                : "Link "
-                    + link.name()
-                    + " cannot read its source, or one of its topics has failed"));
+        Problem.of(Kind.LINK_ALERT, cause)
+            .withAction(Kind.LINK_ALERT.getAction().replace("NAME", link.name())));
   }
 
   private void checkAvailability(ClusterStatus cluster) {

@@ -39,10 +39,10 @@ const linkTable = new Table(getElement('links'), {
   getKey: link => link.name,
   sortField: 'name',
   columns: [
-    {title: 'Link', field: 'name', className: 'name'},
+    {title: 'Link', field: 'name', className: 'name', format: (name, link) => (link.paused ? `${name} (paused)` : name)},
     createNumberColumn('Lag', 'lagRecords', formatLinkCount),
     createNumberColumn('On the source since the promotion', 'strandedRecords', formatLinkCount),
-    createNumberColumn('Alerts', 'alertCount'),
+    createNumberColumn('Alerts', 'alertCount', formatLinkCount),
   ],
 });
 

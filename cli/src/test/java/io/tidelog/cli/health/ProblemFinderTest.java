@@ -135,8 +135,18 @@ class ProblemFinderTest {
         List.of(
             Problem.of(
                 Kind.LINK_ALERT,
-                "The source of link kafka has 3 records from after the promotion")),
+                "The source of link kafka has 3 records from after the promotion")
+                .withAction("`tidelog link status kafka` has the alerts; see docs/guides/migration.md.")),
         findProblems(0, metrics));
+  }
+
+  @Test
+  void aLinkWithoutAManagersStatusIsAProblem() {
+    assertEquals(
+        List.of("No broker has reported the status of link kafka."),
+        findProblems(0, "tidelog_link_paused{link=\"kafka\"} 0\n").stream()
+            .map(Problem::cause)
+            .toList());
   }
 
   private static WalStatus createRevokedWal(

@@ -2,6 +2,7 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.RecordBatches;
@@ -53,6 +54,7 @@ final class ChunkAppender {
   private boolean stepScheduled;
   private boolean pollScheduled;
   private volatile boolean hasBackfillCapacity = true;
+  private final LongAdder copiedBytes = new LongAdder();
 
   ChunkAppender(
       Log log,
@@ -75,6 +77,11 @@ final class ChunkAppender {
   /** Thread-safe. */
   boolean hasBackfillCapacity() {
     return hasBackfillCapacity;
+  }
+
+  /** Thread-safe. */
+  long getCopiedBytes() {
+    return copiedBytes.sum();
   }
 
   void onCommitsResolved() {
@@ -221,6 +228,7 @@ final class ChunkAppender {
             timestamp >= 0 && timestamp < minActiveTimestamp,
             computeDigest(target, batches, index));
     if (status == Status.APPENDED) {
+      copiedBytes.add(sizeBytes);
       stepBytes += sizeBytes + BATCH_OVERHEAD_BYTES;
       target.relayed.recordCopy(batches, index);
     }

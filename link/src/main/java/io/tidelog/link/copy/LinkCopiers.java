@@ -175,6 +175,11 @@ public final class LinkCopiers implements Log.Listener, ProgressReader, WriteRel
     };
   }
 
+  /** Returns the size of the batches that this broker has copied. Thread-safe. */
+  public long getCopiedBytes() {
+    return appender.getCopiedBytes();
+  }
+
   public void close() {
     closed = true;
     partitionsByKey.values().forEach(linked -> linked.stopTask(""));
