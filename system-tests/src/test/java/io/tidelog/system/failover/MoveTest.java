@@ -6,6 +6,7 @@ import static io.tidelog.system.failover.FailoverFixture.waitForProgress;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.system.KafkaClients;
@@ -75,7 +76,20 @@ class MoveTest {
   @ParameterizedTest
   @ValueSource(strings = {"classic", "consumer"})
   void aJavaConsumerCommitsAMovingPartitionAfterEveryPoll(String protocol) {
-    String name = "commits-" + protocol;
+    verifyCommitsDuringMoves("commits-" + protocol, protocol);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "link-1", deterministic = false)
+  void aJavaConsumerCommitsAMovingPartitionOfARecreatedTopicAfterEveryPoll() {
+    FIXTURE.createTopic("recreated", 1, 0).produceRecords(10);
+    try (Admin admin = FIXTURE.cluster.createKafkaAdmin()) {
+      KafkaClients.getResult(admin.deleteTopics(List.of("recreated")).all());
+    }
+    verifyCommitsDuringMoves("recreated", "classic");
+  }
+
+  private static void verifyCommitsDuringMoves(String name, String protocol) {
     FIXTURE.createTopic(name, 1, 0).produceRecords(10);
     var partition = new TopicPartition(name, 0);
     Set<Set<TopicPartition>> committedSets = new HashSet<>();
