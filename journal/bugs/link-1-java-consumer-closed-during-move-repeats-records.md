@@ -1,7 +1,7 @@
 # link-1: A Java consumer that closes during a move repeats a few seconds of records
 
-**State:** fixed.
-**Test:** `MoveTest.aJavaConsumerCommitsAMovingPartitionAfterEveryPoll`
+**State:** fixed, except where validation is needed.
+**Test:** `MoveTest.aJavaConsumerCommitsAMovingPartitionAfterEveryPoll`. `aJavaConsumerCommitsAMovingPartitionOfARecreatedTopicAfterEveryPoll` is an intermittent expected failure
 
 **Trigger.** In one run of `bench/migration/run.py`, a Java 4.4 consumer with automatic commits closed 0.5 s after the balancer had begun to move
 partitions. Its successor read 389 records of 14 partitions again. Nothing was lost. No link is needed: any move beside a consumer's exit, a rebalance or a
@@ -15,3 +15,7 @@ partitions. Its successor read 389 records of 14 partitions again. Nothing was l
 
 **What remains.** Validation stays, and with it the repetition, where it prevents skipped records: on a topic that may have replaced another of its name,
 on a partition with a lost range, after `link promote --force`, and for Java before 3.1.
+
+For a re-created topic, no response helps. The consumer's Metadata request has no position, and its Fetch no epoch of its last record, so the broker cannot tell a position
+in the former topic from a current one. It must give both consumers the epoch or neither, and without it the first skips records. Omitting it some time after the re-creation
+would do that to a consumer that was paused for longer. A constant epoch does not help, since a new leader alone starts the validation.

@@ -1,7 +1,8 @@
 # links-1: the copy of a compacted topic serves an aborted record, and keeps a deleted key
 
-**State:** fixed.
-**Test:** `LinkFailureTest.aCompactedTopicStopsOnceItMayHaveMissedTombstones`, `LinkFailureTest.theTimeWithoutBrokersCountsTowardsTheRetentionOfTombstones`
+**State:** fixed, except after a stop of all brokers with a wrong clock.
+**Test:** `LinkFailureTest.aCompactedTopicStopsOnceItMayHaveMissedTombstones`, `LinkFailureTest.theTimeWithoutBrokersCountsTowardsTheRetentionOfTombstones`,
+`LinkFailureTest.aRetentionThatTheSourceHasLoweredDuringAnInterruptionApplies`. `aStopOfAllBrokersCountsEvenIfTheirClocksAreSetBackByItsLength` is an expected failure
 
 **Found by** [the independent test of links](../reports/links-readers-and-outages.md), at `dceff93d38`, with Apache Kafka 4.4 as the source. It showed in both of two runs.
 
@@ -35,5 +36,9 @@ and continues on its monotonic clock, in milliseconds.
 
 **Why a clock.** Kafka removes tombstones by time, a removed one leaves an ordinary gap, and a stopped cluster can only tell its downtime from a clock. Failing at every gap
 after a restart would fail each backfill that a broker's exit interrupts. A new owner whose clock is ahead can fail a topic too early, with a clear error.
-Only a clock that is behind by about the outage's length can still hide it.
-The check also uses the topic's settings as last copied, so it misses a `delete.retention.ms` that was lowered on the source during the outage.
+Only a clock that is behind by about the outage's length can still hide it: the brokers then see what they would see after a short stop, and no response to a reader has the source's time.
+
+**A third trigger.** The check used the topic's settings as last copied, and a paused or cut-off link copies none. It thus missed a `delete.retention.ms` that the source had lowered, or compaction that it had enabled.
+At the first gap after an interruption, the owner now asks the leader for both settings (`RetentionProbe`), and uses the shorter retention. That costs one DescribeConfigs and one repeated Fetch.
+Asking before every attempt would have delayed each move of each partition. On Kafka 4.4, a retention lowered to 1 s during a pause now fails the topic.
+A setting that is lowered and restored within one interruption leaves no trace on the source, and is still missed.

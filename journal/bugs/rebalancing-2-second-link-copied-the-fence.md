@@ -1,7 +1,7 @@
 # rebalancing-2: a second link copied a promotion's fence
 
 **State:** fixed.
-**Test:** `SynchronizationTest.theFenceOfAnotherPromotionIsNotCopied`
+**Test:** None. The fence no longer exists ([rebalancing-3](rebalancing-3-fence-drops-unacknowledged-writes.md))
 
 **Found by** a review and an independent test of the fix of [unlisted-2](unlisted-2-promotion-misses-silent-producer.md), before any release.
 
@@ -9,4 +9,4 @@
 
 **Cause.** Its link copied `max.message.bytes=78` like any setting.
 
-**Fix.** A link keeps the copy's earlier limit if the source has that value, and lists the omission.
+**Fix.** A link kept the copy's earlier limit if the source had that value. That code was removed with the fence.

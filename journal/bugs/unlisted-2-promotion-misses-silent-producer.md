@@ -1,7 +1,7 @@
 # unlisted-2: a promotion misses a source producer that is silent for 4 s
 
-**State:** open if the link may not change the source's topics, and for tiny batches. Otherwise fixed.
-**Test:** `PromotionTest.aProducerThatIsSilentDuringTheAttemptStrandsNothing`, and `MigrationTest` on Apache Kafka. `aSilentProducerStrandsNothingIfTheLinkCannotChangeTheSource` is an expected failure
+**State:** open, after a failed attempt.
+**Test:** `PromotionTest.aProducerThatIsSilentDuringTheAttemptStrandsNothing`, an expected failure
 
 **Found by:** The review of the project's own files, which already admitted it.
 
@@ -10,19 +10,15 @@
 **Why no observation fixes it.** A producer that has stopped and one that writes a moment after the promotion send the same requests until then.
 Kafka has no request that lists connections, and a producer may even start later.
 
-**Fix.** After the promotion, the command sets `max.message.bytes=78` on the source's topics (`SourceFence`). The producer gets `MESSAGE_TOO_LARGE`.
+**The failed attempt.** After the promotion, the command set `max.message.bytes=78`, a transaction marker's size, on the source's topics. It worked on Kafka 4.4: the producer got `MESSAGE_TOO_LARGE`.
+But a producer with `acks=0` gets no response, so its records were stored nowhere and raised no alert. That is worse, so it was undone ([rebalancing-3](rebalancing-3-fence-drops-unacknowledged-writes.md)).
+Every fence that refuses a write has this defect.
 
 | Option | Verdict |
 |---|---|
 | DescribeProducers | It omits producers without idempotence, and lists stopped ones for a day |
 | Wait for twice the longest gap between direct writes | It finds only periodic producers, and delays every promotion of a quiet topic |
-| A `DENY` ACL | It needs an authorizer, and does not stop a super user |
-| The fence inside the drain | It leaves no gap. But a cancelled attempt or a dead manager would leave the source refusing the relayed writes |
-| A limit of 0 | The limit also applies to markers, so a late transaction could never end. Not run |
-| A periodic step that sets it | It would change the source of an old promotion after an upgrade, and override an operator |
-| **A limit of a marker's size, after the promotion and in each repetition of the command** | Chosen. Nothing has to undo it |
-
-**Remainder.** A write between the last reading of the ends and the fence, a batch with at most 10 bytes of key and value, and any write if the link lacks AlterConfigs. Each raises the alert.
-
-**Cost.** A promotion now changes the source. A rehearsal must use `--force`. Another link to those topics keeps its earlier limit, or the default, and lists the omission
-([rebalancing-2](rebalancing-2-second-link-copied-the-fence.md)). A forgotten producer with `acks=0` now loses its records without an alert, whereas the source used to keep them (rebalancing-3).
+| A `DENY` ACL | It needs an authorizer, does not stop a super user, and also drops `acks=0` |
+| The fence inside the drain | A cancelled attempt or a dead manager would leave the source refusing the relayed writes |
+| A `min.insync.replicas` above the replica count | It would spare `acks=0`, but Kafka 4.4 caps it at that count |
+| Append the late records here, at new offsets | Not built. The source has acknowledged other offsets, an old value could replace a newer one in a compacted topic, and a rehearsal's topics would keep growing |

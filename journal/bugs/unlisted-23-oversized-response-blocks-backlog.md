@@ -1,9 +1,13 @@
 # unlisted-23: a source response over 80 MiB blocks its leader's backlog
 
-**State:** open.
-**Test:** none
+**State:** fixed.
+**Test:** `LinkFailureTest.aBatchThatIsTooLargeToReadStopsOnlyItsTopic`
 
 **Found by:** The review of the project's own files, which already admitted it.
 
-It needs one batch of over 64 MiB. The client closes the connection without learning which partition has it. Fetching each partition alone after such a failure
-would isolate it. That was not attempted, and the bug has never been reproduced.
+**Cause.** It needs one batch of over 64 MiB. The client closed the connection without learning why, or which partition has the batch, and repeated the request forever.
+
+**Fix.** The client's memory pool now refuses the size, so the failure has its cause. The fetcher then requests half of the suspect partitions at a time, until one is left. Its topic fails, as for any batch that cannot be copied.
+Fetching each partition alone would take 250 ms for each idle one, and would also follow every network failure.
+
+**Rerun.** With a record of 90 MB on Kafka 4.4, its topic had failed and the 24,000 records of another were copied 3.9 s after `link resume`.

@@ -1,6 +1,5 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.link.LinkMetrics;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -13,6 +12,7 @@ import io.tidelog.broker.forwarding.RequestForwarder;
 import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.link.LinkControl;
+import io.tidelog.broker.link.LinkMetrics;
 import io.tidelog.broker.link.LinkProtocol;
 import io.tidelog.broker.membership.BrokerBackends;
 import io.tidelog.broker.membership.BrokerIdentities;

@@ -1,6 +1,5 @@
 package io.tidelog.broker;
 
-import io.tidelog.broker.group.LinkedDeletionGuard;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.AdminApis;
 import io.tidelog.broker.admin.CreateTopicsHandler;
@@ -19,6 +18,7 @@ import io.tidelog.broker.diagnostics.RebalanceHistory;
 import io.tidelog.broker.group.GroupApis;
 import io.tidelog.broker.group.GroupService;
 import io.tidelog.broker.group.GroupSettings;
+import io.tidelog.broker.group.LinkedDeletionGuard;
 import io.tidelog.broker.group.LinkedPositions;
 import io.tidelog.broker.group.ShareGroupApis;
 import io.tidelog.broker.group.ShareStateClient;

@@ -1,18 +1,13 @@
 package io.tidelog.simulation;
 
-import io.tidelog.broker.network.LostRangeTracker;
-import java.util.HashMap;
-import io.tidelog.metadata.model.LostRange;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import org.apache.kafka.common.requests.DescribeConfigsRequest;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import io.netty.buffer.Unpooled;
 import io.tidelog.broker.control.TopicLookup;
+import io.tidelog.broker.network.LostRangeTracker;
 import io.tidelog.common.Scheduler;
 import io.tidelog.link.source.SourceClient;
+import io.tidelog.metadata.model.LostRange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -43,6 +41,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -115,7 +115,8 @@ final class SimulatedSource {
     return new Client(broker);
   }
 
-  private CompletableFuture<AbstractResponse> handleRequest(int brokerId, LostRangeTracker tracker, AbstractRequest request) {
+  private CompletableFuture<AbstractResponse> handleRequest(
+      int brokerId, LostRangeTracker tracker, AbstractRequest request) {
     MetadataResponse staleMetadata = staleMetadataByBrokerId.get(brokerId);
     if (staleMetadata != null) {
       var response = new CompletableFuture<AbstractResponse>();
@@ -295,7 +296,8 @@ final class SimulatedSource {
     return new ProduceResponse(data);
   }
 
-  private ListOffsetsResponse listStartOffsets(int brokerId, LostRangeTracker tracker, ListOffsetsRequest request) {
+  private ListOffsetsResponse listStartOffsets(
+      int brokerId, LostRangeTracker tracker, ListOffsetsRequest request) {
     var data = new ListOffsetsResponseData();
     for (var topic : request.topics()) {
       var answers = new ListOffsetsTopicResponse().setName(topic.name());
@@ -376,7 +378,11 @@ final class SimulatedSource {
                   broker,
                   process,
                   timeoutMs,
-                  () -> handleRequest(endpoint.address().port(), trackersByEndpoint.computeIfAbsent(endpoint, _ -> new LostRangeTracker()), request)),
+                  () ->
+                      handleRequest(
+                          endpoint.address().port(),
+                          trackersByEndpoint.computeIfAbsent(endpoint, _ -> new LostRangeTracker()),
+                          request)),
           body -> {
             busyEndpoints.remove(endpoint);
             if (body instanceof FetchResponse fetch && countRecordBytes(fetch) > maxResponseBytes) {

@@ -1,14 +1,14 @@
 package io.tidelog.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.tidelog.metadata.model.LostRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidelog.history.api.RecordBatches;
+import io.tidelog.metadata.model.LostRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;

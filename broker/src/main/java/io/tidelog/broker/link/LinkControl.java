@@ -1,6 +1,5 @@
 package io.tidelog.broker.link;
 
-import java.util.function.BiConsumer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.admin.TopicCreator;
 import io.tidelog.broker.control.ControllerAccess;
@@ -41,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -179,7 +179,9 @@ public final class LinkControl implements LinkedPositions.Refresher, Log.Listene
         });
   }
 
-  /** Passes each link that copies positions its part of {@code partitions}, unless that is empty. */
+  /**
+   * Passes each link that copies positions its part of {@code partitions}, unless that is empty.
+   */
   private CompletableFuture<Void> runForEachLink(
       List<TopicPartition> partitions, BiConsumer<Link, List<TopicPartition>> action) {
     if (partitions.isEmpty()) {

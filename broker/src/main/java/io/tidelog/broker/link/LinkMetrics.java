@@ -1,13 +1,13 @@
 package io.tidelog.broker.link;
 
-import io.tidelog.metadata.model.Link;
-import java.util.function.LongSupplier;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.link.control.LinkStatus;
+import io.tidelog.metadata.model.Link;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

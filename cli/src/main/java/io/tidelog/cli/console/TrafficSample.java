@@ -26,7 +26,8 @@ record TrafficSample(
     double bytesOut = rates.getSum("tidelog_fetch_bytes_total");
     return new TrafficSample(
         timeMs,
-        rates.getSum("tidelog_produce_bytes_total") + rates.getSum("tidelog_link_copied_bytes_total"),
+        rates.getSum("tidelog_produce_bytes_total")
+            + rates.getSum("tidelog_link_copied_bytes_total"),
         bytesOut,
         getLatencyMs(rates, 0.5),
         getLatencyMs(rates, 0.99),

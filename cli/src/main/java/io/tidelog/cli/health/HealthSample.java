@@ -1,6 +1,5 @@
 package io.tidelog.cli.health;
 
-import java.util.stream.Stream;
 import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.metadata.model.ClusterStatus;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,11 @@ public record HealthSample(
 
   /** What the brokers report of a link. An unknown count is null. */
   public record LinkSummary(
-      String name, boolean paused, @Nullable Long lagRecords, @Nullable Long strandedRecords, @Nullable Long alertCount) {}
+      String name,
+      boolean paused,
+      @Nullable Long lagRecords,
+      @Nullable Long strandedRecords,
+      @Nullable Long alertCount) {}
 
   /** Takes the larger figure while two brokers report a link. */
   public List<LinkSummary> listLinks() {

@@ -83,7 +83,9 @@ public final class ProblemFinder {
   private void checkLink(HealthSample.LinkSummary link) {
     if (link.alertCount() == null) {
       addLinkProblem(link, "No broker has reported the status of link " + link.name());
-    } else if (link.strandedRecords() != null && link.strandedRecords() > 0 && link.alertCount() > 0) {
+    } else if (link.strandedRecords() != null
+        && link.strandedRecords() > 0
+        && link.alertCount() > 0) {
       addLinkProblem(
           link,
           "The source of link %s has %d records from after the promotion"

@@ -134,9 +134,10 @@ class ProblemFinderTest {
     assertEquals(
         List.of(
             Problem.of(
-                Kind.LINK_ALERT,
-                "The source of link kafka has 3 records from after the promotion")
-                .withAction("`tidelog link status kafka` has the alerts; see docs/guides/migration.md.")),
+                    Kind.LINK_ALERT,
+                    "The source of link kafka has 3 records from after the promotion")
+                .withAction(
+                    "`tidelog link status kafka` has the alerts; see docs/guides/migration.md.")),
         findProblems(0, metrics));
   }
 

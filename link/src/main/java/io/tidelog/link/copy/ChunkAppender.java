@@ -2,7 +2,6 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.netty.buffer.ByteBuf;
 import io.tidelog.common.Scheduler;
 import io.tidelog.history.api.RecordBatches;
@@ -14,6 +13,7 @@ import io.tidelog.log.api.Log;
 import io.tidelog.log.api.MirroredPartition;
 import io.tidelog.metadata.history.RetentionPolicy;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,10 +1,10 @@
 package io.tidelog.link.copy;
 
-import java.util.List;
-import io.tidelog.metadata.model.LostRange;
 import io.tidelog.link.PartitionProgress;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

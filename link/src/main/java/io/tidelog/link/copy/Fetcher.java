@@ -2,17 +2,17 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Collection;
 import io.tidelog.common.Address;
 import io.tidelog.common.Scheduler;
 import io.tidelog.link.source.SourceClient;
 import io.tidelog.link.source.SourceMetadata;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;

@@ -2,8 +2,6 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.metadata.model.ActiveFeatureLevel;
-import io.tidelog.metadata.model.LostRange;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.history.api.RecordBatches;
@@ -20,7 +18,9 @@ import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.api.MirroredPartition;
 import io.tidelog.log.api.ReadablePartition;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.ClusterView;
+import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.PartitionKey;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicLink;

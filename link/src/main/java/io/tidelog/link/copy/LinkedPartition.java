@@ -2,8 +2,8 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.common.Scheduler;
+import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.link.PartitionProgress;
 import io.tidelog.log.api.LeaderPartition;
 import io.tidelog.log.api.MirroredPartition;

@@ -102,7 +102,8 @@ final class LostRangeProbe {
 
   /**
    * A range has markers and then a batch without records, unless compaction has removed them. They
-   * get the leader's epoch, because the epoch of the preceding records may end at the range's start.
+   * get the leader's epoch, because the epoch of the preceding records may end at the range's
+   * start.
    */
   private static @Nullable LostRange truncateAfterRange(Cursor cursor, PartitionData data) {
     if (!(data.records() instanceof MemoryRecords records)) {

@@ -1,8 +1,8 @@
 package io.tidelog.link.copy;
 
+import io.tidelog.common.Address;
 import io.tidelog.link.source.SourceClient;
 import io.tidelog.metadata.history.RetentionPolicy;
-import io.tidelog.common.Address;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

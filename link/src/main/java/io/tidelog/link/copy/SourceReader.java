@@ -2,7 +2,6 @@ package io.tidelog.link.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.metadata.model.LostRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCounted;
@@ -11,6 +10,7 @@ import io.tidelog.link.source.SourceClient;
 import io.tidelog.link.source.SourceMetadata;
 import io.tidelog.link.source.SourceMetadata.Leader;
 import io.tidelog.log.api.MirroredPartition;
+import io.tidelog.metadata.model.LostRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,12 +51,19 @@ final class SourceReader {
 
   /** The connections to one leader. */
   private record Connections(
-      Fetcher current, Fetcher backfill, OffsetProbe epochEnds, OffsetProbe logStarts, RetentionProbe retentions, LostRangeProbe lostRanges) {
+      Fetcher current,
+      Fetcher backfill,
+      OffsetProbe epochEnds,
+      OffsetProbe logStarts,
+      RetentionProbe retentions,
+      LostRangeProbe lostRanges) {
     boolean isRunning() {
       return current.isRunning()
           || backfill.isRunning()
           || epochEnds.isRunning()
-          || logStarts.isRunning() || retentions.isRunning() || lostRanges.isRunning();
+          || logStarts.isRunning()
+          || retentions.isRunning()
+          || lostRanges.isRunning();
     }
   }
 
@@ -263,7 +270,10 @@ final class SourceReader {
 
   /** Records the range first, or a consumer of the copy could cross it without an error. */
   private void copyLostRange(
-      Cursor cursor, LostRange range, FetchResponseData.PartitionData data, ReferenceCounted memory) {
+      Cursor cursor,
+      LostRange range,
+      FetchResponseData.PartitionData data,
+      ReferenceCounted memory) {
     if (cursor.task.lostRanges.contains(range)) {
       cursor.attemptNumber++;
       startFetching(cursor);
@@ -396,7 +406,7 @@ final class SourceReader {
                 new Fetcher(this, client, address, /* backfills= */ true),
                 new OffsetProbe(this, client, address, OffsetProbe.Kind.EPOCH_END),
                 new OffsetProbe(this, client, address, OffsetProbe.Kind.LOG_START),
- new RetentionProbe(this, client, address),
- new LostRangeProbe(this, client, address)));
+                new RetentionProbe(this, client, address),
+                new LostRangeProbe(this, client, address)));
   }
 }

@@ -251,7 +251,8 @@ public final class KafkaSourceClient implements SourceClient {
     }
   }
 
-  private static Failure describeFailure(Call call, ClientResponse response, boolean hasRefusedSize) {
+  private static Failure describeFailure(
+      Call call, ClientResponse response, boolean hasRefusedSize) {
     if (response.versionMismatch() != null) {
       return new Failure(
           formatAddress(call) + " is too old: " + response.versionMismatch().getMessage(), false);

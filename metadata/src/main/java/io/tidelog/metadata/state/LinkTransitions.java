@@ -4,12 +4,12 @@ import static io.tidelog.metadata.state.CommandRefusedException.requireCondition
 import static io.tidelog.metadata.state.CommandRefusedException.requireFound;
 import static java.util.Objects.requireNonNull;
 
-import io.tidelog.metadata.model.PartitionIds;
-import io.tidelog.metadata.model.LostRange;
 import io.tidelog.metadata.model.EntrySizes;
 import io.tidelog.metadata.model.Link;
 import io.tidelog.metadata.model.LinkCredentials;
 import io.tidelog.metadata.model.LinkEntries;
+import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.PartitionIds;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.metadata.model.TopicDefaultEntries;
 import io.tidelog.metadata.model.TopicLink;

@@ -106,14 +106,17 @@ class ConsolePageTest {
 
   @Test
   void showsALinksLag() {
-    server.fleet.additionalMetrics = 
+    server.fleet.additionalMetrics =
         """
         tidelog_link_lag_records{link="kafka"} 1234
         tidelog_link_alerts{link="kafka"} 0
         tidelog_link_paused{link="site"} 1
         """;
     browser.openPage(server.getUrl());
-    browser.waitForTexts("#links td", List.of("kafka", "1,234", "unknown", "0", "site (paused)", "unknown", "unknown", "unknown")::equals);
+    browser.waitForTexts(
+        "#links td",
+        List.of("kafka", "1,234", "unknown", "0", "site (paused)", "unknown", "unknown", "unknown")
+            ::equals);
   }
 
   @Test
