@@ -11,3 +11,4 @@
 Fetching each partition alone would take 250 ms for each idle one, and would also follow every network failure.
 
 **Rerun.** With a record of 90 MB on Kafka 4.4, its topic had failed and the 24,000 records of another were copied 3.9 s after `link resume`.
+With 0.4.0, that topic was still `MIRRORING` after 30 s, and every topic reported a closed connection. The other topic's records had been copied in that run, so it showed the endless retries but no blocked backlog.
