@@ -54,6 +54,13 @@ final class DegradationManager {
   /** The default of the brokers' wal.stall.timeout.ms. */
   private static final long STALL_LATENCY_MS = 1_500;
 
+  /**
+   * A load that saturates no machine is not the cause of a latency, so moving it helps only if the
+   * cause outlasts a cold start or a slow period of all machines. Such a symptom must last this many
+   * times longer.
+   */
+  private static final int LIGHT_LOAD_CONFIRMATION_FACTOR = 8;
+
   private record BrokerKey(int brokerId) {}
 
   private final LeaderContext context;
@@ -163,17 +170,20 @@ final class DegradationManager {
     if (wal == null) {
       return false;
     }
-    // With little load, a starved broker delays its clients less than further moves would.
-    boolean starved = broker.getWeight() > MAX_STARVED_WEIGHT && congestion.isStarved(wal);
-    if (!starved && !congestion.isCongested(broker)) {
+    boolean starved = congestion.isStarved(wal);
+    boolean congested = congestion.isCongested(broker);
+    if (!starved && !congested) {
       return false;
     }
     long nowMs = context.getTimeMs();
     DegradationTimers timers = getTimers(broker);
     timers.stepStartMs = nowMs;
-    if (broker.phase() != Broker.Phase.ACTIVE
+    // With little load, a starved broker delays its clients less than further moves would.
+    starved &= broker.getWeight() > MAX_STARVED_WEIGHT;
+    if ((!starved && !congested)
+ || broker.phase() != Broker.Phase.ACTIVE
         || !context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
-        || (broker.degradation() == null && !shedder.hasSignificantLoad(wal))
+        || !shedder.hasSignificantLoad(wal)
         || detector.isFleetNetworkSlow()
         || slowdown.isFleetSlow()) {
       return false;
@@ -234,12 +244,12 @@ final class DegradationManager {
   }
 
   /**
-   * Lowers the weight to its limit, or as far as the fleet's limit allows. A broker without traffic
-   * keeps it, because the start of a process causes steal time too.
+   * Lowers the weight to its limit, or as far as the fleet's limit allows. Steal time only predicts
+   * saturation, so a broker with a light load keeps its weight.
    */
   private void applyStealLimit(Broker broker, DegradationTimers timers) {
     Wal wal = context.getFleet().findOpenWal(broker.brokerId());
-    if (wal == null || !slowdown.hasProgress(wal)) {
+    if (wal == null || !slowdown.hasProgress(wal) || !shedder.hasSignificantLoad(wal)) {
       return;
     }
     for (int weightPercent = stealTimes.getWeightLimitPercent(broker);
@@ -355,7 +365,7 @@ final class DegradationManager {
         broker.degradation() != null
             && nowMs - MAX_SHEDDING_MS < timers.nextReductionMs
             && slowdown.exceedsShare(wal);
-    if (awaitsMoves || slowdown.isFleetSlow()) {
+    if (awaitsMoves || slowdown.isFleetSlow() || !mayBenefitFromLowerLoad(wal, timers)) {
       return;
     }
     if (!budget.allowsReduction(broker, weightPercent)) {
@@ -367,6 +377,13 @@ final class DegradationManager {
       timers.nextReductionMs = nowMs + STEP_INTERVAL_MS;
       setWeight(broker, cause, weightPercent);
     }
+  }
+
+  private boolean mayBenefitFromLowerLoad(Wal wal, DegradationTimers timers) {
+    return shedder.hasSignificantLoad(wal)
+        || (timers.symptomStartMs != null
+            && context.getTimeMs() - timers.symptomStartMs
+                >= LIGHT_LOAD_CONFIRMATION_FACTOR * confirmationMs);
   }
 
   /** A pending reduction counts at once, and an increase once its moves have had time. */
@@ -456,8 +473,7 @@ final class DegradationManager {
       }
     } else if (context.getFleet().findOpenWal(broker.brokerId()) == null) {
       timers.stepStartMs = nowMs;
-    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(broker, timers)
-        && !congestion.isSlow(broker)) {
+    } else if (nowMs - timers.stepStartMs >= getRefillIntervalMs(broker, timers)) {
       int weightPercent =
           Math.min(
               stealTimes.getRefillLimitPercent(broker),

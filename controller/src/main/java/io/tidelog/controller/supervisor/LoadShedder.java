@@ -37,7 +37,7 @@ final class LoadShedder {
   /** A smaller excess is within the noise of the estimates. */
   private static final double MAX_KEPT_FRACTION = 0.8;
 
-  /** Less traffic saturates no machine, so the reports and the ordinary rules decide. */
+  /** Less traffic saturates no machine. */
   private static final Load MIN_LOAD = new Load(1_000_000, 3_000_000, 1_000, 1);
 
   private record Candidate(long partitionId, Load load) {}
@@ -67,8 +67,10 @@ final class LoadShedder {
     this.capacities = capacities;
   }
 
+  /** Returns whether the WAL's load at its broker's full weight could saturate a slow machine. */
   boolean hasSignificantLoad(Wal wal) {
-    return loads.getWalLoad(wal.walEpoch()).divideByUnit(MIN_LOAD).computeMaxRate() >= 1;
+    return loads.getWalLoad(wal.walEpoch()).divideByUnit(MIN_LOAD).computeMaxRate()
+        >= context.getFleet().getHolder(wal).getWeight();
   }
 
   /** Returns whether a partition exceeds a broker's mean load, and would saturate any owner. */

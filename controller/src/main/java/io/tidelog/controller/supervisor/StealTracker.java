@@ -54,9 +54,16 @@ final class StealTracker {
       }
     }
     estimatesByBrokerEpoch = estimates;
+    // A silent broker's estimate lacks the latest steal time that all machines may have.
+    long minReportTimeMs = context.getTimeMs() - DegradationDetector.REPORT_WINDOW_MS;
     double[] percents =
-        estimates.values().stream().mapToDouble(Estimate::stealPercent).sorted().toArray();
-    medianPercent = percents.length == 0 ? 0 : percents[(percents.length - 1) / 2];
+        estimates.values().stream().filter(estimate -> estimate.reportTimeMs() >= minReportTimeMs).mapToDouble(Estimate::stealPercent).sorted().toArray();
+    medianPercent = percents.length == 0 ? medianPercent : percents[(percents.length - 1) / 2];
+    estimates.replaceAll(
+        (_, estimate) ->
+            estimate.reportTimeMs() < minReportTimeMs && estimate.stealPercent() < medianPercent
+                ? new Estimate(estimate.reportTimeMs(), medianPercent)
+                : estimate);
   }
 
   /** Returns the weight above which the broker should lose load. */

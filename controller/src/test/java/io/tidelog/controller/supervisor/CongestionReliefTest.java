@@ -75,6 +75,20 @@ class CongestionReliefTest {
     assertTrue(fleet.runUntil(() -> fleet.getDegradation(VICTIM_ID) == null) <= 40_000);
   }
 
+  /** The delay is no symptom, and does not depend on the load. */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "0, 45"})
+  void refillsABrokerThatIsAlwaysSomewhatSlower(int delayMs, int cpuWaitPercent) {
+    fleet.getBroker(VICTIM_ID).cpuWaitPercent = 90;
+    fleet.runUntil(() -> fleet.getDegradation(VICTIM_ID) != null);
+    fleet.getBroker(VICTIM_ID).cpuWaitPercent = cpuWaitPercent;
+    fleet.getBroker(VICTIM_ID).congestionMs = delayMs;
+
+    fleet.scheduler.runFor(25_000);
+
+    assertNull(fleet.getDegradation(VICTIM_ID));
+  }
+
   @ParameterizedTest
   @CsvSource({"90, 90", "90, 55", "70, 0"})
   void movesNothingForAWaitThatIsCommonOrModerate(int victimPercent, int otherPercent) {

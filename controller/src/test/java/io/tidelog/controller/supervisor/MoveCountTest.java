@@ -67,9 +67,10 @@ class MoveCountTest {
     var fleet = new SimulatedFleet(1, 6, Map.of());
     fleet.createTopic(600);
     fleet.bytesPerSecondByPartitionId = _ -> 20;
+    fleet.requestSizeBytes = 20;
 
-    fleet.getBroker(5).stealPercent = 18;
-    fleet.scheduler.runFor(20_000);
+    fleet.getBroker(5).congestionMs = 400;
+    fleet.scheduler.runFor(24_000);
 
     double weight = fleet.getDegradation(5).weightPercent() / 100.0;
     assertEquals(600 * weight / (5 + weight), fleet.getPartitionCount(5), 2);
