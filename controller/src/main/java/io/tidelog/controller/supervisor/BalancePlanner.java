@@ -2,10 +2,12 @@ package io.tidelog.controller.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.protocol.SupervisorCommand.Move;
 import io.tidelog.metadata.state.PartitionTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -263,10 +265,16 @@ final class BalancePlanner {
   private List<PlanItem> readWal(WalLoad wal) {
     PartitionTable partitions = context.getPartitions();
     List<PlanItem> walItems = new ArrayList<>();
-    Load meanSparseLoad = computeMeanSparseLoad(wal);
-    for (Long partitionId : partitions.getOwnedIds(wal.walEpoch)) {
+    List<Long> ownedIds =
+        wal.sourceWalEpochs.stream()
+            .map(partitions::getOwnedIds)
+            .flatMap(Collection::stream)
+            .toList();
+    Load meanSparseLoad = computeMeanSparseLoad(ownedIds);
+    for (Long partitionId : ownedIds) {
       remainingWork -= READ_WORK;
-      if (partitions.getPartition(partitionId).attempt() != null) {
+      Partition partition = partitions.getPartition(partitionId);
+      if (partition.attempt() != null) {
         continue;
       }
       Load estimate = loads.getPartitionLoad(partitionId);
@@ -282,7 +290,13 @@ final class BalancePlanner {
           || (balancing && !partitions.getPinnedBrokerIds().containsKey(partitionId))) {
         Load rates = sparse && !exchangesSparseItems ? Load.ZERO : load.withPartitions(0);
         walItems.add(
-            new PlanItem(partitionId, context.computeRangePosition(partitionId), load, rates, wal));
+            new PlanItem(
+                partitionId,
+                partition.walEpoch(),
+                context.computeRangePosition(partitionId),
+                load,
+                rates,
+                wal));
       } else {
         wal.fixedLoad = wal.fixedLoad.addLoad(load);
       }
@@ -326,9 +340,9 @@ final class BalancePlanner {
    * The estimate of a partition with few batches is mostly noise, so the plan uses the mean of such
    * partitions. Otherwise it would put those whose estimates are too low beside a hot partition.
    */
-  private Load computeMeanSparseLoad(WalLoad wal) {
+  private Load computeMeanSparseLoad(List<Long> ownedIds) {
     Load total =
-        context.getPartitions().getOwnedIds(wal.walEpoch).stream()
+        ownedIds.stream()
             .filter(partitionId -> !context.isInternalPartition(partitionId))
             .map(loads::getPartitionLoad)
             .filter(this::isSparse)

@@ -197,7 +197,8 @@ final class Balancer {
         fillEmptyTargets(readyWals);
       } else if (balancing && nowMs >= nextCoordinatorPlanTimeMs) {
         nextCoordinatorPlanTimeMs = nowMs + COORDINATOR_PLAN_INTERVAL_MS;
-        correctCoordinators(targets);
+        correctCoordinators(
+            targets.stream().filter(wal -> wal.sourceWalEpochs.size() == 1).toList());
       }
       return;
     }
@@ -231,9 +232,14 @@ final class Balancer {
     for (int index = 0; index < wals.size(); index++) {
       Wal wal = wals.get(index);
       WalLoad target = targets.get(index);
+      target.sourceWalEpochs =
+          context.getFleet().getWritableWals(wal.holderBrokerId()).stream()
+              .filter(held -> held.phase() == Wal.Phase.OPEN)
+              .map(Wal::walEpoch)
+              .toList();
       target.degraded = context.getFleet().getHolder(wal).getWeight() < 1;
       target.symptomatic = queue.hasSymptom(wal);
-      target.avoidedWalEpochs = listAvoidedTargets(wal.walEpoch(), wals);
+      target.avoidedWalEpochs = listAvoidedTargets(target.sourceWalEpochs.getFirst(), wals);
       target.receivesCount = weighsCounts || !target.degraded;
     }
     return targets;
@@ -256,15 +262,13 @@ final class Balancer {
         : failed;
   }
 
-  /** The load of a silent broker, or of one whose WAL is being replaced, is about to change. */
+  /**
+   * The load of a silent broker, or of one whose retired WAL has partitions, is about to change.
+   */
   private boolean isReady(Wal target) {
     return detector.isHolderResponsive(target)
         && context.getFleet().getHeldWals(target.holderBrokerId()).stream()
-            .noneMatch(
-                wal ->
-                    wal.walEpoch() != target.walEpoch()
-                        && wal.phase() != Wal.Phase.REVOKED
-                        && context.getOwnedCount(wal) > 0);
+            .noneMatch(wal -> wal.phase() == Wal.Phase.RETIRED && context.getOwnedCount(wal) > 0);
   }
 
   /** Returns whether a broker is slow or has lost weight, so that a delayed plan harms clients. */

@@ -56,8 +56,8 @@ final class DegradationManager {
 
   /**
    * A load that saturates no machine is not the cause of a latency, so moving it helps only if the
-   * cause outlasts a cold start or a slow period of all machines. Such a symptom must last this many
-   * times longer.
+   * cause outlasts a cold start or a slow period of all machines. Such a symptom must last this
+   * many times longer.
    */
   private static final int LIGHT_LOAD_CONFIRMATION_FACTOR = 8;
 
@@ -181,7 +181,7 @@ final class DegradationManager {
     // With little load, a starved broker delays its clients less than further moves would.
     starved &= broker.getWeight() > MAX_STARVED_WEIGHT;
     if ((!starved && !congested)
- || broker.phase() != Broker.Phase.ACTIVE
+        || broker.phase() != Broker.Phase.ACTIVE
         || !context.dynamicSettings.getValue(ClusterSettings.BALANCER_ENABLED)
         || !shedder.hasSignificantLoad(wal)
         || detector.isFleetNetworkSlow()

@@ -78,7 +78,7 @@ final class ImbalanceDetector {
     lastTimeMs += elapsedMs;
     int targetCount = Math.max(1, targets.size());
     Load unit = loads.computeUnit(targetCount);
-    targets.forEach(target -> target.load = loads.getWalLoad(target.walEpoch).divideByUnit(unit));
+    targets.forEach(target -> target.load = getSmoothedLoad(target).divideByUnit(unit));
     shares.assignShares(
         targets, targets.stream().map(target -> target.load).reduce(Load.ZERO, Load::addLoad));
     Load reportedTotal =
@@ -113,6 +113,10 @@ final class ImbalanceDetector {
                 .thenComparing(found -> found.sustained() || found.isDominatedByCount())
                 .thenComparingDouble(found -> found.deviation().computeMaxMagnitude()))
         .orElse(null);
+  }
+
+  private Load getSmoothedLoad(WalLoad target) {
+    return target.sourceWalEpochs.stream().map(loads::getWalLoad).reduce(Load.ZERO, Load::addLoad);
   }
 
   private Load getReportedLoad(WalLoad target) {

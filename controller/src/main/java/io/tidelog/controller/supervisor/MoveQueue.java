@@ -193,21 +193,22 @@ final class MoveQueue {
     var round = new Round();
     round.takeMoves(manualMovesBySource, false);
     round.moves.forEach(this::delayRetry);
-    round.takeMoves(successorMovesBySource, false);
+    // A planned move empties a predecessor too, and becomes stale if the successor comes first.
     round.takeMoves(plannedMovesBySource, true);
+    round.takeMoves(successorMovesBySource, false);
     if (!round.moves.isEmpty()) {
       context.submitCommand(this, new SupervisorCommand.BeginHandoffs(round.moves));
     }
   }
 
   /** An evacuated broker already fails its clients, and each of its rounds is slow. */
-  private int computeMoveLimit(long sourceWalEpoch) {
+  private int computeMoveLimit(long sourceWalEpoch, boolean planned) {
     Wal source = requireNonNull(context.getFleet().findWal(sourceWalEpoch));
     if (context.getFleet().getHolder(source).isEvacuated()) {
       return movesPerBroker;
     }
     int partitionCount = context.getPartitions().getOwnedIds(sourceWalEpoch).size();
-    Wal successor = context.getFleet().findSuccessor(source);
+    Wal successor = planned ? null : context.getFleet().findSuccessor(source);
     int minCount =
         successor == null || isGrowing(sourceWalEpoch, successor.walEpoch())
             ? ROUND_MOVE_COUNT
@@ -261,8 +262,12 @@ final class MoveQueue {
                 && hasGapEnded(queue)
                 && !attempts.isSourceBackedOff(source)
                 && attemptCount + moves.size() < MAX_FLEET_MOVE_COUNT
-                && usedSources.add(source)) {
+                && !usedSources.contains(source)) {
+              int previousCount = moves.size();
               takeSourceMoves(source, queue, planned);
+              if (!planned || moves.size() > previousCount) {
+                usedSources.add(source);
+              }
               queue.nextRoundTimeMs = queue.gapMs > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
             }
           });
@@ -280,7 +285,7 @@ final class MoveQueue {
 
     /** Takes moves for the first targets that are not busy, and rotates those to the end. */
     private void takeSourceMoves(long source, SourceQueue queue, boolean planned) {
-      int moveLimit = computeMoveLimit(source);
+      int moveLimit = computeMoveLimit(source, planned);
       int maxMoveCount = moves.size() + moveLimit;
       boolean balancing =
           planned

@@ -8,6 +8,7 @@ final class PlanItem {
   static final double HOT_RATE = 0.1;
 
   final long partitionId;
+  final long sourceWalEpoch;
   final double rangePosition;
   final Load load;
 
@@ -23,8 +24,15 @@ final class PlanItem {
   /** Whether its rate exceeds both the fleet's and its origin's mean for a partition. */
   boolean heavy;
 
-  PlanItem(long partitionId, double rangePosition, Load load, Load rates, WalLoad origin) {
+  PlanItem(
+      long partitionId,
+      long sourceWalEpoch,
+      double rangePosition,
+      Load load,
+      Load rates,
+      WalLoad origin) {
     this.partitionId = partitionId;
+    this.sourceWalEpoch = sourceWalEpoch;
     this.rangePosition = rangePosition;
     this.load = load;
     this.rates = rates;
@@ -57,6 +65,6 @@ final class PlanItem {
   }
 
   Move toMove() {
-    return new Move(partitionId, origin.walEpoch, owner.walEpoch);
+    return new Move(partitionId, sourceWalEpoch, owner.walEpoch);
   }
 }

@@ -57,7 +57,11 @@ final class StealTracker {
     // A silent broker's estimate lacks the latest steal time that all machines may have.
     long minReportTimeMs = context.getTimeMs() - DegradationDetector.REPORT_WINDOW_MS;
     double[] percents =
-        estimates.values().stream().filter(estimate -> estimate.reportTimeMs() >= minReportTimeMs).mapToDouble(Estimate::stealPercent).sorted().toArray();
+        estimates.values().stream()
+            .filter(estimate -> estimate.reportTimeMs() >= minReportTimeMs)
+            .mapToDouble(Estimate::stealPercent)
+            .sorted()
+            .toArray();
     medianPercent = percents.length == 0 ? medianPercent : percents[(percents.length - 1) / 2];
     estimates.replaceAll(
         (_, estimate) ->

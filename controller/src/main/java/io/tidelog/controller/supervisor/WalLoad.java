@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A WAL and its normalized load during the planning of moves. */
 final class WalLoad extends Placement.Target {
+  /** The WALs whose partitions count for it: itself, and a predecessor that hands off to it. */
+  List<Long> sourceWalEpochs;
+
   Load load = Load.ZERO;
 
   /** The sum of the normalized rates of its hot partitions. */
@@ -44,6 +47,7 @@ final class WalLoad extends Placement.Target {
 
   WalLoad(long walEpoch, double weight, long freeCount) {
     super(walEpoch, weight, freeCount);
+    sourceWalEpochs = List.of(walEpoch);
   }
 
   /** Returns the target where a user partition adds least to the sum of load² / weight, or null. */

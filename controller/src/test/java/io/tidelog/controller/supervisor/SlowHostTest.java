@@ -97,7 +97,9 @@ class SlowHostTest {
   private static void assertFullWeightsFor(SimulatedFleet fleet, int durationSeconds) {
     for (int second = 0; second < durationSeconds; second++) {
       fleet.scheduler.runFor(1_000);
-      fleet.getRunningBrokers().forEach(broker -> assertNull(fleet.getDegradation(broker.brokerId)));
+      fleet
+          .getRunningBrokers()
+          .forEach(broker -> assertNull(fleet.getDegradation(broker.brokerId)));
     }
   }
 

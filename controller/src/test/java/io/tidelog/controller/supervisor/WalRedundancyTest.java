@@ -418,8 +418,7 @@ class WalRedundancyTest {
     return fleet;
   }
 
-  private static SimulatedFleet createFleet(
-      int brokerCount, String serviceZones, int replicaCount) {
+  static SimulatedFleet createFleet(int brokerCount, String serviceZones, int replicaCount) {
     Map<String, String> settings =
         Map.of(
             FakeVolumeService.NODE_COUNT_KEY,
