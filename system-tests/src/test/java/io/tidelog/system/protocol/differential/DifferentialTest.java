@@ -152,7 +152,7 @@ class DifferentialTest {
   private void runSequence(
       long seed, List<ApiVersionsResponseData.ApiVersion> apis, List<ServerUnderTest> servers) {
     var random = new SplittableRandom(seed);
-    Namespace names = createNamespace(seed);
+    Namespace names = createNamespace("s" + seed + "-");
     List<AclBinding> acls = seed % 3 == 0 ? generateAcls(random, names) : List.of();
     servers.forEach(server -> server.beginSequence(names, acls));
     awaitPropagation(servers);
@@ -179,7 +179,7 @@ class DifferentialTest {
   }
 
   private void runShareSequence(long seed, List<ServerUnderTest> servers) {
-    Namespace names = createNamespace(seed);
+    Namespace names = createNamespace("share" + seed + "-");
     servers.forEach(server -> server.beginSequence(names, List.of()));
     servers.forEach(server -> server.setGroupConfigs(ShareSequence.GROUP_CONFIGS));
     awaitPropagation(servers);
@@ -192,10 +192,12 @@ class DifferentialTest {
     servers.forEach(ServerUnderTest::endSequence);
   }
 
-  private static Namespace createNamespace(long seed) {
-    long nowMs = System.currentTimeMillis();
-    return new Namespace(
-        "s" + seed + "-" + Long.toString(nowMs, Character.MAX_RADIX) + "-", nowMs - 10_000);
+  /**
+   * The prefix depends only on the seed: a topic whose name has the 16-bit hash of a deleted one
+   * starts at a higher leader epoch, and that must not depend on the time of the run.
+   */
+  private static Namespace createNamespace(String prefix) {
+    return new Namespace(prefix, System.currentTimeMillis() - 10_000);
   }
 
   /**
