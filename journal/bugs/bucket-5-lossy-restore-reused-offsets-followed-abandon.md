@@ -53,3 +53,13 @@ For the replaced recoverer: `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAf
 `LostWalTest.aReplacedRecovererDoesNotSkipOffsetsAgain`, which runs the brokers' code with and without the range.
 
 `FleetTransitionsTest.aLossyRestoreSkipsTheOffsetsAfterAnAbandonedWalThatNoBackupHas` shows the open case, and is expected to fail.
+
+## Four abandoned WALs, with retention between them
+
+The leader counted a partition's lost ranges, which retention removes. A fourth abandoned WAL could then reopen it beyond the offsets that a restore skips.
+
+A leader that has stored a backup now counts the WALs abandoned since, which needs no ranges. A new leader adds to the ranges as many as would fit below the log start offset, which bounds the removed ones.
+
+**Cost.** If a new leader cannot store a backup, a partition that has deleted over 3 * 2^30 offsets waits for one after `abandon-wal`.
+
+**Test.** `BackupWriterTest`.

@@ -68,8 +68,8 @@ would make decisions wait for the object store, which takeovers must not.
 ## Offsets (bucket-5)
 
 Skipping 2^40 offsets was proposed. A batch spans at most 2^31, so each partition would need 512 empty batches, 20 million at 40,000 partitions.
-Four lost tails of 2^30 use existing code, and cover three abandoned WALs that no backup has. The fourth waits for a backup. The count is that of the
-partition's lost ranges, so it is too low if retention removes them between four losses within one outage of the backups.
+Four lost tails of 2^30 use existing code, and cover three abandoned WALs that no backup has. The fourth waits for a backup. The first count was that of the
+partition's lost ranges, which was too low if retention had removed them; the bug's file has its replacement.
 
 ## Credentials
 

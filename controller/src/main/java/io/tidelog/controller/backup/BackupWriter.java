@@ -1,5 +1,7 @@
 package io.tidelog.controller.backup;
 
+import io.tidelog.metadata.model.Partition;
+import java.util.HashSet;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.history.JobKey;
@@ -41,6 +43,10 @@ public final class BackupWriter implements AutoCloseable {
   private final BackupStore store;
   private final long intervalMs;
   private final LongConsumer onBackupCurrent;
+
+  /** The lost WALs whose partitions may have reopened in this term, after its last backup. */
+  private final Set<Long> unstoredLostWalEpochs = new HashSet<>();
+
   private Set<ObjectId> deletableObjectIds = Set.of();
   private List<Long> storedLostWalEpochs = List.of();
   private long storedVersion;
@@ -86,14 +92,21 @@ public final class BackupWriter implements AutoCloseable {
    * last backup would still skip their offsets.
    */
   public boolean mayRecoverLostWal(long walEpoch) {
-    return storedLostWalEpochs.contains(walEpoch)
-        || (failureCount > 0
-            && state.getPartitions().getOwnedIds(walEpoch).stream()
+    if (storedLostWalEpochs.contains(walEpoch)) {
+      return true;
+    }
+    unstoredLostWalEpochs.add(walEpoch);
+    return failureCount > 0
+        && ((storedVersion > 0 && unstoredLostWalEpochs.size() < LostRange.RESTORE_RANGE_COUNT)
+            || state.getPartitions().getOwnedIds(walEpoch).stream()
                 .map(state.getPartitions()::getPartition)
-                .allMatch(
-                    partition ->
-                        partition.lostRanges().stream().filter(LostRange::wasOpen).count()
-                            < LostRange.RESTORE_RANGE_COUNT));
+                .allMatch(partition -> computeMaxSkipCount(partition) < LostRange.RESTORE_RANGE_COUNT));
+  }
+
+  /** Bounds how often offsets were ever skipped. Retention removes the ranges that it passes. */
+  private static long computeMaxSkipCount(Partition partition) {
+    return partition.lostRanges().stream().filter(LostRange::wasOpen).count()
+        + partition.logStartOffset() / Wal.LOST_OFFSET_COUNT;
   }
 
   public List<String> listProblems() {
@@ -198,12 +211,14 @@ public final class BackupWriter implements AutoCloseable {
       return;
     }
     Set<ObjectId> unlinkedObjectIds = state.getUnlinkedObjectIds();
+    Set<Long> capturedLostWalEpochs = Set.copyOf(unstoredLostWalEpochs);
     scheduler.onCompletion(
         store.replaceBackup(clusterId, version, timeMs, source.captureBackup()),
         _ -> {
           deletableObjectIds = unlinkedObjectIds;
           deletionWithheld = false;
           storedLostWalEpochs = lostWalEpochs;
+          unstoredLostWalEpochs.removeAll(capturedLostWalEpochs);
           storedVersion = version;
           storedTimeNs = scheduler.getTimeNs();
           failureCount = 0;
