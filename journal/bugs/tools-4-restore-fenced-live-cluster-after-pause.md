@@ -15,7 +15,7 @@ of a heartbeat that was lost. That happens at most ten times, so a restore also 
 
 **Cost.** A restore takes up to 9 s longer for each slow read.
 
-**Limit.** Controllers that alone cannot reach the mirror look stopped, and are fenced.
+**Limit.** Controllers that alone cannot reach the mirror looked stopped, and were fenced; see the last section.
 
 **Test.** `MirrorTest.aRestoreBesideALiveClusterRefusesAfterAPauseOfTheVolumes`.
 
@@ -37,3 +37,12 @@ and no former controller answers. After the kill it must serve, because that is 
 that outlasts its observation, whatever that lasts. The [claims](J13-delayed-write-overwrite-frame-mirror.md) then stop the original leader, so no decision is lost.
 
 `MirrorTakeoverTest.aCopyDoesNotServeWhileTheOnlyLiveControllerIsPaused` is expected to fail.
+
+## Live controllers that cannot reach the mirror
+
+A restore asked only the controllers of its own settings, which may name new machines. Before it fences a mirror, it now also calls the addresses in the restored state, and refuses if one answers.
+A restore that finds no complete mirror, as at a second site, does not ask. One from a clone of the volumes beside a live cluster now needs `--force`.
+
+Controllers that reach neither the mirror nor the restore's machine send it nothing, exactly as after the loss of their machines, which is the case that a restore exists for. They are fenced, and no decision is lost.
+
+**Test.** `QuorumRestoreTest.refusesToFenceARunningControllerThatCannotReachTheMirror`.

@@ -1,5 +1,8 @@
 package io.tidelog.system;
 
+import io.tidelog.cli.http.NodeHttpClient;
+import java.util.Locale;
+import java.util.HashMap;
 import static io.tidelog.system.CommandRun.runCommand;
 import static io.tidelog.system.QuorumRepairTest.waitForOutput;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -141,6 +144,28 @@ class QuorumRestoreTest {
         laterTopic.verifyRecords();
       }
       topic.verifyRecords();
+    }
+  }
+
+  @Test
+  void refusesToFenceARunningControllerThatCannotReachTheMirror(@TempDir Path directory) {
+    try (var cluster = TestCluster.startCluster(1, Map.of());
+        var ports = PortRange.acquireRange()) {
+      String unusedAddress = "127.0.0.1:" + ports.getBasePort();
+      Map<String, String> environment = new HashMap<>();
+      cluster.getCluster().getClientEntries()
+          .forEach((key, value) -> environment.put("TIDELOG_" + key.toUpperCase(Locale.ROOT).replace('.', '_'), value));
+      environment.put("TIDELOG_CONTROLLER_ADDRESSES", unusedAddress);
+      LocalNode controller = cluster.getCluster().getNode(Role.CONTROLLER, 0);
+      controller.killProcess();
+      cluster.getCluster().setOverride("controller/volume.service.addresses", unusedAddress);
+      controller.startProcess();
+      TestCluster.waitUntil(
+          "the controller runs", () -> controller.checkHealth() != NodeHttpClient.Health.NO_ANSWER);
+
+      CommandRun.startCommand(environment, "quorum", "restore", "--into", directory)
+          .assertExitCode(1)
+          .assertErrorContains("Controller 0 is running at");
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidelog.cli.quorum;
 
+import io.tidelog.controller.client.ControllerClientSettings;
+import java.util.List;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.command.TargetOptions;
@@ -49,7 +51,7 @@ final class RestoreCommand implements Runnable {
   @Option(
       names = "--force",
       description =
-          "Counts a mirror volume as lost even if its storage has no other volume of the cluster, accepts volumes that are older than the backup, and does not wait for a third volume beside two whose services have restarted.")
+          "Counts a mirror volume as lost even if its storage has no other volume of the cluster, accepts volumes that are older than the backup, does not ask the former controllers whether they run, and does not wait for a third volume beside two whose services have restarted.")
   private boolean forced;
 
   @Option(
@@ -76,6 +78,12 @@ final class RestoreCommand implements Runnable {
       var restore = new MirrorRestore(context, clusterId, forced);
       if (discardsCredentials) {
         restore.acceptCredentialLoss();
+      }
+      if (!forced) {
+        restore.setControllerCheck(
+            addresses ->
+                CompletableFuture.runAsync(() -> requireStoppedControllers(settings, addresses))
+                    .thenRunAsync(() -> {}, context.scheduler()));
       }
       if (dataDirectory == null) {
         MirrorRestore.Replay replay = awaitResult(context, restore::inspectMirror);
@@ -111,12 +119,19 @@ final class RestoreCommand implements Runnable {
         .join();
   }
 
+  private static void requireStoppedControllers(Settings settings, List<String> addresses) {
+    if (!addresses.isEmpty()) {
+      requireStoppedControllers(
+          settings.withValue(ControllerClientSettings.CONTROLLER_ADDRESSES, String.join(",", addresses)));
+    }
+  }
+
   private static void requireStoppedControllers(Settings settings) {
     try (var client = new QuorumClient(settings)) {
       for (QuorumClient.Member member : client.describeMembers()) {
         if (member.status() != null) {
           throw new OperationException(
-              "Controller %d is running. Stop all controllers first.".formatted(member.nodeId()));
+              "Controller %d is running at %s. Stop all controllers first.".formatted(member.nodeId(), member.address()));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.tidelog.controller.mirror;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.object.ObjectStore;
@@ -69,6 +70,8 @@ public final class MirrorRestore {
   private final Set<Long> skippedGenerationNumbers = new HashSet<>();
 
   private boolean acceptsCredentialLoss;
+  private Function<List<String>, CompletableFuture<Void>> verifyStopped =
+      _ -> CompletableFuture.completedFuture(null);
 
   /** {@code requestedClusterId} selects among backups of several clusters, and may be null. */
   public MirrorRestore(MirrorContext context, @Nullable String requestedClusterId) {
@@ -90,6 +93,15 @@ public final class MirrorRestore {
     acceptsCredentialLoss = true;
   }
 
+  /**
+   * {@code check} receives the addresses of the controllers whose mirror the restore is about to
+   * fence, and fails if one of them runs. They write no heartbeat while they cannot reach it. Its
+   * result must complete on the scheduler.
+   */
+  public void setControllerCheck(Function<List<String>, CompletableFuture<Void>> check) {
+    verifyStopped = check;
+  }
+
   /** Returns what a restore would recover, and writes nothing. */
   public CompletableFuture<Replay> inspectMirror() {
     return inspectNewestSnapshot(MirrorReader.Mode.INSPECT).thenApply(Attempt::replay);
@@ -103,7 +115,10 @@ public final class MirrorRestore {
         .thenCompose(
             inspection -> {
               verifyRestorable(inspection, acceptsDataLoss);
-              return findNewestSnapshot()
+              // A restore without the mirror, as at a second site, does not affect its writers.
+              return verifyStopped
+                  .apply(inspection.replay().lossless() ? inspection.state().getControllerAddresses() : List.of())
+                  .thenCompose(_ -> findNewestSnapshot())
                   .thenCompose(
                       source ->
                           source.state().getNextGenerationNumber()
