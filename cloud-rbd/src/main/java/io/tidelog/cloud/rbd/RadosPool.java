@@ -1,5 +1,7 @@
 package io.tidelog.cloud.rbd;
 
+import io.tidelog.cloud.volume.ServiceDisk;
+import java.util.Optional;
 import static java.lang.foreign.MemorySegment.NULL;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -39,12 +41,14 @@ final class RadosPool implements AutoCloseable {
   final Ceph ceph;
   final MemorySegment context;
   private final MemorySegment cluster;
+  private final String poolName;
 
   RadosPool(Ceph ceph, Settings settings) {
     this.ceph = ceph;
     String configFile = settings.getValue(RbdSettings.CONFIG_FILE);
     String user = settings.getValue(RbdSettings.USER);
     String pool = settings.getValue(RbdSettings.POOL);
+    poolName = pool;
     cluster = Ceph.receivePointer(output -> ceph.callChecked("rados_create", output, user));
     String step = "read volume.rbd.config.file=" + configFile;
     try {
@@ -94,6 +98,23 @@ final class RadosPool implements AutoCloseable {
       MemorySegment commands = arena.allocateFrom(ADDRESS, arena.allocateFrom(command));
       ceph.callTolerating(
           Ceph.EINVAL, "rados_mon_command", cluster, commands, 1L, "", 0L, NULL, NULL, NULL, NULL);
+    }
+  }
+
+  /** See {@link PoolUsage#parseDisk}. */
+  Optional<ServiceDisk> readDisk() {
+    try (Arena arena = Arena.ofConfined()) {
+      String command = "{\"prefix\": \"df\", \"detail\": \"detail\", \"format\": \"json\"}";
+      MemorySegment commands = arena.allocateFrom(ADDRESS, arena.allocateFrom(command));
+      MemorySegment output = arena.allocate(ADDRESS);
+      MemorySegment sizeBytes = arena.allocate(JAVA_LONG);
+      try {
+        ceph.callChecked("rados_mon_command", cluster, commands, 1L, "", 0L, output, sizeBytes, NULL, NULL);
+        return PoolUsage.parseDisk(
+ output.get(ADDRESS, 0).reinterpret(sizeBytes.get(JAVA_LONG, 0)).toArray(JAVA_BYTE), poolName);
+      } finally {
+        ceph.callVoid("rados_buffer_free", output.get(ADDRESS, 0));
+      }
     }
   }
 

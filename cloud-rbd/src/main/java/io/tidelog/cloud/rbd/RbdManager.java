@@ -1,5 +1,8 @@
 package io.tidelog.cloud.rbd;
 
+import io.tidelog.cloud.volume.ServiceDisk;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.tidelog.cloud.blocking.BlockingExecutor;
@@ -17,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * an attachment is only an attribute of the volume's state object.
  */
 final class RbdManager implements VolumeManager {
+  private static final Logger LOG = LoggerFactory.getLogger(RbdManager.class);
+  private static final String POOL_SERVICE_ID = "pool";
   private static final String IMAGE_PREFIX = "tidelog-";
   private static final String HOST_PREFIX = "host.";
 
@@ -30,6 +35,8 @@ final class RbdManager implements VolumeManager {
 
   private final RadosPool pool;
   private final BlockingExecutor executor;
+  private volatile Map<String, ServiceDisk> diskByServiceId = Map.of();
+  private CompletableFuture<Void> diskRefresh = CompletableFuture.completedFuture(null);
 
   RbdManager(RadosPool pool) {
     this.pool = pool;
@@ -90,6 +97,7 @@ final class RbdManager implements VolumeManager {
   /** Lists an incomplete image with capacityBytes=0, so that an audit can delete it. */
   @Override
   public CompletableFuture<List<VolumeDescription>> listVolumes() {
+    refreshDisk();
     return executor.submitCall(
         () ->
             pool.listImages().stream()
@@ -110,8 +118,27 @@ final class RbdManager implements VolumeManager {
   }
 
   @Override
+  public Map<String, ServiceDisk> getDiskByServiceId() {
+    return diskByServiceId;
+  }
+
+  @Override
   public void close() {
     executor.close();
+  }
+
+  /** Asks a monitor, for which a listing must not wait. A failure keeps the previous figures. */
+  private synchronized void refreshDisk() {
+    if (diskRefresh.isDone()) {
+      diskRefresh =
+          executor
+              .submitTask(() -> pool.readDisk().ifPresent(disk -> diskByServiceId = Map.of(POOL_SERVICE_ID, disk)))
+              .exceptionally(
+                  error -> {
+                    LOG.warn("Cannot read the free space of volume.rbd.pool: {}", error.toString());
+                    return null;
+                  });
+    }
   }
 
   private void createImage(String volumeId, long capacityBytes) {
