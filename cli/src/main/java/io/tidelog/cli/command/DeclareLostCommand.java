@@ -1,5 +1,9 @@
 package io.tidelog.cli.command;
 
+import io.tidelog.common.settings.Settings;
+import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.admin.OperationException;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cloud.service.RemoteVolumeManager;
@@ -50,7 +54,29 @@ public final class DeclareLostCommand implements Runnable {
 
   @Override
   public void run() {
-    try (var admin = new ClusterAdmin(target.loadRunningClusterSettings())) {
+    Settings settings = target.loadRunningClusterSettings();
+    try (var quorum = new QuorumClient(settings)) {
+      if (confirmed) {
+        // A leader that is starting may serve in a moment.
+        requireWritableMirror(
+            quorum.describeMembers().stream()
+                .filter(member -> member.status() != null && !member.status().mirror().starting())
+                .toList(),
+            "Nothing was changed.");
+      }
+      try {
+        declareLoss(settings);
+      } catch (OperationException e) {
+        requireWritableMirror(
+            quorum.describeMembers(),
+            confirmed ? "The declaration may still take effect once it can." : "Nothing was changed.");
+        throw e;
+      }
+    }
+  }
+
+  private void declareLoss(Settings settings) {
+    try (var admin = new ClusterAdmin(settings)) {
       ClusterStatus cluster = admin.describeCluster();
       VolumeServicesStatus services = cluster.volumeServices();
       if (services == null) {
@@ -83,6 +109,17 @@ public final class DeclareLostCommand implements Runnable {
       } else {
         System.out.printf(
             "Nothing was changed. Add --confirm to declare %d volumes lost.%n", volumeIds.size());
+      }
+    }
+  }
+
+  /** A declaration would wait in the leader's log until enough of the mirror's volumes return. */
+  static void requireWritableMirror(List<QuorumClient.Member> members, String outcome) {
+    for (QuorumClient.Member member : members) {
+      if (member.status() != null && !member.status().mirror().problem().isEmpty()) {
+        throw new OperationException(
+            "The controller leader cannot store a decision. %s A lost volume service can start with an empty disk instead. Cause: %s"
+                .formatted(outcome, TextFormats.formatCause(member.status().mirror().problem())));
       }
     }
   }
