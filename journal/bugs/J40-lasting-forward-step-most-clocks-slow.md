@@ -1,6 +1,6 @@
 # J40: a lasting forward step of most clocks, and a slow broker's INVALID_TIMESTAMP
 
-**State:** fixed.
+**State:** fixed for steps of over an hour.
 **Test:** `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks`
 
 The [stored time](../decisions/stored-time.md) follows a step of over an hour only after `tidelog confirm-time`. The rest of this file describes release 0.3.0.
@@ -27,3 +27,13 @@ Likewise, a restart of all nodes after the step reads the same as 8 days without
 source or an operator's confirmation, which would be a new feature.
 
 **Test.** `ClockAgreementTest.expiresNothingEarlyAfterALastingStepOfAllClocks`, which is expected to fail.
+
+## Steps of under an hour, with the stored time: open
+
+The stored time follows them at a tenth of monotonic time, so data expires early by at most the step.
+
+No stored format prevents that. Stop all nodes for 50 minutes; or restart them at once with all clocks 50 minutes ahead. The disks, the bucket and the clocks read the same, and monotonic clocks start anew.
+Ignoring the difference in the second run means ignoring it in the first, so each stop would delay retention and erasure for good, until an operator confirmed the time.
+A step that running nodes observe could be ignored, but only until the next such restart, and it equals the correction of clocks that were behind.
+
+**Expected-to-fail test:** `ClockAgreementTest.expiresNothingEarlyAfterAStepOfAllClocksByUnderAnHour`.

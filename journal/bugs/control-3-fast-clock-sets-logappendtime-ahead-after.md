@@ -1,6 +1,6 @@
 # control-3: a fast clock sets LogAppendTime ahead after a full stop (open)
 
-**State:** fixed.
+**State:** fixed, with an open remainder.
 **Test:** `ClockAgreementTest.storesNoFutureTimeIfAFastBrokerStartsBeforeTheOthers`
 
 The [stored time](../decisions/stored-time.md) decides between the two clocks. After a stop of over an hour it agrees with neither, and the later one still counts, which keeps the data. The rest of this file describes release 0.3.0.
@@ -28,3 +28,8 @@ and an early one deletes the record early. So no choice of a timestamp is right 
 
 **What remains with the stored time.** After a stop of over an hour, two clocks that are both ahead of the stored time give the same two runs as above, so the proof still holds for that case alone.
 It loses nothing: `LogAppendTime` is late, as that of a Kafka broker with the same clock, and `status` names the clock.
+
+The same holds if all clocks are ahead, in any format: a restart with all clocks 8 days ahead reads as a stop of 8 days. Stamping the stored time would be right in the first run.
+In the second it would stamp new records 8 days early, and `confirm-time` would then delete them early, which is worse than keeping them longer.
+
+**Expected-to-fail test:** `ClockAgreementTest.storesNoFutureTimeIfAllClocksAreAheadAfterAStop`.

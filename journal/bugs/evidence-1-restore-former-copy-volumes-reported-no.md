@@ -27,3 +27,5 @@ which equal those of a cluster that lost power before that decision. That cluste
 | The bucket, before each decision takes effect | Takeovers would wait for the object store, and stop in its outages |
 | Running brokers | None need run, and a copy of all volumes is usually made for a cluster that has none |
 | A stamp that each volume service writes at its start | The copy and the original have both restarted |
+
+The argument uses no format. A restore's inputs are the copy and the bucket, so a decision that must be detectable has to reach the bucket before it takes effect, which is the first row.

@@ -15,3 +15,7 @@ Without probes of its own, it also reports the volume services that do not answe
 A gap in the ids would reveal some of them on Kubernetes, but a cloud's autoscaler retires any id. `BrokerMembershipTest.expectsABrokerThatFailsToRestartInAFleetAboveItsMinimum` is an expected failure.
 
 **Script.** `newcomer/rolling-restart-check.py` held in 2 of 2 runs.
+
+**Proof for the remainder, in any format.** Take a fleet above both bounds, and send one broker SIGTERM. In one run an autoscaler retires it; in the other a process manager restarts it, and the new process fails before it connects.
+Every process of the cluster receives the same signals and messages in both, so a remote check has one answer for both. It must pass in the first, after whatever time, or each scale-in would need an operator.
+Only the process manager knows which it is. systemd can send another signal for a restart, but a reboot, Kubernetes and cloud autoscalers cannot, so that would leave the documented procedures as they are.

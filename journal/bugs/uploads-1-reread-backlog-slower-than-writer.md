@@ -61,3 +61,11 @@ The limit of 370 MB/s remains, since each flush of 512 MiB is planned, written a
 
 A copy at an eighth of every rate and size caught up at both 37.5 and 50 MB/s, so it does not show the bug. With the connections' rate also at an eighth, it never did,
 because the planner assumes 55 MiB/s for each connection. A store with much slower connections would behave like that.
+
+## The fixed rate of an inactive WAL
+
+A retired or recovered WAL is uploaded at 96 MiB/s, which was suspected of keeping the backlog growing. By reading, it cannot: such a WAL takes no appends, so it is empty after at most 45 s for each 4 GiB,
+and the successor has a flusher and a rate of its own. An overflow WAL is replaced only once its broker's uploads are current. The two do share the memory for rereads during that time. The rate was left as it is, since no timed run was possible.
+
+**Expected-to-fail test:** `BacklogUploadTest.catchesUpWithAWriterThatFillsOverHalfOfTheCacheDuringEachPut` shows the limit of one flush at a time, with a store of unlimited bandwidth.
+A writer of 45% of the cache in each PUT catches up, and one of 55% does not.

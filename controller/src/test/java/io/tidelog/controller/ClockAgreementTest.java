@@ -1,5 +1,6 @@
 package io.tidelog.controller;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -288,6 +289,31 @@ final class ClockAgreementTest {
 
     long gainMs = fixture.getBrokerClock(0).getAgreedTimeMs() - fixture.scheduler.getWallTimeMs();
     assertTrue(gainMs > 90_000 && gainMs <= 100_000, "gainMs=" + gainMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "J40")
+  void expiresNothingEarlyAfterAStepOfAllClocksByUnderAnHour() {
+    fixture = new ClockFixture(3, 3, 4, 5);
+    fixture.createTopic();
+    Arrays.fill(fixture.skewsMs, 3_000_000);
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(100_000);
+
+    assertSafeBoundsFor(1000, UNSTORED_MS);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "control-3")
+  void storesNoFutureTimeIfAllClocksAreAheadAfterAStop() {
+    fixture = new ClockFixture(3, 3, 4, 5);
+    fixture.createTopic();
+    Arrays.fill(fixture.skewsMs, 8 * DAY_MS);
+    fixture.restartNodesAfter(0);
+    fixture.scheduler.runFor(10_000);
+
+    long errorMs = fixture.getBrokerClock(0).getTimeMs() - fixture.scheduler.getWallTimeMs();
+    assertTrue(errorMs <= 0, "errorMs=" + errorMs);
   }
 
   @Test

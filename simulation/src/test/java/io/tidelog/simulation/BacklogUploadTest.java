@@ -1,5 +1,6 @@
 package io.tidelog.simulation;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -40,6 +41,26 @@ class BacklogUploadTest {
     assertEquals(0, log.getEventCount(LogEvent.WAL_FULL));
     assertTrue(log.getStatistics().unuploadedBytes() <= HOT_CACHE_BYTES);
     FinalChecks.checkCluster(cluster, new Workload(cluster, 5, 2_000));
+  }
+
+  /** A WAL has one flush at a time, of at most half of the cache. */
+  @Test
+  @ExpectedFailure(bug = "uploads-1")
+  void catchesUpWithAWriterThatFillsOverHalfOfTheCacheDuringEachPut() {
+    var scenario =
+        new Scenario(1, 1, 8 << 20, Map.of("cache.hot.bytes", Integer.toString(HOT_CACHE_BYTES)));
+    SimulatedCluster cluster = scenario.cluster;
+    SimulatedProducer producer = scenario.createProducer(1_000_000);
+    cluster.getObjects().setLatencyMs(1_000, 1_000);
+
+    for (int step = 0; step < 600; step++) {
+      cluster.getObjects().setUnavailable(step < 20);
+      producer.produceBatch(HOT_CACHE_BYTES * 11 / 200);
+      cluster.getScheduler().runFor(100);
+    }
+
+    long backlogBytes = cluster.getBroker(0).getLog().getStatistics().unuploadedBytes();
+    assertTrue(backlogBytes <= HOT_CACHE_BYTES, "backlogBytes=" + backlogBytes);
   }
 
   /** Loads that take turns would each take the volume's latency. */

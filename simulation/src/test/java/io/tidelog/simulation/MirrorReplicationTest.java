@@ -1,5 +1,9 @@
 package io.tidelog.simulation;
 
+import java.util.HashMap;
+import io.tidelog.metadata.protocol.TopicCommand;
+import java.util.concurrent.Future;
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -276,6 +280,39 @@ class MirrorReplicationTest {
 
     electLeader();
     assertDecision(100);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unlisted-17")
+  void controllersServeAfterAPowerLossWhileOneServiceStaysDown() {
+    controller.deposeLeader(0);
+    controller.replaceDisks(controller.copyDisks());
+    getNode(1).restartProcess();
+    getNode(2).restartProcess();
+    injectFault(Fault.KILLED);
+
+    controller.electLeader();
+    cluster.getScheduler().runFor(120_000);
+
+    assertTrue(controller.isServing());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unlisted-21")
+  void decisionsContinueBeyondTheMirrorsCapacityWhileTheDisksAreFull() {
+    Map<String, String> settings = new HashMap<>(ClusterConfiguration.REPLICATED_WAL_SETTINGS);
+    settings.put(SimulatedLeader.MIRROR_CAPACITY_KEY, Integer.toString(4 << 20));
+    SimulatedCluster small = new Scenario(1, 1, 1 << 20, settings).cluster;
+    small.getVolumes().failCreations(_ -> true);
+
+    for (int index = 0; index < 200; index++) {
+      byte[] value = new byte[32 << 10];
+      value[0] = (byte) index;
+      var result =
+          small.getController().submitCommand(new TopicCommand.UpdateEntries(Map.of("key", value), List.of()));
+      small.getScheduler().runFor(1000);
+      assertEquals(Future.State.SUCCESS, result.state(), "index=" + index);
+    }
   }
 
   private static SimulatedCluster startCluster(String zones) {

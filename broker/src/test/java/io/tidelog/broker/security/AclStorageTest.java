@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -99,6 +100,16 @@ class AclStorageTest {
     assertEquals(Status.OK, changeAcls(List.of(), createAcls(0, 1, AclPermissionType.ALLOW)));
     assertEquals(
         count + 999, view.applyUpdate(state.getUpdate(0, view.version())).acls().listAll().size());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "reports-7")
+  void acceptsMoreDenialsThanOneMessageHolds() {
+    activateLevel(2);
+    for (int count = 0; count < 600_000; count += 20_000) {
+      assertEquals(
+          Status.OK, changeAcls(createAcls(count, 20_000, AclPermissionType.DENY), List.of()));
+    }
   }
 
   @Test
