@@ -66,7 +66,7 @@ final class LogMetrics implements MultiCollector {
         _ -> log.countCorruptWals());
     metrics.addGauge(
         "state_full",
-        "1 if a limit on state has refused a producer, a transactional id or a transaction in the last minute",
+        "1 if a limit on state has refused a producer, a transactional id, a transaction, a group member or an offset in the last minute",
         _ -> log.hasRecentStateRefusal() ? 1 : 0);
     registry.register(metrics);
     metrics.addEventCounter();

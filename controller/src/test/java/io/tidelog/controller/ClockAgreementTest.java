@@ -1,12 +1,12 @@
 package io.tidelog.controller;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ClusterClock;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.CommandResult;

@@ -1,9 +1,9 @@
 package io.tidelog.simulation;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogEvent;
 import io.tidelog.log.PeerRequest;

@@ -1,9 +1,5 @@
 package io.tidelog.simulation;
 
-import java.util.HashMap;
-import io.tidelog.metadata.protocol.TopicCommand;
-import java.util.concurrent.Future;
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,12 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tidelog.cloud.service.FakeVolumeNode;
 import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
 import io.tidelog.cloud.service.FakeVolumeService;
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.controller.mirror.MirroredLog;
 import io.tidelog.metadata.protocol.BrokerCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -309,7 +309,9 @@ class MirrorReplicationTest {
       byte[] value = new byte[32 << 10];
       value[0] = (byte) index;
       var result =
-          small.getController().submitCommand(new TopicCommand.UpdateEntries(Map.of("key", value), List.of()));
+          small
+              .getController()
+              .submitCommand(new TopicCommand.UpdateEntries(Map.of("key", value), List.of()));
       small.getScheduler().runFor(1000);
       assertEquals(Future.State.SUCCESS, result.state(), "index=" + index);
     }

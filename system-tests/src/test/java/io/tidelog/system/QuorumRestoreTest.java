@@ -1,8 +1,5 @@
 package io.tidelog.system;
 
-import io.tidelog.cli.http.NodeHttpClient;
-import java.util.Locale;
-import java.util.HashMap;
 import static io.tidelog.system.CommandRun.runCommand;
 import static io.tidelog.system.QuorumRepairTest.waitForOutput;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -12,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.cloud.volume.VolumeBackend;
@@ -23,7 +21,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -153,8 +153,13 @@ class QuorumRestoreTest {
         var ports = PortRange.acquireRange()) {
       String unusedAddress = "127.0.0.1:" + ports.getBasePort();
       Map<String, String> environment = new HashMap<>();
-      cluster.getCluster().getClientEntries()
-          .forEach((key, value) -> environment.put("TIDELOG_" + key.toUpperCase(Locale.ROOT).replace('.', '_'), value));
+      cluster
+          .getCluster()
+          .getClientEntries()
+          .forEach(
+              (key, value) ->
+                  environment.put(
+                      "TIDELOG_" + key.toUpperCase(Locale.ROOT).replace('.', '_'), value));
       environment.put("TIDELOG_CONTROLLER_ADDRESSES", unusedAddress);
       LocalNode controller = cluster.getCluster().getNode(Role.CONTROLLER, 0);
       controller.killProcess();

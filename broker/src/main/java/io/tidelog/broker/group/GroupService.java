@@ -121,7 +121,8 @@ public final class GroupService implements Log.Listener, AutoCloseable {
             heap::hasRoomForState,
             () ->
                 threads.awaitLogOperation(
-                    () -> CompletableFuture.completedFuture(log.hasProducerCapacity())));
+                    () -> CompletableFuture.completedFuture(log.hasProducerCapacity())),
+            log::recordStateRefusal);
     shards =
         new ShardTable<>(
             log,

@@ -61,6 +61,7 @@ final class GroupStateLimit implements GroupBudget {
 
   private final BooleanSupplier walHasCapacity;
   private final BooleanSupplier heapHasCapacity;
+  private final Runnable recordRefusal;
   private final long heapCapacityBytes;
   private final long maxHeapBytes;
   private final Map<Integer, LoadedShard> loadedByIndex = new ConcurrentHashMap<>();
@@ -75,7 +76,9 @@ final class GroupStateLimit implements GroupBudget {
       LongSupplier offsetLimitBytes,
       long heapCapacityBytes,
       BooleanSupplier heapHasCapacity,
-      BooleanSupplier walHasCapacity) {
+      BooleanSupplier walHasCapacity,
+      Runnable recordRefusal) {
+    this.recordRefusal = recordRefusal;
     this.heapHasCapacity = heapHasCapacity;
     this.walHasCapacity = walHasCapacity;
     this.offsetLimitBytes = offsetLimitBytes;
@@ -134,7 +137,7 @@ final class GroupStateLimit implements GroupBudget {
         && walHasCapacity.getAsBoolean();
   }
 
-  /** Logs a refusal. */
+  /** Logs and records a refusal. */
   boolean hasCapacity(String groupId, Growth growth, StateSize size) {
     int index = CoordinatorTopic.getPartitionIndex(groupId);
     LoadedShard target = loadedByIndex.get(index);
@@ -187,6 +190,7 @@ final class GroupStateLimit implements GroupBudget {
       fits &= (double) (storedBytes - baseBytes) <= reserve * (double) maxBrokerBytes.getAsLong();
     }
     if (!fits) {
+      recordRefusal.run();
       LOG.logEvent(growth, () -> describeRefusal(groupId, growth, size));
     }
     return fits;

@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.Topic;
 import io.tidelog.rpc.RpcMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads confirmed batches for the console. */
 public final class BatchInspection {
@@ -28,13 +29,15 @@ public final class BatchInspection {
    * ReadResult}, which 0.3.0 sends and expects.
    *
    * @param logStartOffset the first batch may have deleted records below it
+   * @param lastStableOffset null from release 0.4.0
    */
   public record Batches(
       ByteBuf batches,
       long nextOffset,
       List<AbortedTransaction> abortedTransactions,
       long logStartOffset,
-      boolean deniedByAcls) {}
+      boolean deniedByAcls,
+      @Nullable Long lastStableOffset) {}
 
   private BatchInspection() {}
 
@@ -52,10 +55,13 @@ public final class BatchInspection {
     }
     boolean denied = !access.mayConsoleReadTopic(topic.name());
     long startOffset = partition.getLogStartOffset();
+    // It precedes the read, whose aborted transactions are then complete below it.
+    long lastStableOffset = partition.getLastStableOffset();
     long offset = Math.max(position.offset(), startOffset);
     return denied || offset >= partition.getHighWatermark()
         ? CompletableFuture.completedFuture(
-            new Batches(Unpooled.EMPTY_BUFFER, offset, List.of(), startOffset, denied))
+            new Batches(
+                Unpooled.EMPTY_BUFFER, offset, List.of(), startOffset, denied, lastStableOffset))
         : partition
             .readCold(offset, partition.getHighWatermark(), MAX_READ_BYTES)
             .thenApply(
@@ -65,6 +71,7 @@ public final class BatchInspection {
                         result.nextOffset(),
                         result.abortedTransactions(),
                         startOffset,
-                        /* deniedByAcls= */ false));
+                        /* deniedByAcls= */ false,
+                        lastStableOffset));
   }
 }

@@ -115,10 +115,14 @@ public final class BrokerInspection {
     server.addHandler(
         BatchInspection.READ_BATCHES,
         position -> BatchInspection.readBatches(log, access, position));
-    server.addHandler(
-        GET_METRICS, _ -> CompletableFuture.supplyAsync(() -> formatMetrics(registry)));
+    addMetricsHandler(server, registry);
     server.addHandler(
         GET_OFFSETS, _ -> CompletableFuture.supplyAsync(() -> collectOffsets(brokerId, log)));
+  }
+
+  public static void addMetricsHandler(RpcServer server, PrometheusRegistry registry) {
+    server.addHandler(
+        GET_METRICS, _ -> CompletableFuture.supplyAsync(() -> formatMetrics(registry)));
   }
 
   private static String formatMetrics(PrometheusRegistry registry) {

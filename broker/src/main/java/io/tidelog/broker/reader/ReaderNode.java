@@ -15,6 +15,7 @@ import io.tidelog.broker.control.LogLevelUpdater;
 import io.tidelog.broker.diagnostics.DiagnosticsService;
 import io.tidelog.broker.forwarding.HomeSelector;
 import io.tidelog.broker.forwarding.RequestForwarder;
+import io.tidelog.broker.inspection.BrokerInspection;
 import io.tidelog.broker.limits.HeapPlan;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.broker.membership.BrokerBackends;
@@ -210,6 +211,7 @@ public final class ReaderNode implements Node {
             this::applyUpdate,
             this::redirectConsumers);
     ReaderMetrics.registerMetrics(metrics, remoteLog, session, load);
+    BrokerInspection.addMetricsHandler(rpcServer, metrics);
     diagnostics =
         new DiagnosticsService(
             settings,

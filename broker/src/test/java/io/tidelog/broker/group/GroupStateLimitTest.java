@@ -1,5 +1,6 @@
 package io.tidelog.broker.group;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +22,7 @@ class GroupStateLimitTest {
   private static final long RING_BYTES = 16 << 20;
   private static final long GROUP_BYTES = 1 << 20;
 
+  private int refusalCount;
   private boolean heapHasCapacity = true;
   private boolean walHasCapacity = true;
   private ReadablePartition.Status status = ReadablePartition.Status.ACTIVE;
@@ -31,6 +33,7 @@ class GroupStateLimitTest {
 
     assertTrue(limit.hasCapacity(GROUP_ID, Growth.OFFSETS, new StateSize(100_000, 0)));
     assertFalse(limit.hasCapacity(GROUP_ID, Growth.OFFSETS, new StateSize(100_001, 0)));
+    assertEquals(1, refusalCount);
   }
 
   @Test
@@ -97,7 +100,8 @@ class GroupStateLimitTest {
             usage::computeOffsetLimitBytes,
             1L << 30,
             () -> heapHasCapacity,
-            () -> walHasCapacity);
+            () -> walHasCapacity,
+            () -> refusalCount++);
     var shard = new GroupShard(partition, createStub(GroupCoordinator.class, Map.of()));
     shard.getLoading().complete(null);
     limit.setShards(List.of(shard));

@@ -1,9 +1,9 @@
 package io.tidelog.broker.security;
 
-import io.tidelog.common.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.common.codec.RecordCodec;
 import io.tidelog.metadata.model.Acl;
 import io.tidelog.metadata.model.ActiveFeatureLevel;

@@ -26,7 +26,7 @@ public final class TextFormats {
    */
   private static final Pattern INTERNAL_DETAILS =
       Pattern.compile(
-          " \\((Service: S3|SDK Attempt).*|LIST prefix=\\S* failed: |Call of \\S+ at \\S+ failed: |(\\w+\\.)+\\w+Exception: |\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+:\\d+$");
+          " \\((Service: S3|SDK Attempt).*|LIST prefix=\\S* failed: |Call of \\S+ at \\S+ failed: |(\\w+\\.)+[\\w$]+Exception: |\\w+\\(\\.\\.\\) failed[^:]*: |: \\S*/\\S+:\\d+$");
 
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\t]]");

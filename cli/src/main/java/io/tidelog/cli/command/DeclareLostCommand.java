@@ -1,13 +1,13 @@
 package io.tidelog.cli.command;
 
-import io.tidelog.common.settings.Settings;
-import io.tidelog.cli.admin.TextFormats;
+import io.tidelog.cli.admin.ClusterAdmin;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
-import io.tidelog.cli.admin.ClusterAdmin;
+import io.tidelog.cli.admin.TextFormats;
 import io.tidelog.cli.config.OptionChecks;
 import io.tidelog.cloud.service.RemoteVolumeManager;
 import io.tidelog.common.settings.ConfigurationException;
+import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.VolumeServicesStatus;
 import io.tidelog.metadata.model.Wal;
@@ -69,7 +69,9 @@ public final class DeclareLostCommand implements Runnable {
       } catch (OperationException e) {
         requireWritableMirror(
             quorum.describeMembers(),
-            confirmed ? "The declaration may still take effect once it can." : "Nothing was changed.");
+            confirmed
+                ? "The declaration may still take effect once it can."
+                : "Nothing was changed.");
         throw e;
       }
     }

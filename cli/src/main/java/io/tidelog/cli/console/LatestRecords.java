@@ -1,5 +1,7 @@
 package io.tidelog.cli.console;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.buffer.ByteBufUtil;
 import io.tidelog.broker.inspection.BatchInspection;
 import io.tidelog.broker.inspection.BrokerInspection.OffsetRange;
@@ -51,7 +53,11 @@ record LatestRecords(ConsoleBackend backend, OffsetSampler offsets) {
       }
       rows.addAll(
           RecordPreviews.decodeRecords(
-              ByteBuffer.wrap(batches), Math.max(offset, result.logStartOffset()), endOffset));
+              ByteBuffer.wrap(batches),
+              Math.max(offset, result.logStartOffset()),
+              endOffset,
+              result.abortedTransactions(),
+              requireNonNullElse(result.lastStableOffset(), endOffset)));
       offset = result.nextOffset() > offset ? result.nextOffset() : endOffset;
     }
     return rows;

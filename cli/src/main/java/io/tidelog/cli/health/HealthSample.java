@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster null if no controller leader answered
  * @param leaderProblems what the leader reported, or why none answered
- * @param metricsByBrokerId of the brokers that answered
+ * @param metricsByBrokerId of the brokers and readers that answered, by their Kafka node id
  * @param scrapeTimeNsByBrokerId the monotonic time at which each of those answers arrived
  */
 public record HealthSample(

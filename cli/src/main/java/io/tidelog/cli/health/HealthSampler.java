@@ -71,15 +71,16 @@ public final class HealthSampler implements AutoCloseable {
       for (String cause : admin.runQuery(new HistoryQuery.ListJobProblems()).problems()) {
         problems.add(Problem.of(Kind.MAINTENANCE_FAILING, TextFormats.formatCause(cause)));
       }
+      List<Broker> nodes = new ArrayList<>();
+      admin.listReaders().forEach(reader -> nodes.add(reader.toBroker()));
       // This query is last, because a cluster without metrics means that no broker answered.
       cluster = admin.describeCluster();
       if (cluster.volumeServices() != null
           && probes.updateVolumeServices(cluster.volumeServices().list())) {
         services = probes.startProbes();
       }
-      List<Broker> brokers =
-          cluster.brokers().stream().map(ClusterStatus.BrokerStatus::broker).toList();
-      callBrokers(brokers, BrokerInspection.GET_METRICS)
+      cluster.brokers().forEach(status -> nodes.add(status.broker()));
+      callBrokers(nodes, BrokerInspection.GET_METRICS)
           .forEach(
               (brokerId, response) -> {
                 metrics.put(brokerId, MetricSamples.parseSamples(response.body()));

@@ -9,10 +9,12 @@ import io.tidelog.common.VolumeServiceList;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.model.VolumeServicesStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -130,12 +132,28 @@ public final class ProblemFinder {
         Kind.HISTORY_UNREADABLE,
         "Missing or corrupt records in the bucket were found by",
         broker -> getMetric(broker, "tidelog_history_unreadable_partitions") > 0);
+    checkReaders();
     checkBrokers(
         cluster,
         Kind.FLEET_DEGRADED,
-        "New producers, transactional ids or transactions were refused in the last minute, because their state is at its limit on",
+        "New producers, transactional ids, transactions, group members or offsets were refused in the last minute, because their state is at its limit on",
         broker -> getMetric(broker, "tidelog_log_state_full") > 0);
     cluster.warnings().forEach(warning -> problems.add(Problem.of(Kind.FLEET_DEGRADED, warning)));
+  }
+
+  private void checkReaders() {
+    new TreeMap<>(sample.metricsByBrokerId())
+        .tailMap(Reader.FIRST_NODE_ID)
+        .forEach(
+            (nodeId, metrics) -> {
+              if (metrics.getSum("tidelog_history_unreadable_partitions") > 0) {
+                problems.add(
+                    Problem.of(
+                        Kind.HISTORY_UNREADABLE,
+                        "Missing or corrupt records in the bucket were found by reader "
+                            + (nodeId - Reader.FIRST_NODE_ID)));
+              }
+            });
   }
 
   /** A partition that has moved has an owner, but needs its former WAL until the upload. */

@@ -1,7 +1,5 @@
 package io.tidelog.cli.quorum;
 
-import io.tidelog.controller.client.ControllerClientSettings;
-import java.util.List;
 import io.tidelog.cli.admin.OperationException;
 import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.command.TargetOptions;
@@ -9,11 +7,13 @@ import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.common.Completions;
 import io.tidelog.common.settings.Settings;
 import io.tidelog.controller.ControllerStorage;
+import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.mirror.MirrorContext;
 import io.tidelog.controller.mirror.MirrorRestore;
 import io.tidelog.controller.raft.RaftDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -122,7 +122,8 @@ final class RestoreCommand implements Runnable {
   private static void requireStoppedControllers(Settings settings, List<String> addresses) {
     if (!addresses.isEmpty()) {
       requireStoppedControllers(
-          settings.withValue(ControllerClientSettings.CONTROLLER_ADDRESSES, String.join(",", addresses)));
+          settings.withValue(
+              ControllerClientSettings.CONTROLLER_ADDRESSES, String.join(",", addresses)));
     }
   }
 
@@ -131,7 +132,8 @@ final class RestoreCommand implements Runnable {
       for (QuorumClient.Member member : client.describeMembers()) {
         if (member.status() != null) {
           throw new OperationException(
-              "Controller %d is running at %s. Stop all controllers first.".formatted(member.nodeId(), member.address()));
+              "Controller %d is running at %s. Stop all controllers first."
+                  .formatted(member.nodeId(), member.address()));
         }
       }
     }

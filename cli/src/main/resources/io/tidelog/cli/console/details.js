@@ -1,7 +1,7 @@
 // The dialogs of a topic, of a partition's latest records and of a group.
 
 import {confirmMove, requireOperatorToken, updateMoveTargets} from './actions.js';
-import {createElement, getElement} from './dom.js';
+import {createBadge, createElement, getElement} from './dom.js';
 import * as format from './format.js';
 import {Poller} from './poller.js';
 import {createActionColumn, createNumberColumn, Table} from './table.js';
@@ -44,7 +44,8 @@ const recordTable = new Table(getElement('records'), {
   descending: true,
   emptyText: 'No record among the last 20 offsets.',
   columns: [
-    {title: 'Offset', field: 'offset'},
+    {title: 'Offset', field: 'offset', format: (offset, {transaction}) =>
+      (transaction ? createElement('span', {}, `${offset} `, createBadge(transaction, 'amber')) : String(offset))},
     {title: 'Time', field: 'timestampMs', format: format.formatTimestamp, className: 'muted'},
     {title: 'Key', field: 'key', format: formatField, className: 'text'},
     {title: 'Value', field: 'value', format: formatField, className: 'text'},

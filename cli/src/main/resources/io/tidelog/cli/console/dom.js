@@ -24,10 +24,13 @@ export function createBar(text, fraction, className) {
   return createElement('span', {}, text, bar);
 }
 
+/** Returns the nodes of `text`, in which backticks enclose code. */
+const formatCode = text => text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement('code', {}, part) : part));
+
 /** Replaces the list `id` with a banner for each item's `cause` and `action`, unless it is unchanged. */
 export function renderBanners(id, ariaLabel, items, getColor) {
   const list = createElement('ul', {id, ariaLabel}, ...items.map(item =>
     createElement('li', {className: `banner ${getColor(item)}`},
-      createElement('strong', {}, item.cause), ' ', createElement('span', {}, item.action))));
+      createElement('strong', {}, ...formatCode(item.cause)), ' ', createElement('span', {}, ...formatCode(item.action)))));
   if (!list.isEqualNode(getElement(id))) getElement(id).replaceWith(list);
 }

@@ -11,6 +11,7 @@ import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
 import io.tidelog.metadata.model.ClusterStatus.BrokerStatus;
 import io.tidelog.metadata.model.ClusterStatus.WalStatus;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.model.VolumeServicesStatus;
 import io.tidelog.metadata.model.Wal;
 import java.util.List;
@@ -119,6 +120,21 @@ class ProblemFinderTest {
   void reportsABrokerThatRefusesNewProducers() {
     assertEquals(
         List.of(Kind.FLEET_DEGRADED), listKinds(findProblems(0, "tidelog_log_state_full 1\n")));
+  }
+
+  @Test
+  void reportsCorruptRecordsThatOnlyAReaderHasFound() {
+    var cluster =
+        new ClusterStatus(
+            "cluster", 1, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of(),
+            List.of(), null);
+    var metrics = MetricSamples.parseSamples("tidelog_history_unreadable_partitions 1\n");
+    var sample =
+        new HealthSample(
+            cluster, List.of(), List.of(), Map.of(Reader.FIRST_NODE_ID, metrics), Map.of());
+
+    assertTrue(
+        listKinds(ProblemFinder.findProblems(sample, true)).contains(Kind.HISTORY_UNREADABLE));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.tidelog.cloud.rbd;
 
-import io.tidelog.cloud.volume.ServiceDisk;
-import java.util.Optional;
 import static java.lang.foreign.MemorySegment.NULL;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -9,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidelog.cloud.blocking.NativeLibrary;
+import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.common.settings.Settings;
@@ -17,6 +16,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** One connection to a Ceph pool, which is the unit of blocklisting. Thread-safe; calls block. */
@@ -109,9 +109,11 @@ final class RadosPool implements AutoCloseable {
       MemorySegment output = arena.allocate(ADDRESS);
       MemorySegment sizeBytes = arena.allocate(JAVA_LONG);
       try {
-        ceph.callChecked("rados_mon_command", cluster, commands, 1L, "", 0L, output, sizeBytes, NULL, NULL);
+        ceph.callChecked(
+            "rados_mon_command", cluster, commands, 1L, "", 0L, output, sizeBytes, NULL, NULL);
         return PoolUsage.parseDisk(
- output.get(ADDRESS, 0).reinterpret(sizeBytes.get(JAVA_LONG, 0)).toArray(JAVA_BYTE), poolName);
+            output.get(ADDRESS, 0).reinterpret(sizeBytes.get(JAVA_LONG, 0)).toArray(JAVA_BYTE),
+            poolName);
       } finally {
         ceph.callVoid("rados_buffer_free", output.get(ADDRESS, 0));
       }

@@ -1,11 +1,9 @@
 package io.tidelog.cloud.rbd;
 
-import io.tidelog.cloud.volume.ServiceDisk;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.tidelog.cloud.blocking.BlockingExecutor;
+import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeException;
 import io.tidelog.cloud.volume.VolumeException.Kind;
 import io.tidelog.cloud.volume.VolumeManager;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each volume as the image {@code tidelog-CLIENT_TOKEN}. Every host can open every image, so
@@ -132,7 +132,10 @@ final class RbdManager implements VolumeManager {
     if (diskRefresh.isDone()) {
       diskRefresh =
           executor
-              .submitTask(() -> pool.readDisk().ifPresent(disk -> diskByServiceId = Map.of(POOL_SERVICE_ID, disk)))
+              .submitTask(
+                  () ->
+                      pool.readDisk()
+                          .ifPresent(disk -> diskByServiceId = Map.of(POOL_SERVICE_ID, disk)))
               .exceptionally(
                   error -> {
                     LOG.warn("Cannot read the free space of volume.rbd.pool: {}", error.toString());

@@ -12,22 +12,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PoolUsageTest {
   /** From Ceph 16.2.15, without most fields. */
   private static byte[] createOutput(long quotaBytes) {
-      return """
+    return """
       {"stats": {"total_bytes": 12884901888, "total_avail_bytes": 11970600960},
        "pools": [
         {"name": ".rgw.root", "id": 2, "stats": {"stored": 1323, "max_avail": 1, "quota_bytes": 0}},
         {"name": "tidelog", "id": 1,
          "stats": {"stored": 19, "bytes_used": 12288, "max_avail": 3775451904, "quota_bytes": %d}}]}
-      """.formatted(quotaBytes).getBytes(UTF_8);
-}
+      """
+        .formatted(quotaBytes)
+        .getBytes(UTF_8);
+  }
 
   @ParameterizedTest
   @CsvSource({"0, 3775451904", "1000, 981", "10, 0", "9000000000, 3775451904"})
   void limitsTheFreeSpaceToTheQuota(long quotaBytes, long expectedBytes) {
     assertEquals(
         Optional.of(expectedBytes),
-        PoolUsage.parseDisk(createOutput(quotaBytes), "tidelog")
-            .map(ServiceDisk::availableBytes));
+        PoolUsage.parseDisk(createOutput(quotaBytes), "tidelog").map(ServiceDisk::availableBytes));
   }
 
   @Test

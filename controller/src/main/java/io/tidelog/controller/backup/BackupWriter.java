@@ -1,19 +1,19 @@
 package io.tidelog.controller.backup;
 
-import io.tidelog.metadata.model.Partition;
-import java.util.HashSet;
 import io.tidelog.common.Scheduler;
 import io.tidelog.common.codec.FeatureLevel;
 import io.tidelog.metadata.history.JobKey;
 import io.tidelog.metadata.history.MaintenanceJob;
 import io.tidelog.metadata.history.ObjectId;
 import io.tidelog.metadata.model.LostRange;
+import io.tidelog.metadata.model.Partition;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.HistoryQuery.DescribeIndexes;
 import io.tidelog.metadata.protocol.HistoryQuery.FindJob;
 import io.tidelog.metadata.protocol.HistoryQuery.FoundJob;
 import io.tidelog.metadata.protocol.HistoryQuery.Indexes;
 import io.tidelog.metadata.state.ClusterState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +100,8 @@ public final class BackupWriter implements AutoCloseable {
         && ((storedVersion > 0 && unstoredLostWalEpochs.size() < LostRange.RESTORE_RANGE_COUNT)
             || state.getPartitions().getOwnedIds(walEpoch).stream()
                 .map(state.getPartitions()::getPartition)
-                .allMatch(partition -> computeMaxSkipCount(partition) < LostRange.RESTORE_RANGE_COUNT));
+                .allMatch(
+                    partition -> computeMaxSkipCount(partition) < LostRange.RESTORE_RANGE_COUNT));
   }
 
   /** Bounds how often offsets were ever skipped. Retention removes the ranges that it passes. */

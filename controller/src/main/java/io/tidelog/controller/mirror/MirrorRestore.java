@@ -1,6 +1,5 @@
 package io.tidelog.controller.mirror;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.tidelog.cloud.object.ObjectStore;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +117,10 @@ public final class MirrorRestore {
               verifyRestorable(inspection, acceptsDataLoss);
               // A restore without the mirror, as at a second site, does not affect its writers.
               return verifyStopped
-                  .apply(inspection.replay().lossless() ? inspection.state().getControllerAddresses() : List.of())
+                  .apply(
+                      inspection.replay().lossless()
+                          ? inspection.state().getControllerAddresses()
+                          : List.of())
                   .thenCompose(_ -> findNewestSnapshot())
                   .thenCompose(
                       source ->

@@ -81,7 +81,7 @@ final class StateRingCapacity {
             || remainingBrokers.size() == activeBrokers.size()
             || capacityBytes >= computeTotalBytes()
         ? null
-        : "Draining brokerIds=%s would leave WALs for %d of the %d bytes of partition state. %s"
+        : "Draining brokers %s would leave WALs for %d of the %d bytes of partition state. %s"
             .formatted(brokerIds, capacityBytes, computeTotalBytes(), REMEDY);
   }
 

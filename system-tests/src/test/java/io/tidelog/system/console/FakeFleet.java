@@ -150,7 +150,7 @@ final class FakeFleet implements ConsoleBackend {
             Compression.gzip().build(),
             new SimpleRecord(startTimeMs, recordValue.getBytes(StandardCharsets.UTF_8)));
     return new BatchInspection.Batches(
-        Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of(), 0, false);
+        Unpooled.wrappedBuffer(records.buffer()), offset + 1, List.of(), 0, false, offset + 1);
   }
 
   @Override

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.cli.config.Role;
+import io.tidelog.cli.health.HealthSampler;
+import io.tidelog.cli.http.MetricSamples;
 import io.tidelog.cli.local.LocalCluster;
 import io.tidelog.cli.status.StatusCollector;
 import io.tidelog.cli.status.StatusReport;
@@ -116,6 +118,14 @@ class ReaderClusterTest {
             .sum());
     for (var broker : cluster.getNodes(Role.BROKER)) {
       assertEquals(0, broker.scrapeMetrics().getSum("tidelog_fetch_bytes_total"));
+    }
+    try (var sampler = new HealthSampler(cluster.getClientSettings(), TestCluster.TIMEOUT)) {
+      TestCluster.waitUntil(
+          "the console's sample has the readers' traffic",
+          () ->
+              MetricSamples.sumAll(sampler.takeSample().metricsByBrokerId().values())
+                      .getSum("tidelog_fetch_bytes_total")
+                  > 0);
     }
   }
 
