@@ -11,7 +11,7 @@ final class ClosedConnectionCharge {
   private final Object tenant;
 
   /** The charge to {@code closedConnectionMemory}, beside that of the input. */
-  private final long chargedBytes;
+  private long chargedBytes;
 
   /** The reservation in {@code throttledShares}. */
   private long throttledBytes;
@@ -27,7 +27,7 @@ final class ClosedConnectionCharge {
       Connection connection, PendingResponses requests, RequestInput input) {
     MemoryBudget memory = connection.getResources().closedConnectionMemory();
     Object tenant = connection.getClient().getTenant();
-    if (memory.isExhausted()) {
+    if (input.getOtherUsedBytes(memory) >= memory.getLimitBytes()) {
       if (!requests.isEmpty() || input.getPendingInput().isReadable()) {
         Connection.CLIENT_LOGGER.logEvent(
             tenant,
@@ -41,6 +41,12 @@ final class ClosedConnectionCharge {
     memory.addUsage(sizeBytes);
     input.setMemory(memory);
     return new ClosedConnectionCharge(connection.getResources(), tenant, sizeBytes);
+  }
+
+  /** Charges a request that has started after the close, and so has left the input. */
+  void addRequest(PendingResponse request) {
+    chargedBytes += request.getChargedBytes();
+    resources.closedConnectionMemory().addUsage(request.getChargedBytes());
   }
 
   /**

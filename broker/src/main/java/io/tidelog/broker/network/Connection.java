@@ -85,6 +85,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   private boolean closeScheduled;
   private boolean outputClosed;
 
+  /** Whether any request so far would have outlived the connection. */
+  private boolean hasOutlivingRequests;
+
   private boolean activeSinceCheck = true;
   private boolean requestStartedSinceCheck = true;
   private boolean paused;
@@ -321,6 +324,30 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * Keeps the bytes that precede the client's close and have no memory of their own, but starts
+   * none of them yet. Connections that have never used acks=0 leave half of the budget to those
+   * that have.
+   */
+  void bufferLastInput(ByteBuf received) {
+    if (closed) {
+      return;
+    }
+    MemoryBudget memory = resources.closedConnectionMemory();
+    long usedBytes = input.getOtherUsedBytes(memory);
+    if (usedBytes >= memory.getLimitBytes() / (hasOutlivingRequests ? 1 : 2)) {
+      closeChannel(
+          "its client has disconnected, and closed connections already hold %d bytes, so its unread requests are dropped"
+              .formatted(usedBytes));
+    } else {
+      input.setMemory(memory);
+      ByteBuf unread = input.addReceived(received);
+      if (!input.hasPendingInput()) {
+        var _ = input.bufferUnreadBytes(unread, 0, false);
+      }
+    }
+  }
+
   long getRecentCost() {
     return recentCost;
   }
@@ -547,6 +574,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     source.skipBytes(sizeBytes);
     reader.recordStartedRequest(sizeBytes);
     pendingResponses.addResponse(response);
+    hasOutlivingRequests |= response.outlivesConnection();
+    if (closedCharge != null && response.outlivesConnection()) {
+      closedCharge.addRequest(response);
+    }
     requestStartedSinceCheck = true;
     recentCost += REQUEST_COST + sizeBytes;
     return true;

@@ -61,7 +61,12 @@ final class ConnectionReader {
       message.release();
     }
     try {
-      passReceived(received);
+      // After the client's close, Netty reads the whole socket even if reading is off.
+      if (!reading && DirectSocket.isClosing(context.channel())) {
+        connection.bufferLastInput(received);
+      } else {
+        passReceived(received);
+      }
     } finally {
       received.release();
     }

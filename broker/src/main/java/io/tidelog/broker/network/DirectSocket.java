@@ -84,6 +84,12 @@ final class DirectSocket implements EpollIoHandle, IoRegistration {
     return direct;
   }
 
+  /** Returns whether the client has closed or reset {@code channel}, whose input may be unread. */
+  static boolean isClosing(Channel channel) {
+    DirectSocket direct = channel.attr(KEY).get();
+    return direct != null && direct.closing;
+  }
+
   /** Returns the registration through which Netty selects its events. */
   IoRegistration startPolling(SocketPoller newPoller, IoRegistration newRegistration) {
     poller = newPoller;

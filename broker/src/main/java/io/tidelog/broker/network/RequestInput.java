@@ -46,6 +46,11 @@ final class RequestInput {
     }
   }
 
+  /** Returns the usage of {@code budget} without this input. */
+  long getOtherUsedBytes(MemoryBudget budget) {
+    return budget.getUsedBytes() - (budget == memory ? accountedBytes : 0);
+  }
+
   /** Returns whether a large pending input holds memory that other connections lack. */
   boolean isHoldingScarceMemory() {
     return hasLargeInput() && memory.isExhausted();

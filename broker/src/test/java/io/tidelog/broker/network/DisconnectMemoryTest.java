@@ -1,0 +1,118 @@
+package io.tidelog.broker.network;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.Channel;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tidelog.broker.protocol.WireReader;
+import io.tidelog.common.settings.Settings;
+import io.tidelog.rpc.Transport;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Producers with acks=0 disconnect while their requests wait in the sockets for memory. */
+class DisconnectMemoryTest implements ConnectionAdmission, RequestProcessor, PendingResponse {
+  private static final int LIMIT_BYTES = 1 << 20;
+  private static final int CLIENT_COUNT = 30;
+  private static final int REQUEST_BYTES = 40_000;
+
+  /** Reaches the size of input that needs no permission. */
+  private static final int FIRST_PART_BYTES = RequestInput.SMALL_BUFFER_BYTES;
+
+  private record Client(Channel channel, ClientState state) {}
+
+  private final BlockingQueue<Client> admittedClients = new LinkedBlockingQueue<>();
+  private final AtomicInteger startedCount = new AtomicInteger();
+
+  @Test
+  @Timeout(120)
+  void startsOnlyTheRequestsThatFitTheBudgetOfClosedConnections() throws Exception {
+    var settings =
+        new Settings(
+            Map.of(
+                "network.threads", "2",
+                "kafka.port", "0",
+                "bind.host", "127.0.0.1",
+                "kafka.request.memory.bytes", Integer.toString(LIMIT_BYTES)));
+    var loops = new NetworkLoops(settings, new Pacer(settings, System.nanoTime()));
+    var endpoint = new ApiEndpoint((short) 0, (short) 0, _ -> this);
+    byte[] request =
+        ByteBuffer.allocate(REQUEST_BYTES)
+            .putInt(REQUEST_BYTES - Integer.BYTES)
+            .putShort(ApiKeys.PRODUCE.id)
+            .array();
+    try (var server =
+        new SocketServer(
+            settings, loops, Map.of(ApiKeys.PRODUCE, endpoint), this, new PrometheusRegistry())) {
+      server.getResources().requestMemory().addUsage(LIMIT_BYTES);
+      server.startAccepting();
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        int previousCount = startedCount.get();
+        Client client;
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+          client = admittedClients.take();
+          socket.getOutputStream().write(request, 0, FIRST_PART_BYTES);
+          while (client.channel().config().isAutoRead()) {
+            Thread.sleep(1);
+          }
+          socket
+              .getOutputStream()
+              .write(request, FIRST_PART_BYTES, REQUEST_BYTES - FIRST_PART_BYTES);
+        }
+        while (startedCount.get() == previousCount && !client.state().lastRequestEnd.isDone()) {
+          Thread.sleep(1);
+        }
+      }
+
+      long startedBytes = (long) startedCount.get() * REQUEST_BYTES;
+      assertTrue(
+          LIMIT_BYTES / 8 < startedBytes && startedBytes < LIMIT_BYTES / 2,
+          "startedBytes=" + startedBytes);
+    } finally {
+      Transport.closeGroup(loops);
+    }
+  }
+
+  @Override
+  public PendingResponse startRequest(short version, int correlationId, WireReader reader) {
+    startedCount.incrementAndGet();
+    return this;
+  }
+
+  @Override
+  public boolean tryWrite(ResponseOutput output) {
+    return false;
+  }
+
+  @Override
+  public boolean outlivesConnection() {
+    return true;
+  }
+
+  @Override
+  public long getChargedBytes() {
+    return REQUEST_BYTES;
+  }
+
+  @Override
+  public boolean requiresHandshake(String listenerName) {
+    return false;
+  }
+
+  @Override
+  public void admitChannel(Channel channel, ClientState state, Runnable onAdmitted) {
+    onAdmitted.run();
+    admittedClients.add(new Client(channel, state));
+  }
+
+  @Override
+  public void admitTunnel(Channel channel, ClientState state) {}
+}
