@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -173,6 +174,28 @@ class ReaderTest {
     cluster.getScheduler().runFor(900);
     cluster.getNetwork().unblockLink("broker-0", READER_NAME);
     assertEquals(3, cluster.getScheduler().awaitResult(response).highWatermark());
+  }
+
+  @Test
+  void omitsAnUnreachablePartitionForKafkaJsUnlessAllAreUnreachable() {
+    cluster.getScheduler().awaitResult(cluster.createTopic("spread", 2, Map.of(), List.of(1, 2)));
+    cluster.getScheduler().runFor(2_000);
+    SimulatedConnection kafkaJs =
+        reader.openConnection(client -> client.recordHandshake((short) -1, "", ""));
+    assertEquals(Map.of(0, Errors.NONE, 1, Errors.NONE), fetchSpreadTopic(kafkaJs));
+
+    cluster.getNetwork().blockLink("broker-1", READER_NAME);
+    for (int round = 0; round < 3; round++) {
+      assertEquals(Map.of(1, Errors.NONE), fetchSpreadTopic(kafkaJs));
+    }
+    assertEquals(
+        Map.of(0, Errors.NOT_LEADER_OR_FOLLOWER, 1, Errors.NONE),
+        fetchSpreadTopic(reader.openConnection()));
+
+    cluster.getNetwork().blockLink("broker-2", READER_NAME);
+    assertEquals(
+        Map.of(0, Errors.NOT_LEADER_OR_FOLLOWER, 1, Errors.NOT_LEADER_OR_FOLLOWER),
+        fetchSpreadTopic(kafkaJs));
   }
 
   @Test
@@ -465,6 +488,24 @@ class ReaderTest {
       offsets.addAll(getOffsets(cluster.getScheduler().awaitResult(sendFetch(connection, offset))));
     }
     return offsets;
+  }
+
+  /** Sends the Fetch of KafkaJS, and returns the errors by partition index. */
+  private Map<Integer, Errors> fetchSpreadTopic(SimulatedConnection connection) {
+    var fetchTopic = new FetchRequestData.FetchTopic().setTopic("spread");
+    for (int index = 0; index < 2; index++) {
+      fetchTopic.partitions().add(new FetchRequestData.FetchPartition().setPartition(index));
+    }
+    var response = new CompletableFuture<FetchResponseData>();
+    connection.withTimeout(10_000).sendRequest(
+        new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(fetchTopic)),
+        11,
+        Long.MAX_VALUE,
+        data -> response.complete((FetchResponseData) data.orElseThrow()));
+    return cluster.getScheduler().awaitResult(response).responses().getFirst().partitions().stream()
+        .collect(
+            Collectors.toMap(
+                PartitionData::partitionIndex, partition -> Errors.forCode(partition.errorCode())));
   }
 
   private PartitionData fetchPartition(long offset) {

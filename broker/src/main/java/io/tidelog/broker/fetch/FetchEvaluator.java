@@ -39,6 +39,7 @@ final class FetchEvaluator {
   boolean evaluateEntry(FetchSession session, FetchRequest request, FetchEntry entry) {
     entry.recordBytes = 0;
     entry.needsEvaluation = true;
+    entry.omitted = false;
     if (entry.error != Errors.NONE) {
       entry.error = Errors.NONE;
     }
@@ -123,7 +124,7 @@ final class FetchEvaluator {
       return false;
     }
     if (partition.getStatus() != ReadablePartition.Status.ACTIVE) {
-      awaitResumption(connection, entry, partition);
+      awaitResumption(request, entry, partition);
       return false;
     }
     Errors epochError = PartitionDirectory.checkLeaderEpoch(partition, entry.expectedLeaderEpoch);
@@ -165,10 +166,15 @@ final class FetchEvaluator {
   }
 
   private void awaitResumption(
-      Connection connection, FetchEntry entry, ReadablePartition partition) {
+      FetchRequest request, FetchEntry entry, ReadablePartition partition) {
+    Connection connection = request.connection;
     long deadlineNs = directory.getPauseDeadlineNs(partition);
     if (connection.getTimeNs() - deadlineNs >= 0) {
       entry.setError(Errors.NOT_LEADER_OR_FOLLOWER);
+      // A home needs a result for every partition, and omits the failed ones itself.
+      entry.omitted =
+          request.hasTrait(ClientTrait.DISCARDS_RESPONSE_WITH_ERROR, entry)
+              && !connection.getClient().isForwarded();
     } else {
       connection.wakeUpAt(deadlineNs);
     }
@@ -197,7 +203,7 @@ final class FetchEvaluator {
       FetchRequest request, FetchEntry entry, ReadablePartition partition) {
     entry.setOffsets(-1, -1, -1);
     entry.hasNewOffsets = false;
-    awaitResumption(request.connection, entry, partition);
+    awaitResumption(request, entry, partition);
     request.awaitsRefresh |= request.isFull() && entry.error == Errors.NONE;
   }
 

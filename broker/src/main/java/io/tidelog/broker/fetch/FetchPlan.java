@@ -75,6 +75,7 @@ final class FetchPlan {
     prefetchEntries(entries);
     FetchSession session = processor.getSession();
     List<FetchEntry> ordered = rotate ? sortByLastService(session, entries) : entries;
+    int omittedCount = 0;
     for (int index = 0; index < ordered.size(); index++) {
       FetchEntry entry = ordered.get(index);
       if (evaluator.evaluateEntry(session, request, entry)) {
@@ -84,10 +85,16 @@ final class FetchPlan {
         }
         recordBytes += entry.recordBytes;
         coldBytes += entry.getColdResult() == null ? 0 : entry.recordBytes;
+      } else if (entry.omitted) {
+        omittedCount++;
       } else {
         hasErrors |= entry.error != Errors.NONE;
         awaitingOwnership |= entry.isAwaitingOwnership();
       }
+    }
+    if (omittedCount > 0 && omittedCount == ordered.size()) {
+      ordered.forEach(entry -> entry.omitted = false);
+      hasErrors = true;
     }
     if (coldReadCount > 0) {
       continueColdReads(processor.getOrCreateColdReads(), request, ordered);

@@ -112,9 +112,8 @@ final class FetchResponseWriter implements HotReader.BatchConsumer {
 
   private static boolean isListed(FetchRequest request, FetchEntry entry) {
     return entry.recordBytes > 0
-        || request.isFull()
-        || entry.error != Errors.NONE
-        || entry.hasNewOffsets;
+        || (!entry.omitted
+            && (request.isFull() || entry.error != Errors.NONE || entry.hasNewOffsets));
   }
 
   private void writeEntry(FetchRequest request, FetchEntry entry) {
