@@ -11,4 +11,6 @@
 
 **Fix.** That code also omits a partition whose wait has ended, for a client with this trait, unless all partitions of the request have failed. An omitted partition does not end the request's wait.
 
+In one run of the tester's script, the longest delay was 1.8 s, and the member did not rejoin.
+
 **Cost.** None. The first 2 s of the cut still delay all partitions, as do the 2 s after each wait of over 5 s without any record.

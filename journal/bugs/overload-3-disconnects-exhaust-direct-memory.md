@@ -15,6 +15,8 @@ The budget of closed connections applied only in a later task, after one poll ha
 the rest is dropped and logged. A connection that has never used `acks=0` may use only half of it, since its requests are dropped anyway.
 A request that starts after the close stays charged to that budget; before, it left the budget with the input.
 
+The tester's script then had no failed allocation, at most 29 MiB of request memory, and 0.42 s as the other producer's longest wait, in one run.
+
 | Rejected option | Reason |
 |---|---|
 | Discard the rest at once | It loses the last batches of every `acks=0` producer that disconnects while it waits for memory or a quota |

@@ -497,11 +497,13 @@ class ReaderTest {
       fetchTopic.partitions().add(new FetchRequestData.FetchPartition().setPartition(index));
     }
     var response = new CompletableFuture<FetchResponseData>();
-    connection.withTimeout(10_000).sendRequest(
-        new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(fetchTopic)),
-        11,
-        Long.MAX_VALUE,
-        data -> response.complete((FetchResponseData) data.orElseThrow()));
+    connection
+        .withTimeout(10_000)
+        .sendRequest(
+            new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(fetchTopic)),
+            11,
+            Long.MAX_VALUE,
+            data -> response.complete((FetchResponseData) data.orElseThrow()));
     return cluster.getScheduler().awaitResult(response).responses().getFirst().partitions().stream()
         .collect(
             Collectors.toMap(

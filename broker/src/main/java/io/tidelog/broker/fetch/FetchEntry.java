@@ -59,7 +59,9 @@ final class FetchEntry {
   /** The outcome of the latest evaluation, which counts only once its response is sent. */
   Errors error = Errors.NONE;
 
-  /** Whether the response leaves out the entry, because its error would void the others' results. */
+  /**
+   * Whether the response leaves out the entry, because its error would void the others' results.
+   */
   boolean omitted;
 
   long highWatermark = -1;
