@@ -1,13 +1,25 @@
 # leads-3: two members consume the same partitions
 
 **State:** fixed.
-**Test:** `GroupCoordinatorTest.refusesHeartbeatsWhileItIsCutOffAndItsVolumeHangs`
+**Test:** `GroupCoordinatorTest.refusesHeartbeatsWhileItIsCutOffAndItsVolumeHangs`, `IsolatedCoordinatorTest`, `FenceCheckTest`
 
 **Found by** an independent tester of 0.4.0. A coordinator was cut off, and its volume requests hung. After 46 s, its members and those of the next coordinator got the same records.
 
 **Cause.** A successful heartbeat needs no confirmation, and nothing failed the WAL, so members that never commit stayed with the former coordinator.
 
 **Fix.** A broker that has neither a recent view nor a fence read answers all group requests with `NOT_COORDINATOR`. That takes 5 s and up to two heartbeats, or 18 s while it reaches a controller that does not lead.
-A group with a shorter session timeout can overlap until then. Confirming each heartbeat was rejected, because a stall of all volumes would then expire every member.
+Confirming each heartbeat was rejected, because a stall of all volumes would then expire every member.
+
+**Short sessions.** A group with a shorter session timeout could overlap until then. A failed read also counted for only 2 s, so with longer heartbeat intervals and no other request, the broker never refused.
+A heartbeat now starts a fence read as soon as the controller's heartbeats are 0.5 s late. It is refused once reads have been pending or failing for a quarter of its member's session timeout.
+With the usual interval of a third, the refusal comes within 0.5 s and two thirds of the session. The successor's timer starts only after the takeover.
+
+| Option | Result |
+|---|---|
+| The successor extends the first session timeout to 24 s | Not built. Every takeover would delay the partitions of a member that died with the broker |
+| Refuse all heartbeats after 1 s | Not built. KafkaJS and kafka-go rejoin after a refusal, so each short stall would rebalance groups with long sessions |
+| **A quarter of the member's own timeout** | Chosen. If the controllers and the WAL both stall for that long, members look for their coordinator again |
+
+As on Kafka, a member that cannot reach the next coordinator keeps consuming, and its commits are refused.
 
 **Script.** `leads/cut-coordinator-keeps-member.py` of the bug reports held in one run.

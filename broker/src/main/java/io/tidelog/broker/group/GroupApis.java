@@ -81,7 +81,7 @@ public final class GroupApis {
   private CompletableFuture<HeartbeatResponseData> processHeartbeat(KafkaRequest request) {
     HeartbeatRequestData data = request.getBody(HeartbeatRequest.class).data();
     return service.callCoordinator(
-        request, data.groupId(), coordinator -> coordinator.heartbeat(request.context(), data));
+        request, data.groupId(), service.guardHeartbeat(data.groupId(), data.memberId(), coordinator -> coordinator.heartbeat(request.context(), data)));
   }
 
   private CompletableFuture<LeaveGroupResponseData> leaveGroup(KafkaRequest request) {
@@ -102,6 +102,9 @@ public final class GroupApis {
     }
     Function<GroupCoordinator, CompletableFuture<ConsumerGroupHeartbeatResponseData>> heartbeat =
         coordinator -> coordinator.consumerGroupHeartbeat(request.context(), data);
+    if (data.memberEpoch() > 0) {
+      heartbeat = service.guardHeartbeat(data.groupId(), data.memberId(), heartbeat);
+    }
     boolean mayGrow =
         data.memberEpoch() >= 0
             && (data.subscribedTopicNames() != null

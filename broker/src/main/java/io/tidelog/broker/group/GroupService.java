@@ -57,6 +57,9 @@ public final class GroupService implements Log.Listener, AutoCloseable {
   /** Of one request. Other groups' events wait behind them in the coordinator's queues. */
   private static final int MAX_CONCURRENT_OPERATION_COUNT = 32;
 
+  /** Below the usual heartbeat interval of a third, so that the second heartbeat is refused. */
+  private static final int UNCONFIRMED_SESSION_DIVISOR = 4;
+
   private static final long CLOCK_POLL_INTERVAL_MS = 10;
   private static final Logger LOG = LoggerFactory.getLogger(GroupService.class);
 
@@ -177,6 +180,31 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       String groupId,
       Function<GroupCoordinator, CompletableFuture<T>> operation) {
     return callShard(request.executor(), groupId, _ -> operation.apply(coordinator.join()));
+  }
+
+  /**
+   * Returns an operation that fails with NOT_COORDINATOR instead of calling {@code heartbeat} once
+   * this broker's ownership has been unconfirmed for a part of the member's session timeout. The
+   * member then finds a successor before that one gives its partitions to others.
+   */
+  <T> Function<GroupCoordinator, CompletableFuture<T>> guardHeartbeat(
+      String groupId, String memberId, Function<GroupCoordinator, CompletableFuture<T>> heartbeat) {
+    return started -> {
+      long unconfirmedMs =
+          TimeUnit.NANOSECONDS.toMillis(
+              fenceCheck.checkUnconfirmedDurationNs(logAccess.getLog().getScheduler().getTimeNs()));
+      if (unconfirmedMs == 0) {
+        return heartbeat.apply(started);
+      }
+      return ((ShareStateCoordinator) started)
+          .findSessionTimeoutMs(groupId, memberId)
+          .thenCompose(
+              timeoutMs ->
+                  timeoutMs.isPresent()
+                          && unconfirmedMs >= timeoutMs.get() / UNCONFIRMED_SESSION_DIVISOR
+                      ? CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception())
+                      : heartbeat.apply(started));
+    };
   }
 
   /** As {@link #callCoordinator}, for the states of share groups. */

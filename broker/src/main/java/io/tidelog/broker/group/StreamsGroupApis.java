@@ -62,6 +62,9 @@ public record StreamsGroupApis(
     }
     Function<GroupCoordinator, CompletableFuture<StreamsGroupHeartbeatResult>> heartbeat =
         coordinator -> coordinator.streamsGroupHeartbeat(request.context(), data);
+    if (data.memberEpoch() > 0) {
+      heartbeat = service.guardHeartbeat(data.groupId(), data.memberId(), heartbeat);
+    }
     boolean mayGrow =
         data.memberEpoch() >= 0
             && Stream.of(

@@ -32,6 +32,9 @@ public final class FenceCheck {
   /** The start of the latest completed read. */
   private long readTimeNs;
 
+  /** The start of the first read since the latest successful one, or since the latest view. */
+  private long unconfirmedTimeNs;
+
   private boolean hasRead;
   private boolean hasFailed;
   private volatile OptionalLong refusalTimeNs = OptionalLong.empty();
@@ -82,6 +85,14 @@ public final class FenceCheck {
     return !checkView(nowNs, nowNs) && isIsolated(nowNs);
   }
 
+  /**
+   * Returns for how long fence reads have been pending or failing since the latest view, or 0 if the broker has evidence
+   * of its ownership. Starts the read that it needs.
+   */
+  public long checkUnconfirmedDurationNs(long nowNs) {
+    return checkOwnership(nowNs, nowNs) ? 0 : getUnconfirmedDurationNs(nowNs);
+  }
+
   /** Notes that a request was refused for lack of evidence. */
   public void recordRefusal(long nowNs) {
     refusalTimeNs = OptionalLong.of(nowNs);
@@ -95,6 +106,9 @@ public final class FenceCheck {
   private synchronized boolean checkFence(long startNs, long nowNs) {
     if (!hasReadSince(nowNs - MAX_READ_AGE_NS / 2) && !readPending) {
       pendingTimeNs = nowNs;
+      if (!isFailing(nowNs)) {
+        unconfirmedTimeNs = nowNs;
+      }
       readPending = true;
       var _ =
           confirmOwnership
@@ -110,6 +124,16 @@ public final class FenceCheck {
                   });
     }
     return hasReadSince(startNs - MAX_READ_AGE_NS);
+  }
+
+  private synchronized long getUnconfirmedDurationNs(long nowNs) {
+    long durationNs = Math.min(nowNs - unconfirmedTimeNs, viewFreshness.get().getAgeNs(nowNs));
+    return readPending || isFailing(nowNs) ? Math.max(0, durationNs) : 0;
+  }
+
+  /** Returns whether the latest read has failed, and no view has followed it. */
+  private boolean isFailing(long nowNs) {
+    return hasFailed && nowNs - readTimeNs <= viewFreshness.get().getAgeNs(nowNs);
   }
 
   private boolean hasReadSince(long timeNs) {

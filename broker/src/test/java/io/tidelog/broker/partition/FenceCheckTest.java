@@ -1,5 +1,6 @@
 package io.tidelog.broker.partition;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -71,6 +72,22 @@ class FenceCheckTest {
     freshness.recordHeartbeat(toNs(1), toNs(2));
 
     assertFalse(check.checkOffsets(toNs(300), toNs(300)));
+  }
+
+  @Test
+  void countsFailedReadsAsUnconfirmedUntilAViewOrASuccessfulRead() {
+    assertEquals(0, check.checkUnconfirmedDurationNs(toNs(5000)));
+    assertEquals(toNs(1000), check.checkUnconfirmedDurationNs(toNs(6000)));
+    fenceRead.complete(false);
+    assertEquals(toNs(10_000), check.checkUnconfirmedDurationNs(toNs(15_000)));
+    fenceRead.complete(false);
+
+    freshness.recordUpdate(toNs(16_000));
+    assertEquals(0, check.checkUnconfirmedDurationNs(toNs(25_000)));
+    fenceRead.complete(true);
+    assertEquals(0, check.checkUnconfirmedDurationNs(toNs(35_000)));
+    freshness.recordUpdate(toNs(44_000));
+    assertEquals(toNs(1000), check.checkUnconfirmedDurationNs(toNs(45_000)));
   }
 
   @Test

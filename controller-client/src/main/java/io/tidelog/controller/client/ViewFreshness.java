@@ -51,6 +51,11 @@ public final class ViewFreshness {
     hasPolled = true;
   }
 
+  /** Returns the time since the view's poll was sent, or Long.MAX_VALUE without a view. */
+  public long getAgeNs(long nowNs) {
+    return hasPolled ? nowNs - pollTimeNs : Long.MAX_VALUE;
+  }
+
   /** Returns whether the view is at most 3 s old. */
   public boolean isRecent(long nowNs) {
     return hasPolled && nowNs - pollTimeNs < MAX_POLL_AGE_NS;

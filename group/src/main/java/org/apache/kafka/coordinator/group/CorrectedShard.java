@@ -164,6 +164,10 @@ final class CorrectedShard extends GroupCoordinatorShard {
     return result;
   }
 
+  @Nullable Group findGroup(String groupId) {
+    return groups.groupIds().contains(groupId) ? groups.group(groupId) : null;
+  }
+
   ShareStates getShareStates() {
     return shareStates;
   }
@@ -485,10 +489,7 @@ final class CorrectedShard extends GroupCoordinatorShard {
   }
 
   private @Nullable ClassicGroup findClassicGroup(String groupId) {
-    return groups.groupIds().contains(groupId)
-            && groups.group(groupId) instanceof ClassicGroup group
-        ? group
-        : null;
+    return findGroup(groupId) instanceof ClassicGroup group ? group : null;
   }
 
   private boolean needsConversion(String groupId) {

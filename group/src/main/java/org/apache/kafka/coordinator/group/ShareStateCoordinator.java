@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Kafka's group coordinator with operations on {@link ShareStates}, which replace its share
  * coordinator and its persister. Each result waits for the shard's earlier writes. Thread-safe.
  */
-public final class ShareStateCoordinator extends GroupCoordinatorService {
+public class ShareStateCoordinator extends GroupCoordinatorService {
   /** A write of {@code state} or, if that has no claim, a claim for its leader epoch. */
   public record Update(UUID topicId, int partitionIndex, ShareState state) {}
 
@@ -33,6 +33,7 @@ public final class ShareStateCoordinator extends GroupCoordinatorService {
   }
 
   private final CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime;
+  private final SessionTimeouts sessionTimeouts;
 
   ShareStateCoordinator(
       CoordinatorFactory parts,
@@ -49,6 +50,16 @@ public final class ShareStateCoordinator extends GroupCoordinatorService {
         Optional.empty(),
         parts.time());
     this.runtime = runtime;
+    sessionTimeouts = new SessionTimeouts(parts.config(), parts.groupConfigs());
+  }
+
+  /** Returns nothing for an unknown member or a share group. Waits for no write. */
+  public CompletableFuture<Optional<Integer>> findSessionTimeoutMs(String groupId, String memberId) {
+    return runtime.scheduleReadOperation(
+        "find-session-timeout",
+        new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, partitionFor(groupId)),
+        (shard, _) ->
+            sessionTimeouts.findTimeoutMs(((CorrectedShard) shard).findGroup(groupId), memberId));
   }
 
   /** Returns the outcomes in the order of {@code updates}, which name distinct partitions. */

@@ -22,7 +22,6 @@ import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.timer.Timer;
 import org.apache.kafka.server.util.timer.TimerTask;
 import org.apache.kafka.server.util.timer.TimerTaskEntry;
@@ -31,25 +30,11 @@ import org.apache.kafka.server.util.timer.TimerTaskEntry;
  * Kafka's group coordinator, with its events and timers on one {@link Scheduler}. It is in Kafka's
  * package because the public builder always starts threads.
  */
-public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
+public final class ScheduledGroupCoordinator extends ShareStateCoordinator {
   private ScheduledGroupCoordinator(
-      GroupCoordinatorConfig config,
-      CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime,
-      GroupCoordinatorMetrics metrics,
-      GroupConfigManager groupConfigs,
-      Timer timer,
-      Time time) {
-    super(
-        new LogContext(),
-        config,
-        runtime,
-        metrics,
-        groupConfigs,
-        new NoOpStatePersister(),
-        timer,
-        /* partitionMetadataClient= */ null,
-        Optional.empty(),
-        time);
+      CoordinatorFactory parts,
+      CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime) {
+    super(parts, runtime);
   }
 
   public static <L extends PartitionWriter & CoordinatorLoader<CoordinatorRecord>>
@@ -66,7 +51,7 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
     var registry = new Metrics();
     var metrics = new GroupCoordinatorMetrics(new MetricsRegistry(), registry);
     var timer = new ScheduledTimer(scheduler);
-    var runtime =
+    var parts =
         new CoordinatorFactory(
                 new LogContext(),
                 config,
@@ -79,15 +64,15 @@ public final class ScheduledGroupCoordinator extends GroupCoordinatorService {
                 featureLevel,
                 topicIdLookup,
                 (_, _) -> {},
-                offsetNames)
-            .createRuntime(
+                offsetNames);
+    var runtime = parts.createRuntime(
                 new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
                     .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
                     .withPartitionWriter(log)
                     .withLoader(log)
                     .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(registry))
                     .withExecutorService(ImmediateEventExecutor.INSTANCE));
-    return new ScheduledGroupCoordinator(config, runtime, metrics, groupConfigs, timer, time);
+    return new ScheduledGroupCoordinator(parts, runtime);
   }
 
   /** Omits {@code delta}, because a deleted topic would block the scheduler's only thread. */
