@@ -27,3 +27,9 @@ that of an application which sends the same records again, so discarding it woul
 
 **Tests.** `DelayedRequestTest.endsATransactionFromAnotherConnectionOnlyAtItsRetry`. The class has two expected failures: a delayed EndTxn of
 another client, and the retry in a new epoch.
+
+**Why neither test can pass.** Each sends requests that a correct client also sends with the opposite meaning. In the first, a producer with two connections commits its second transaction on the other one,
+with retries, and that commit must succeed. In the second, an application sends the same record again after an epoch bump, and it must be stored.
+
+**Considered for other clients,** and not built: hold an EndTxn from another connection for 100 ms, and drop it if that connection has closed meanwhile. It needs no retry by the client.
+It would delay every commit of a client with a pool of connections, and a proxy that delays the request can delay the close too.
