@@ -134,6 +134,11 @@ final class BatchAdmission {
     if (inTransaction && !transactional) {
       return Status.INVALID_TRANSACTION_STATE;
     }
+    if (transactional
+        && !inTransaction
+        && !budget.mayBeginTransaction(state.getTransactionSizeBytes())) {
+      return Status.PRODUCER_STATE_FULL;
+    }
     boolean newProducer = entry == ProducerEntries.NO_ENTRY;
     int detailBytes =
         needsDetails && !producers.hasDetails(producerId) ? ProducerEntries.ENTRY_SIZE_BYTES : 0;

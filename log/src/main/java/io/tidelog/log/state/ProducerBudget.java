@@ -32,11 +32,21 @@ public final class ProducerBudget {
 
   private static final long MAX_HANDOFF_BYTES = 16 << 20;
 
+  /**
+   * Transactions are on the heap, and a takeover adds two copies of another WAL's. An aborted one
+   * takes about half of its size, so the WALs of several failed brokers fit.
+   */
+  private static final int TRANSACTION_HEAP_DIVISOR = 16;
+
+  /** Exceeds the aborted transactions that a partition keeps for its hot cache after an upload. */
+  private static final long EXEMPT_TRANSACTION_BYTES = 64 * TransactionIndex.TRANSACTION_SIZE_BYTES;
+
   private static final int MAX_EXPIRY_DELAY_SECONDS = 600;
 
   private final int expirationSeconds;
   private final int retryWindowSeconds;
   private final long maxLimitBytes;
+  private final long maxTransactionBytes;
   private long limitBytes;
   private long usedBytes;
 
@@ -46,6 +56,11 @@ public final class ProducerBudget {
   private long remainingScanBytes;
 
   public ProducerBudget(long limitBytes, int expirationMs, int retryWindowMs) {
+    this(limitBytes, expirationMs, retryWindowMs, Runtime.getRuntime().maxMemory());
+  }
+
+  ProducerBudget(long limitBytes, int expirationMs, int retryWindowMs, long heapBytes) {
+    maxTransactionBytes = heapBytes / TRANSACTION_HEAP_DIVISOR;
     maxLimitBytes = limitBytes;
     this.limitBytes = limitBytes;
     // An entry's first second may be almost over when it is written.
@@ -125,6 +140,12 @@ public final class ProducerBudget {
     usedBytes += addedBytes;
     transactionBytes += newProducer ? 0 : addedBytes;
     return true;
+  }
+
+  /** Returns whether the heap has room for another transaction of a partition. */
+  boolean mayBeginTransaction(long partitionTransactionBytes) {
+    return transactionBytes < maxTransactionBytes
+        || partitionTransactionBytes < EXEMPT_TRANSACTION_BYTES;
   }
 
   private long getMaxHandoffBytes() {

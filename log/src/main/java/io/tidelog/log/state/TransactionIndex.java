@@ -2,9 +2,7 @@ package io.tidelog.log.state;
 
 import io.tidelog.metadata.model.AbortedTransaction;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -26,8 +24,7 @@ final class TransactionIndex {
   private final TreeMap<Long, Unstable> endedByMarkerOffset = new TreeMap<>();
 
   /** Also read by network threads. */
-  private final NavigableMap<Long, AbortedTransaction> abortedByMarkerOffset =
-      new ConcurrentSkipListMap<>();
+  private final AbortedTransactions abortedTransactions = new AbortedTransactions();
 
   /** Spares a partition without transactions the cache misses of reading the maps. */
   private boolean hasUnstable;
@@ -35,19 +32,17 @@ final class TransactionIndex {
   static TransactionIndex fromSnapshot(Snapshot snapshot) {
     var index = new TransactionIndex();
     snapshot.unstable().forEach(index::addUnstable);
-    snapshot
-        .aborted()
-        .forEach(aborted -> index.abortedByMarkerOffset.put(aborted.markerOffset(), aborted));
+    snapshot.aborted().forEach(index.abortedTransactions::addTransaction);
     return index;
   }
 
   Snapshot toSnapshot() {
     return new Snapshot(
-        List.copyOf(unstableByFirstOffset.values()), List.copyOf(abortedByMarkerOffset.values()));
+        List.copyOf(unstableByFirstOffset.values()), getAborted(0, Long.MAX_VALUE));
   }
 
   long getSizeBytes() {
-    return (long) (unstableByFirstOffset.size() + abortedByMarkerOffset.size())
+    return (long) (unstableByFirstOffset.size() + abortedTransactions.getCount())
         * TRANSACTION_SIZE_BYTES;
   }
 
@@ -56,7 +51,7 @@ final class TransactionIndex {
   }
 
   int getAbortedCount() {
-    return abortedByMarkerOffset.size();
+    return abortedTransactions.getCount();
   }
 
   /** Returns the first offset of the producer's open transaction, or -1. */
@@ -85,8 +80,7 @@ final class TransactionIndex {
     if (open != null) {
       addUnstable(new Unstable(producerId, open.firstOffset(), markerOffset));
       if (aborted) {
-        abortedByMarkerOffset.put(
-            markerOffset, new AbortedTransaction(producerId, open.firstOffset(), markerOffset));
+        abortedTransactions.addTransaction(new AbortedTransaction(producerId, open.firstOffset(), markerOffset));
       }
     }
   }
@@ -107,7 +101,7 @@ final class TransactionIndex {
     unstableByFirstOffset.clear();
     openByProducerId.clear();
     endedByMarkerOffset.clear();
-    abortedByMarkerOffset.tailMap(highWatermark).clear();
+    abortedTransactions.removeFrom(highWatermark);
     started.forEach(
         transaction ->
             addUnstable(new Unstable(transaction.producerId(), transaction.firstOffset(), OPEN)));
@@ -115,17 +109,12 @@ final class TransactionIndex {
 
   /** Returns the aborted transactions that overlap [startOffset, endOffset). */
   List<AbortedTransaction> getAborted(long startOffset, long endOffset) {
-    if (abortedByMarkerOffset.isEmpty()) {
-      return List.of();
-    }
-    return abortedByMarkerOffset.tailMap(startOffset).values().stream()
-        .filter(aborted -> aborted.firstOffset() < endOffset)
-        .toList();
+    return abortedTransactions.listOverlapping(startOffset, endOffset);
   }
 
   /** Forgets the aborted transactions whose marker is below {@code offset}. */
   void removeAborted(long offset) {
-    abortedByMarkerOffset.headMap(offset).clear();
+    abortedTransactions.removeBelow(offset);
   }
 
   private void addUnstable(Unstable transaction) {

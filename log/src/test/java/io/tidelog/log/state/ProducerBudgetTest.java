@@ -129,6 +129,21 @@ class ProducerBudgetTest {
   }
 
   @Test
+  void limitsTransactionsByTheHeapExceptInPartitionsThatHaveFew() {
+    budget = new ProducerBudget(1L << 30, 1_000_000, 1_000_000, /* heapBytes= */ 1000 << 10);
+    first = new StateFixture(budget, 0);
+    var other = new StateFixture(budget, 0);
+    assertEquals(APPENDED, first.appendIdempotent(1, 0));
+
+    assertEquals(1000, abortUntilRefused(first, 1));
+    assertEquals(64, abortUntilRefused(other, 0));
+
+    first.state.removeAbortedTransactions(first.state.getEndOffset());
+    advanceSeconds(1);
+    assertEquals(APPENDED, first.appendTransactional(1, 1001));
+  }
+
+  @Test
   void keepsTheTransactionReserveWhenTheLimitFallsBelowTheUsage() {
     addProducers(first, 0, 100);
     budget.setLimitBytes(64L * ProducerEntries.ENTRY_SIZE_BYTES);
@@ -166,6 +181,15 @@ class ProducerBudgetTest {
     for (int index = 0; index < secondCount; index++) {
       budget.advanceSecond(List.of(first.state, second.state), ProducerBudget.Usage.NONE);
     }
+  }
+
+  /** Returns the number of transactions that producer 1 could abort. */
+  private static int abortUntilRefused(StateFixture partition, int firstSequence) {
+    int count = 0;
+    for (; partition.appendTransactional(1, firstSequence + count) == APPENDED; count++) {
+      assertEquals(APPENDED, partition.appendMarker(1, ControlRecordType.ABORT));
+    }
+    return count;
   }
 
   private static void addProducers(StateFixture partition, long startId, long endId) {
