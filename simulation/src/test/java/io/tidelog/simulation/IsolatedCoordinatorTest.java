@@ -46,10 +46,14 @@ class IsolatedCoordinatorTest {
                   3,
                   4 << 20,
                   Map.of(
-                      "balancer.enabled", "false",
-                      "group.min.session.timeout.ms", "1000",
-                      "group.consumer.session.timeout.ms", String.valueOf(SESSION_TIMEOUT_MS),
-                      "group.consumer.heartbeat.interval.ms", String.valueOf(HEARTBEAT_INTERVAL_MS)))
+                      "balancer.enabled",
+                      "false",
+                      "group.min.session.timeout.ms",
+                      "1000",
+                      "group.consumer.session.timeout.ms",
+                      String.valueOf(SESSION_TIMEOUT_MS),
+                      "group.consumer.heartbeat.interval.ms",
+                      String.valueOf(HEARTBEAT_INTERVAL_MS)))
               .toAged(new SplittableRandom(1))
               .withGroups());
   private final SimulatedBroker broker = cluster.getBroker(0);
@@ -108,7 +112,9 @@ class IsolatedCoordinatorTest {
   /** Returns the first error that broker 0 gives before {@code durationMs} has elapsed, or NONE. */
   private Errors sendHeartbeats(Function<SimulatedBroker, Errors> heartbeat, int durationMs) {
     Errors error = Errors.NONE;
-    for (int count = 1; count < durationMs / HEARTBEAT_INTERVAL_MS && error == Errors.NONE; count++) {
+    for (int count = 1;
+        count < durationMs / HEARTBEAT_INTERVAL_MS && error == Errors.NONE;
+        count++) {
       cluster.getScheduler().runFor(HEARTBEAT_INTERVAL_MS);
       error = heartbeat.apply(broker);
     }

@@ -81,7 +81,12 @@ public final class GroupApis {
   private CompletableFuture<HeartbeatResponseData> processHeartbeat(KafkaRequest request) {
     HeartbeatRequestData data = request.getBody(HeartbeatRequest.class).data();
     return service.callCoordinator(
-        request, data.groupId(), service.guardHeartbeat(data.groupId(), data.memberId(), coordinator -> coordinator.heartbeat(request.context(), data)));
+        request,
+        data.groupId(),
+        service.guardHeartbeat(
+            data.groupId(),
+            data.memberId(),
+            coordinator -> coordinator.heartbeat(request.context(), data)));
   }
 
   private CompletableFuture<LeaveGroupResponseData> leaveGroup(KafkaRequest request) {

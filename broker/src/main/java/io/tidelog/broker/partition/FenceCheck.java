@@ -86,8 +86,8 @@ public final class FenceCheck {
   }
 
   /**
-   * Returns for how long fence reads have been pending or failing since the latest view, or 0 if the broker has evidence
-   * of its ownership. Starts the read that it needs.
+   * Returns for how long fence reads have been pending or failing since the latest view, or 0 if
+   * the broker has evidence of its ownership. Starts the read that it needs.
    */
   public long checkUnconfirmedDurationNs(long nowNs) {
     return checkOwnership(nowNs, nowNs) ? 0 : getUnconfirmedDurationNs(nowNs);

@@ -51,7 +51,8 @@ final class AbortedTransactions {
     Range copyRange() {
       int capacity = getCount() + getCount() / 4 + 1;
       return new Range(
-          Arrays.copyOfRange(fields, startIndex * FIELD_COUNT, (startIndex + capacity) * FIELD_COUNT),
+          Arrays.copyOfRange(
+              fields, startIndex * FIELD_COUNT, (startIndex + capacity) * FIELD_COUNT),
           0,
           getCount());
     }

@@ -37,8 +37,7 @@ final class TransactionIndex {
   }
 
   Snapshot toSnapshot() {
-    return new Snapshot(
-        List.copyOf(unstableByFirstOffset.values()), getAborted(0, Long.MAX_VALUE));
+    return new Snapshot(List.copyOf(unstableByFirstOffset.values()), getAborted(0, Long.MAX_VALUE));
   }
 
   long getSizeBytes() {
@@ -80,7 +79,8 @@ final class TransactionIndex {
     if (open != null) {
       addUnstable(new Unstable(producerId, open.firstOffset(), markerOffset));
       if (aborted) {
-        abortedTransactions.addTransaction(new AbortedTransaction(producerId, open.firstOffset(), markerOffset));
+        abortedTransactions.addTransaction(
+            new AbortedTransaction(producerId, open.firstOffset(), markerOffset));
       }
     }
   }

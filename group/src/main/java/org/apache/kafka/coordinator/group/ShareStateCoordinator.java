@@ -54,7 +54,8 @@ public class ShareStateCoordinator extends GroupCoordinatorService {
   }
 
   /** Returns nothing for an unknown member or a share group. Waits for no write. */
-  public CompletableFuture<Optional<Integer>> findSessionTimeoutMs(String groupId, String memberId) {
+  public CompletableFuture<Optional<Integer>> findSessionTimeoutMs(
+      String groupId, String memberId) {
     return runtime.scheduleReadOperation(
         "find-session-timeout",
         new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, partitionFor(groupId)),

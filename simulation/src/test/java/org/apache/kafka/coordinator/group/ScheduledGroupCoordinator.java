@@ -53,25 +53,26 @@ public final class ScheduledGroupCoordinator extends ShareStateCoordinator {
     var timer = new ScheduledTimer(scheduler);
     var parts =
         new CoordinatorFactory(
-                new LogContext(),
-                config,
-                groupConfigs,
-                Optional.empty(),
-                metrics,
-                timer,
-                time,
-                budget,
-                featureLevel,
-                topicIdLookup,
-                (_, _) -> {},
-                offsetNames);
-    var runtime = parts.createRuntime(
-                new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
-                    .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
-                    .withPartitionWriter(log)
-                    .withLoader(log)
-                    .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(registry))
-                    .withExecutorService(ImmediateEventExecutor.INSTANCE));
+            new LogContext(),
+            config,
+            groupConfigs,
+            Optional.empty(),
+            metrics,
+            timer,
+            time,
+            budget,
+            featureLevel,
+            topicIdLookup,
+            (_, _) -> {},
+            offsetNames);
+    var runtime =
+        parts.createRuntime(
+            new CoordinatorRuntime.Builder<GroupCoordinatorShard, CoordinatorRecord>()
+                .withEventProcessor(new ScheduledEvents(scheduler, new ArrayDeque<>()))
+                .withPartitionWriter(log)
+                .withLoader(log)
+                .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(registry))
+                .withExecutorService(ImmediateEventExecutor.INSTANCE));
     return new ScheduledGroupCoordinator(parts, runtime);
   }
 
