@@ -50,5 +50,7 @@ is refused as a reused sequence, and the transaction can only abort.
 | Take a hidden version for 2.0 or later | A hidden 1.x could never abort |
 | Give that answer to every unknown software name | A library that does not expect the code would fail every transaction. A wrapper that replaces every name therefore keeps the defect, if a refusal is lost or it is routed to owners |
 
+librdkafka 2.14 under the name `node-rdkafka` ran 30 transactions with this answer, a third of them aborted, and read exactly the 400 committed records at their reported offsets. No 1.x release was run.
+
 **Cost.** Those clients count each transactional Produce response as an error in their statistics. The application sees a success with the offset.
 `refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt` now names version 2.0.2, because it expects code 0 for its first batch. `SequencePolicyTest` has the other versions.
