@@ -46,7 +46,17 @@ No reader can detect these, since each volume is also the result of a run withou
 | The newest marker and a frame that only it covers. The recovery then ends before acknowledged records | A power loss tears that frame, and a marker that covers only earlier frames | `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` |
 | Below feature level 2, which writes initial markers: both markers and one of a WAL's first frames, before any frame records a confirmation | A power loss tears the first marker and that frame | None |
 
-A second marker write before each acknowledgement would cover the second row, at one more sequential write per commit. It was not built.
+A second marker write before each acknowledgement would cover the second row, at one more sequential write per commit. A prototype for commit streams removed the case:
+all 25 cases of `losesNoWriteWhenTheLastMarkerAndTheLastFrameAreDamaged` were reported as corrupt. One broker had 5 MB/s, on 3 shared cores:
+
+| Marker writes for each commit | Volume operations a second | Written, MB/s | Acknowledgement p50 in ms, with the run's steal in cores |
+|---|---|---|---|
+| One | 525, 508 | 8.6, 8.5 | 6.0 (0.08), 7.6 (1.21) |
+| Two | 1,030, 1,001 | 10.7, 10.6 | 6.9 (0.13), 8.0 (0.55) |
+
+It was dropped. It doubles the requests of every WAL with one replica and adds a round trip to each commit, against two simultaneous faults outside the failure model, and the first row would remain.
+No format avoids that round trip if a torn write may leave any content: whatever one round writes, a power loss can tear in the same way as damage does after the acknowledgement.
+The first row needs a second copy with any format, since a change that keeps every checksum valid yields a volume that the writer could have written.
 
 The failure model lets stored bytes change only on one of three replicas. Damage in transit is inside it, and does not cause these cases: the writer computes the checksum before it sends a frame,
 and recovery reads an invalid frame or marker twice. The changed design that removes them is `wal.replicas=3`, which is the default wherever there are three volume services.

@@ -34,3 +34,24 @@ Clients conclude that a partition has ended from a response without records, whi
 but a fence read only at the request's start. So that response could rest on a read from before the request, however long it had waited.
 Now the read must have begun after the request, or at most 0.5 s before the response (`FenceCheckTest.acceptsNoEarlierFenceReadForAFetchThatHasWaited`).
 Without a controller, a response after such a wait can take 10 ms longer.
+
+## Without a lease
+
+**No lease is exact.** The failure model lets a broker pause with a stopped clock. A takeover that is complete before a request arrives then leaves no trace at the former owner,
+unless that owner asks something that every takeover changes: its volumes, or a majority of the controllers. So each exact Fetch needs a round trip that starts after its arrival, with any format.
+
+**A prototype** made every Fetch wait for `Log.confirmOwnership`, which shares the next commit's fence check. One broker had light clients and 5 MB/s, on 3 shared cores.
+
+| Shape | Fetch | End to end p50, p99 in ms | Broker's cores | Steal, cores |
+|---|---|---|---|---|
+| fleet | Lease | 9.0, 16.5 | | 0.08 |
+| fleet | Lease | 10.9, 31.5 | | 1.21 |
+| fleet | Round trip | 8.8, 18.2 | | 0.05 |
+| fleet | Round trip | 15.2, 51.2 | | 1.99 |
+| fanout | Lease | 3.4, 24.1 | 0.87 | 0.10 |
+| fanout | Round trip | 13.8, 65.5 | 1.02 | 0.80 |
+
+The guess that it slows every tail consumer was wrong for few consumers, whose wait for records hides the round trip. The fanout pair differs in steal time, so it does not settle the cost for many.
+
+It was dropped because a stalled volume then stops every consumer of that broker, against the promise that an outage of only the volume stops no read.
+**Left to try:** accept either that round trip or one that the controller leader answers after it has checked its majority and the broker's registration. Readers' polls and share fetches need the same rule.

@@ -19,5 +19,5 @@ So both equal their disks in the first run. A's disk is equal too, because every
 | Option | Problem |
 |---|---|
 | End the ring there, with the notice of [redundancy-4](redundancy-4-old-replica-and-second-fault-lose-frames.md) | The second run then loses acknowledged records, of which a damaged copy exists. `reportsTheLossOfBothCopies` forbids that |
-| Store the confirmation on two replicas before the acknowledgement | It removes the case, at a second sequential round trip for every commit. [J38](J38-wal-fields-change-under-valid-checksum.md) has the same choice |
+| Store the confirmation on two replicas before the acknowledgement | It removes the case, at a second sequential round trip for every commit. [J38](J38-wal-fields-change-under-valid-checksum.md) has measurements of such a round trip |
 | Refuse | Chosen. It keeps the data, and needs damage to one particular frame within one recovery |
