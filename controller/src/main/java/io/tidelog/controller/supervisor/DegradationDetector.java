@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DegradationDetector {
   private static final long MAX_REPORT_AGE_MS = 5_000;
-  private static final long LATE_REPORT_AGE_MS = 1_500;
+  static final long LATE_REPORT_AGE_MS = 1_500;
 
   /** A time is slow if it exceeds this multiple of its baseline by the margin of its kind. */
   private static final int SLOWDOWN_FACTOR = 4;
@@ -202,7 +202,7 @@ final class DegradationDetector {
     peerFaultStartMsByBrokerId
         .keySet()
         .removeIf(brokerId -> !hasSlowIncomingPaths(brokerId, timesMsByPeerId, baselineMs));
-    Set<Integer> unreachableIds = PeerCuts.findUnreachableBrokerIds(samples, baselineMs);
+    Set<Integer> unreachableIds = PeerCuts.findUnreachableBrokerIds(samples, baselineMs, nowMs);
     List<Sample> connected = new ArrayList<>();
     for (Sample sample : samples) {
       if (unreachableIds.contains(sample.broker().brokerId())

@@ -19,7 +19,14 @@ final class PeerCuts {
    * Returns the brokers that most of their probing peers do not reach, although those peers reach
    * others. Such a broker's own connections may work, as behind a firewall, but no home can use it.
    */
-  static Set<Integer> findUnreachableBrokerIds(List<Sample> samples, int baselineMs) {
+  static Set<Integer> findUnreachableBrokerIds(List<Sample> samples, int baselineMs, long nowMs) {
+    if (samples.size() == 2) {
+      for (int index = 0; index < 2; index++) {
+        if (isCutOneWay(samples.get(1 - index), samples.get(index), baselineMs, nowMs)) {
+          return Set.of(samples.get(index).broker().brokerId());
+        }
+      }
+    }
     Map<Integer, Integer> voteSumsByBrokerId = new HashMap<>();
     for (Sample sample : samples) {
       BrokerHealth health = sample.report().health();
@@ -40,6 +47,23 @@ final class PeerCuts {
     // A single report cannot tell which end of its path has the fault.
     voteSumsByBrokerId.values().removeIf(voteSum -> voteSum < 2);
     return voteSumsByBrokerId.keySet();
+  }
+
+  /**
+   * Returns whether {@code source} does not reach its only peer, although that currently reaches it.
+   * Both then run and have a network, so either can serve alone, whichever end has the fault.
+   */
+  private static boolean isCutOneWay(Sample source, Sample target, int baselineMs, long nowMs) {
+    BrokerHealth sourceHealth = source.report().health();
+    BrokerHealth targetHealth = target.report().health();
+    Integer reverseTimeMs = targetHealth.roundTripMsByPeerId().get(source.broker().brokerId());
+    return sourceHealth.roundTripMsByPeerId().size() == 1
+        && sourceHealth.unreachablePeerIds().contains(target.broker().brokerId())
+        && !targetHealth.unreachablePeerIds().contains(source.broker().brokerId())
+        && reverseTimeMs != null
+        && !DegradationDetector.isSlowPath(reverseTimeMs, baselineMs)
+        && nowMs - Math.min(source.report().timeMs(), target.report().timeMs())
+            <= DegradationDetector.LATE_REPORT_AGE_MS;
   }
 
   /**

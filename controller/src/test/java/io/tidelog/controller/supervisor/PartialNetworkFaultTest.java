@@ -311,7 +311,7 @@ class PartialNetworkFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 12})
+  @ValueSource(ints = {2, 3, 12})
   void evacuatesABrokerThatAcceptsNoConnectionOfItsPeers(int brokerCount) {
     startFleet(brokerCount);
     fleet.getBroker(1).refusesPeers = true;
@@ -324,6 +324,29 @@ class PartialNetworkFaultTest {
     runForSeconds(60);
 
     assertNull(fleet.getDegradation(1));
+  }
+
+  @Test
+  void evacuatesNeitherOfTwoBrokersForAShortPause() {
+    startFleet(2);
+    fleet.getBroker(1).paused = true;
+    runForSeconds(2);
+    fleet.getBroker(1).paused = false;
+
+    runForSeconds(20);
+
+    assertEquals(Set.of(), evacuatedIds);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routing-5")
+  void evacuatesOneOfTwoBrokersThatAreCutInBothDirections() {
+    startFleet(2);
+    fleet.getBroker(0).blockedPeerIds.add(1);
+
+    runForSeconds(30);
+
+    assertEquals(1, evacuatedIds.size());
   }
 
   @Test
