@@ -1,7 +1,7 @@
 # machines-7: relief spreads through a fleet with many slow machines
 
 **State:** open.
-**Expected-to-fail test:** None: `SaturatedFleetTest` does not show it, so the first step is a simulation that does.
+**Expected-to-fail test:** `SaturatedFleetTest.relievesEveryCongestedBrokerWhileHalfOfTheMachinesAreSlow`
 
 **Found by** [the second full-size day of 0.5.0](../runs/whole-day-0.5.0.md#3-what-stands-in-the-way), in which a quarter of the machines had over a core stolen. Every record verified.
 
@@ -11,6 +11,13 @@
 Once half of the weight was gone, congested brokers got no more relief.
 
 **Tried.** With a limit of a fifth, the first day had the same pauses, because that limit was used up too. Refilling recovered brokers before the others gain a quarter is built, but has run only in simulation.
+
+The limit is [a fifth again](../decisions/congestion-relief.md#withdrawn-the-takeover-and-the-limit-of-half), so relief no longer spreads beyond it. What remains is that a congested broker gets none once it is used up: for up to 280 s in the test.
+
+Reducing by whatever fraction the limit still allows, and relaxing the steal limits to 25% in a shortage, changed nothing: 280 s, with 8,441 moves instead of 5,805. It was discarded.
+
+No policy with halved weights passes that test within a fifth. Its 30 machines carry 1.9, 1.2, 0.8, 0.55 and 0.3 shares, with 15, 6, 4, 3 and 2 of each. The last three classes need weights of at most 50, 25 and 13%, which loses 5.99 of the 6 shares.
+The others then carry 1.25, which saturates the six of the second class. Weights within about a tenth of each capacity would fit, so a fix needs the capacity estimate below, and a run at full size.
 
 **Untried.**
 
