@@ -16,6 +16,9 @@
 **Fix.** Below 1 MB/s and 1,000 batches a second for a full share, steal time and congestion lower no share, and a latency must be in every report for 16 s.
 The median of the steal times omits late reports, and a silent broker's estimate rises with it.
 
+**On processes,** the three tests passed unchanged on three cores beside four busy loops, while each node was stopped at random for 35% of the time, and no weight changed.
+That does not show the fix: before it, the three also passed beside 12 busy loops, and `RollingRestartTest` with stops for 45% of the time. Neither produces steal time, which is therefore the likely cause in CI.
+
 **Rejected.** Never degrading a lightly loaded broker: a lasting fault of one broker delays its clients at any load. Ignoring a broker's first minute: under a heavy load, a cold broker does need relief.
 
 **Cost.** A lightly loaded broker that stays slow loses its first half after 16 s instead of 2 s.

@@ -15,4 +15,4 @@ The broker that its peer cannot reach is now evacuated, if both reports are curr
 
 **What remains.** If both directions are cut, both brokers have a slow network, which counts as a fault of the whole fleet. One of them may have lost its path to the other's volumes as well, so the wrong choice would stop all partitions. Not tried.
 
-**Script.** `routing/unreachable-rpc-port.py` of the bug reports held in one run, with an evacuation after 4.4 s and no loss.
+**Script.** `routing/unreachable-rpc-port.py` of the bug reports held in one run, with an evacuation after 4.4 s and no loss. With two brokers it took 4.1 s, also without a loss.

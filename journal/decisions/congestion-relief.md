@@ -65,6 +65,9 @@ The takeover [lost records](../bugs/rebalancing-1-takeover-of-a-working-broker.m
 The cost is the table's last row: with half of the machines slow, a broker is again saturated for up to 280 s instead of 2 s, with 5,805 moves instead of 14,550. That test is now the expected failure of machines-7.
 With a changing tenth of slow machines, the simulated full-size day has 271 broker-seconds of saturation, against 275 before.
 
+One scaled run of the script without the takeover had four brokers at 2 MB/s on three cores, 12 busy loops, and 3% of steal time. Nothing was fenced, and every record verified. The weight fell 6 s after the loops began,
+and Java paused for 1.9 s and librdkafka for 5.4 s. The scaled runs above had another size, so this is no comparison.
+
 ## What stands in the way of 1.5 s
 
 - A starved broker's queue is in its sockets, so its delay shows late. The wait for a core shows at once, but does not say whether clients suffer, and a takeover is not free for them. The unread bytes of the sockets would say it.

@@ -50,8 +50,8 @@ final class PeerCuts {
   }
 
   /**
-   * Returns whether {@code source} does not reach its only peer, although that currently reaches it.
-   * Both then run and have a network, so either can serve alone, whichever end has the fault.
+   * Returns whether {@code source} does not reach its only peer, although that currently reaches
+   * it. Both then run and have a network, so either can serve alone, whichever end has the fault.
    */
   private static boolean isCutOneWay(Sample source, Sample target, int baselineMs, long nowMs) {
     BrokerHealth sourceHealth = source.report().health();
