@@ -1,5 +1,6 @@
 package io.tidelog.broker.forwarding;
 
+import io.tidelog.broker.control.IsolatedCoordinatorException;
 import io.tidelog.broker.control.Futures;
 import io.tidelog.broker.forwarding.RequestLayout.Item;
 import io.tidelog.broker.network.ApiHandler;
@@ -228,6 +229,9 @@ final class RoutedRequest<Q extends ApiMessage, I, S extends ApiMessage, R> {
         .exceptionallyCompose(
             failure -> {
               Throwable cause = Errors.maybeUnwrapException(failure);
+              if (whole && cause instanceof IsolatedCoordinatorException) {
+                return CompletableFuture.failedFuture(cause);
+              }
               return cause instanceof RetriableException
                       || (!whole && cause instanceof ApiException)
                   ? CompletableFuture.supplyAsync(

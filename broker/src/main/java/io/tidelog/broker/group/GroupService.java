@@ -2,6 +2,7 @@ package io.tidelog.broker.group;
 
 import io.tidelog.broker.control.CoordinatorTopic;
 import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.IsolatedCoordinatorException;
 import io.tidelog.broker.control.LogAccess;
 import io.tidelog.broker.control.Marker;
 import io.tidelog.broker.control.ShardTable;
@@ -202,7 +203,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
               timeoutMs ->
                   timeoutMs.isPresent()
                           && unconfirmedMs >= timeoutMs.get() / UNCONFIRMED_SESSION_DIVISOR
-                      ? CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception())
+                      ? CompletableFuture.failedFuture(new IsolatedCoordinatorException())
                       : heartbeat.apply(started));
     };
   }
@@ -458,7 +459,7 @@ public final class GroupService implements Log.Listener, AutoCloseable {
       Executor executor, String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
     // Heartbeats need no confirmation, so they would keep members from finding the next owner.
     if (fenceCheck.checkIsolation(logAccess.getLog().getScheduler().getTimeNs())) {
-      return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+      return CompletableFuture.failedFuture(new IsolatedCoordinatorException());
     }
     Function<GroupShard, CompletableFuture<T>> confirmedOperation =
         owned ->

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tidelog.broker.control.CoordinatorTopic;
+import io.tidelog.broker.control.IsolatedCoordinatorException;
 import io.tidelog.broker.network.KafkaRequest;
 import io.tidelog.broker.network.RequestCodec;
 import io.tidelog.common.ManualScheduler;
@@ -123,6 +124,17 @@ class RoutedRequestTest implements RoutedRequest.Environment {
 
     assertEquals(List.of(0), listCalledIds());
     assertEquals(Errors.NOT_COORDINATOR, getError(response, 8));
+  }
+
+  @Test
+  void holdsNoRequestThatAnIsolatedCoordinatorHasRefused() {
+    var response = startRequest(createCommit(), 8);
+
+    calls.getFirst().response().completeExceptionally(new IsolatedCoordinatorException());
+    scheduler.runFor(100);
+
+    assertEquals(List.of(0), listCalledIds());
+    assertEquals(Errors.NOT_COORDINATOR, Errors.forException(response.exceptionNow()));
   }
 
   @Test
