@@ -1,7 +1,7 @@
 # leads-3: two members consume the same partitions
 
 **State:** fixed.
-**Test:** `GroupCoordinatorTest.refusesHeartbeatsWhileItIsCutOffAndItsVolumeHangs`, `IsolatedCoordinatorTest`, `FenceCheckTest`
+**Test:** `GroupCoordinatorTest.refusesHeartbeatsWhileItIsCutOffAndItsVolumeHangs`, `IsolatedCoordinatorTest`, `FenceCheckTest`, `RoutedRequestTest.holdsNoRequestThatAnIsolatedCoordinatorHasRefused`
 
 **Found by** an independent tester of 0.4.0. A coordinator was cut off, and its volume requests hung. After 46 s, its members and those of the next coordinator got the same records.
 
@@ -20,6 +20,9 @@ With the usual interval of a third, the refusal comes within 0.5 s and two third
 | Refuse all heartbeats after 1 s | Not built. KafkaJS and kafka-go rejoin after a refusal, so each short stall would rebalance groups with long sessions |
 | **A quarter of the member's own timeout** | Chosen. If the controllers and the WAL both stall for that long, members look for their coordinator again |
 
-As on Kafka, a member that cannot reach the next coordinator keeps consuming, and its commits are refused.
+That passed in the simulation, which has no router, and **failed on processes**: with sessions of 6 s, 14 and 3 records went to two members. The router held each refusal for 8 s, to repeat the request at a successor
+that an isolated broker cannot learn of. It now passes this refusal on at once. In the next run no record went to two members. In one with client logs, both classic members had found the successor 2 s after the fence, and kept their ids.
+
+As on Kafka, a member that cannot reach the next coordinator keeps consuming, and its commits are refused. That includes one that sends FindCoordinator only to the isolated broker, which can hold it for 2 s, or 15 s while it reaches a controller that does not lead.
 
 **Script.** `leads/cut-coordinator-keeps-member.py` of the bug reports held in one run.

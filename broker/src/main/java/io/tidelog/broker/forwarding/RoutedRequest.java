@@ -1,7 +1,7 @@
 package io.tidelog.broker.forwarding;
 
-import io.tidelog.broker.control.IsolatedCoordinatorException;
 import io.tidelog.broker.control.Futures;
+import io.tidelog.broker.control.IsolatedCoordinatorException;
 import io.tidelog.broker.forwarding.RequestLayout.Item;
 import io.tidelog.broker.network.ApiHandler;
 import io.tidelog.broker.network.KafkaRequest;
