@@ -179,6 +179,7 @@ Generated by `journal/generate-index`.
 - [Independent test of homes, sequences, clocks and access](reports/homes-and-sequences.md)
 - [An independent check of the promises](reports/independent-check.md)
 - [Stored offsets without a topic id, and sends after a timeout](reports/inheritance-offsets-without-topic-id.md)
+- [Clients, connectors and the operator's mistakes](reports/integrations-clients-and-operator-mistakes.md)
 - [Clients, connectors and the migration guide at 62b126cb](reports/interop-clients-connectors-and-migration.md)
 - [Reused sequences, classic groups after a move, and recorded clients (commit 21e24a55)](reports/invariants-reused-sequences-and-classic-groups.md)
 - [Check of the fixes for read isolation, leader epochs and idle times](reports/isolation-reads-epochs-and-idle-times.md)
