@@ -201,6 +201,7 @@ Generated by `journal/generate-index`.
 - [Independent check of the fixes to request order, the quorum and client workarounds](reports/ordering-request-order-and-quorum.md)
 - [Commits after a loss, reported outages and obsolete compaction failures](reports/outages-commits-after-a-loss.md)
 - [What other projects' tests found](reports/outside-suites.md)
+- [Independent test of overload, one dimension at a time](reports/overload-one-dimension-at-a-time.md)
 - [Check of the fixes for producers, former owners and groups (commit 1f8a8c45)](reports/owners-producers-and-former-owners.md)
 - [AutoMQ's defects as tests](reports/peer-defects.md)
 - [Clients and connectors at 5a5df216](reports/pipelines-clients-and-connectors.md)
