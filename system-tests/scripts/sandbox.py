@@ -76,18 +76,20 @@ def wait_until(condition, timeout_seconds, description=None):
 
 class Cluster:
     def __init__(self, launcher, port, directory, settings=None, broker_count=3, controller_count=3,
-                 volume_service_count=1, wrong_clocks=False):
+                 volume_service_count=1, wrong_clocks=False, reader_count=0):
         self.launcher, self.port, self.directory = Path(launcher).resolve(), port, Path(directory).resolve()
         self.wrong_clocks = wrong_clocks
         self.brokers = [f"broker-{index}" for index in range(broker_count)]
         self.controllers = [f"controller-{index}" for index in range(controller_count)]
         self.volume_services = [f"volume-service-{index}" for index in range(volume_service_count)]
-        self.nodes = self.brokers + self.controllers + self.volume_services + ["object-service-0"]
+        self.readers = [f"reader-{index}" for index in range(reader_count)]
+        self.nodes = self.brokers + self.readers + self.controllers + self.volume_services + ["object-service-0"]
         self.client_hosts = [CLIENTS, "clients-1"]
         self.addresses = {host: f"10.213.0.{10 + index}" for index, host in enumerate(self.nodes + self.client_hosts)}
         self.processes, self.launchers, self.uses_zones = {}, {}, False
         self.rules = collections.defaultdict(list)
         self.lock = threading.Lock()
+        self.on_node_start = lambda node: None
         self.bootstrap = ",".join(map(self.get_kafka_address, self.brokers))
         (self.directory / "data").mkdir(parents=True)
         self.config_file = self.directory / "data/tidelog.properties"
@@ -97,7 +99,7 @@ class Cluster:
             "object.endpoints": f"http://{self.addresses['object-service-0']}:{port + 3}",
             "kafka.port": port, "rpc.port": port + 1, "http.port": port + 2, "object.port": port + 3,
             "kafka.allow.unauthenticated": "true", "cluster.allow.unencrypted": "true", "http.allow.anonymous.reads": "true",
-            "memory.bytes": "2GiB", "volume.emulation.enabled": "true",
+            "memory.bytes": "2GiB", "volume.emulation.enabled": "true", "object.region": "us-east-1",
             **{key: secrets.token_hex(24) for key in ("cluster.secret", "object.access.key", "object.secret.key")},
             **(settings or {})}
         self.config_file.touch(0o600)
@@ -128,7 +130,7 @@ class Cluster:
         data_directory = self.directory / "data" / node
         data_directory.mkdir(exist_ok=True)
         prefix = []
-        if self.wrong_clocks and role in ("broker", "controller"):
+        if self.wrong_clocks and role in ("broker", "reader", "controller"):
             prefix = ["env", "LD_PRELOAD=" + glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
                       f"FAKETIME_TIMESTAMP_FILE=/run/{node}.clock", "FAKETIME_CACHE_DURATION=1",
                       "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
@@ -136,6 +138,7 @@ class Cluster:
                      "data.directory": data_directory, "volume.lock.directory": "/run"}
         if self.uses_zones:
             overrides["node.zone"] = "abc"[int(node_id) % 3]
+        self.on_node_start(node)
         with open(self.directory / f"{node}.log", "a") as log:
             self.processes[node] = subprocess.Popen(
                 ["nsenter", f"--net=/run/netns/{node}", *prefix, self.launchers.get(node, self.launcher), role, "--config", self.config_file,

@@ -9,7 +9,7 @@ import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.common.*;
 
 /**
- * Usage: Recorder BROKER_ADDRESSES OUTPUT_DIRECTORY. Runs the actors of StockActors and WireActors
+ * Usage: Recorder BROKER_ADDRESSES OUTPUT_DIRECTORY READER_ADDRESSES. Runs the actors of StockActors and WireActors
  * until the file "stop" exists, and scans all partitions once the file "scan" exists. Times are
  * seconds of CLOCK_MONOTONIC.
  */
@@ -29,6 +29,7 @@ public final class Recorder {
   static final List<Thread> THREADS = new ArrayList<>();
   static final AtomicLong SEQUENCE = new AtomicLong();
   static String bootstrap;
+  static String readerBootstrap;
   static Path directory;
   static Writer output;
   static volatile boolean stopping;
@@ -36,6 +37,7 @@ public final class Recorder {
   public static void main(String[] arguments) throws Exception {
     bootstrap = arguments[0];
     directory = Path.of(arguments[1]);
+    readerBootstrap = arguments[2];
     output = Files.newBufferedWriter(directory.resolve("java.jsonl"));
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
       admin.createTopics(PARTITION_COUNTS.keySet().stream()
@@ -45,6 +47,8 @@ public final class Recorder {
     Thread.sleep(1000);
     StockActors.startActors();
     WireActors.startActors();
+    SequenceActors.startActors();
+    SessionActors.startActors();
     ExtraActors.startActors();
     while (!Files.exists(directory.resolve("stop"))) {
       Files.writeString(directory.resolve("java.progress.tmp"), toJson(PROGRESS_TIMES));
