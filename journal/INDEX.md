@@ -148,6 +148,7 @@ Generated by `journal/generate-index`.
 - [Independent test of limits under load](reports/ceiling-limits-under-load.md)
 - [Independent check of the tests that changed for 0.4.0](reports/changed-tests-0.4.0.md)
 - [Review of the tests that changed for 0.5.0](reports/changed-tests-0.5.0.md)
+- [Recorded clients under faults, and the upgrade from 0.4.0 (commit 97e0a498)](reports/chronicle-recorded-clients-and-upgrade.md)
 - [The remaining defects of homed clients, on Apache Kafka](reports/client-defects-on-kafka.md)
 - [Findings of `clients` at 8f42828f](reports/clients-client-libraries.md)
 - [Recorded clients, and the Fetch with min_bytes of 0 (commit 45bfb16f)](reports/closing-fetch-without-min-bytes.md)
