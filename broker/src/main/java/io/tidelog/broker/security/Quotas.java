@@ -1,5 +1,6 @@
 package io.tidelog.broker.security;
 
+import java.util.concurrent.ForkJoinPool;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.core.metrics.Counter;
@@ -7,7 +8,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidelog.broker.limits.HeapShare;
 import io.tidelog.metadata.model.ClusterView;
 import java.net.InetAddress;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,8 +22,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.metadata.ClientQuotaRecord;
-import org.apache.kafka.common.metrics.MetricConfig;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.Quota;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.requests.RequestContext;
@@ -61,7 +59,6 @@ final class Quotas implements AutoCloseable {
   private static final double PERCENT_SECONDS_PER_NS = 100.0 / TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_REQUEST_THROTTLE_MS = 1000;
 
-  // A manager keeps sensors for an hour for each client id to which a default quota applies.
   private static final int MAX_CLIENT_ID_LENGTH = 256;
   private static final long MAX_METRIC_COUNT = HeapShare.getHeapBytes() / (64 << 10);
 
@@ -73,7 +70,7 @@ final class Quotas implements AutoCloseable {
   private final EntryCache<ClientQuotaRecord, State> state;
   private final Counter throttleSeconds;
   private final Map<QuotaType, ClientQuotaManager> managers = new ConcurrentHashMap<>();
-  private final Map<QuotaType, Metrics> sensorRegistries = new ConcurrentHashMap<>();
+  private final Map<QuotaType, QuotaSensors> sensorRegistries = new ConcurrentHashMap<>();
 
   /** Confined to {@link #applyRecords}, whose calls the cache serializes. */
   private Set<ClientQuotaRecord> appliedRecords = Set.of();
@@ -112,7 +109,7 @@ final class Quotas implements AutoCloseable {
         Math.min(
             type == QuotaType.REQUEST ? MAX_REQUEST_THROTTLE_MS : Integer.MAX_VALUE,
             manager.recordAndGetThrottleTimeMs(
-                session, limitClientId(type, clientId), amount, System.currentTimeMillis()));
+                session, limitClientId(type, session, clientId), amount, System.currentTimeMillis()));
     if (throttleMs > 0) {
       throttleSeconds.labelValues(type.toString()).inc(throttleMs / 1000.0);
     }
@@ -124,7 +121,7 @@ final class Quotas implements AutoCloseable {
     ClientQuotaManager manager = findManager(type);
     return manager == null
         ? Integer.MAX_VALUE
-        : (int) manager.maxValueInQuotaWindow(session, limitClientId(type, clientId));
+        : (int) manager.maxValueInQuotaWindow(session, limitClientId(type, session, clientId));
   }
 
   int chargeThreadTime(RequestContext context, long durationNs) {
@@ -137,13 +134,13 @@ final class Quotas implements AutoCloseable {
             (double) durationNs * PERCENT_SECONDS_PER_NS);
   }
 
-  /** Returns the id under which a client is measured. Ids beyond the limit share one quota. */
-  String limitClientId(QuotaType type, String clientId) {
+  /** Returns the id under which a client is measured. New ids beyond the limit share one quota. */
+  String limitClientId(QuotaType type, Session session, String clientId) {
     String truncated = clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH));
     if (state.getValue().namedClientIds().contains(clientId)) {
       return clientId;
     }
-    return requireNonNull(sensorRegistries.get(type)).metrics().size() < MAX_METRIC_COUNT
+    return requireNonNull(sensorRegistries.get(type)).admitsClient(session, truncated)
         ? truncated
         : "other";
   }
@@ -165,7 +162,7 @@ final class Quotas implements AutoCloseable {
   @Override
   public void close() {
     managers.values().forEach(ClientQuotaManager::shutdown);
-    sensorRegistries.values().forEach(Metrics::close);
+    sensorRegistries.values().forEach(QuotaSensors::close);
   }
 
   private State applyRecords(List<ClientQuotaRecord> records) {
@@ -231,11 +228,10 @@ final class Quotas implements AutoCloseable {
         type,
         _ -> {
           var sensors =
-              new Metrics(
-                  new MetricConfig(), new ArrayList<>(), Time.SYSTEM, /* enableExpiration= */ true);
+new QuotaSensors(type, Time.SYSTEM, MAX_METRIC_COUNT, ForkJoinPool.commonPool());
           sensorRegistries.put(type, sensors);
           return new ClientQuotaManager(
-              new ClientQuotaManagerConfig(), sensors, type, Time.SYSTEM, "");
+              new ClientQuotaManagerConfig(), sensors.getRegistry(), type, Time.SYSTEM, "");
         });
   }
 
