@@ -58,14 +58,18 @@ final class ReaderRegistry {
         reportsByReaderId.put(reader.readerId(), new Report(reader, nowNs));
       }
     }
-    List<Reader> readers = reportsByReaderId.values().stream().map(Report::reader).toList();
+    List<Reader> running = reportsByReaderId.values().stream().map(Report::reader).toList();
+    List<Reader> intact = running.stream().filter(reader -> reader.unreachableTargets().isEmpty()).toList();
+    // In an outage of the object store, all readers still serve the tails.
+    List<Reader> readers = intact.isEmpty() ? running : intact;
     hotPartitionIds = findHotPartitions(readers);
     int loadPercent = readers.stream().mapToInt(Reader::loadPercent).sum();
     return new ReaderQuery.Readers(
         readers,
         nowNs - completeTimeNs >= 0,
         Math.max(Math.min(1, readers.size()), Math.ceilDiv(loadPercent, TARGET_LOAD_PERCENT)),
-        hotPartitionIds);
+        hotPartitionIds,
+ running.stream().filter(reader -> !reader.unreachableTargets().isEmpty()).toList());
   }
 
   private Set<Long> findHotPartitions(List<Reader> readers) {

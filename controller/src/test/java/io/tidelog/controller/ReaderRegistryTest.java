@@ -20,6 +20,19 @@ class ReaderRegistryTest {
   private final ReaderRegistry registry = new ReaderRegistry(scheduler);
 
   @Test
+  void listsAnImpairedReaderOnlyWhileNoOtherIsIntact() {
+    var address = new Address("localhost", 1);
+    var impaired = new Reader(0, address, address, "", Map.of(), 0, Map.of(), List.of("broker 1"));
+    var intact = new Reader(1, address, address, "", Map.of(), 0, Map.of());
+    assertEquals(List.of(impaired), registry.answerQuery(new ReaderQuery.ReportReader(impaired, false)).readers());
+
+    ReaderQuery.Readers answer = registry.answerQuery(new ReaderQuery.ReportReader(intact, false));
+
+    assertEquals(List.of(intact), answer.readers());
+    assertEquals(List.of(impaired), answer.impairedReaders());
+  }
+
+  @Test
   void desiresTheReadersThatCarryTheLoadAtSeventyPercent() {
     assertEquals(0, registry.answerQuery(new ReaderQuery.ListReaders()).desiredCount());
     assertEquals(1, reportLoad(0, 0, 0).desiredCount());

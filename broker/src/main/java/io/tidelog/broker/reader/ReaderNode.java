@@ -1,5 +1,10 @@
 package io.tidelog.broker.reader;
 
+import io.tidelog.log.remote.OwnerPoll;
+import io.tidelog.metadata.model.Broker;
+import io.tidelog.cloud.object.BucketMarkers;
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -93,6 +98,7 @@ public final class ReaderNode implements Node {
   private final KafkaListener listener;
   private final DiagnosticsService diagnostics;
   private final ReaderLoad load;
+  private final ReachabilityMonitor reachability;
   private final ReaderSession session;
   private volatile boolean listening;
   private volatile boolean stopping;
@@ -141,11 +147,13 @@ public final class ReaderNode implements Node {
                 controller,
                 peers,
                 history));
+    var owners = new RpcOwnerClient(settings, rpcLoop.next());
+    reachability = new ReachabilityMonitor(sessionScheduler, () -> sendProbes(owners));
     var remoteLog =
         new RemoteLog(
             new EventLoopScheduler(rpcLoop.next(), new Object()),
             this::getView,
-            new RpcOwnerClient(settings, rpcLoop.next()),
+            owners,
             peers,
             history,
             HeapShare.TAIL_CACHE.getBytes());
@@ -239,6 +247,7 @@ public final class ReaderNode implements Node {
     node.rpcServer.startListening();
     node.sessionScheduler.execute(node.session::startSession);
     node.sessionScheduler.execute(node::recordProgress);
+    node.sessionScheduler.execute(node.reachability::scheduleProbes);
     return node;
   }
 
@@ -285,6 +294,21 @@ public final class ReaderNode implements Node {
     sessionScheduler.scheduleTick(ControllerSession.HEARTBEAT_INTERVAL_MS, this::recordProgress);
   }
 
+  private Map<String, CompletableFuture<?>> sendProbes(RpcOwnerClient owners) {
+    Map<String, CompletableFuture<?>> probes = new HashMap<>();
+    ClusterView view = getView();
+    if (listening && !stopping && !view.clusterId().isEmpty()) {
+      var markers = new BucketMarkers(store, view.clusterId());
+      for (int index = 0; index < store.getEndpointCount(); index++) {
+        probes.put("endpoint " + index + " of the object store", markers.hasMarker(index));
+      }
+      view.brokers().values().stream()
+          .filter(Broker::isRunning)
+          .forEach(broker -> probes.put("broker " + broker.brokerId(), owners.sendPoll(broker, new OwnerPoll(List.of(), false))));
+    }
+    return probes;
+  }
+
   private boolean isServing() {
     long nowNs = System.nanoTime();
     return listening
@@ -320,7 +344,7 @@ public final class ReaderNode implements Node {
         settings.getValue(NodeSettings.ZONE),
         ListenerDefinition.getAdvertisedAddresses(settings),
         load.getLoadPercent(),
-        load.getTailRates());
+        load.getTailRates(), reachability.listUnreachableTargets());
   }
 
   private CompletableFuture<Void> applyUpdate(ClusterUpdate update) {

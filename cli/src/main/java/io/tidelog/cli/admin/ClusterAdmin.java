@@ -253,12 +253,16 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /** Returns no readers if the query fails, as it does at a leader of release 0.3.0. */
-  public List<Reader> listReaders() {
+  public ReaderQuery.Readers describeReaders() {
     try {
-      return runQuery(new ReaderQuery.ListReaders()).readers();
+      return runQuery(new ReaderQuery.ListReaders());
     } catch (OperationException e) {
-      return List.of();
+      return new ReaderQuery.Readers(List.of(), false, 0, Set.of(), List.of());
     }
+  }
+
+  public List<Reader> listReaders() {
+    return describeReaders().readers();
   }
 
   /** Drains a broker, and returns once a new process has registered and accepts partitions. */

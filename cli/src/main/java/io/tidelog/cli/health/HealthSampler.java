@@ -1,5 +1,7 @@
 package io.tidelog.cli.health;
 
+import io.tidelog.metadata.model.Reader;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.broker.diagnostics.Diagnostics;
 import io.tidelog.broker.diagnostics.DiagnosticsService;
@@ -72,7 +74,9 @@ public final class HealthSampler implements AutoCloseable {
         problems.add(Problem.of(Kind.MAINTENANCE_FAILING, TextFormats.formatCause(cause)));
       }
       List<Broker> nodes = new ArrayList<>();
-      admin.listReaders().forEach(reader -> nodes.add(reader.toBroker()));
+      ReaderQuery.Readers readers = admin.describeReaders();
+      readers.readers().forEach(reader -> nodes.add(reader.toBroker()));
+      readers.impairedReaders().forEach(reader -> problems.add(describeImpairedReader(reader)));
       // This query is last, because a cluster without metrics means that no broker answered.
       cluster = admin.describeCluster();
       if (cluster.volumeServices() != null
@@ -95,6 +99,13 @@ public final class HealthSampler implements AutoCloseable {
         services.stream().map(CompletableFuture::join).toList(),
         metrics,
         scrapeTimesNs);
+  }
+
+  private static Problem describeImpairedReader(Reader reader) {
+    return Problem.of(
+            Kind.NODE_NOT_READY,
+            "Reader %d gets no answer from %s".formatted(reader.readerId(), String.join(", ", reader.unreachableTargets())))
+        .withAction("Repair the network between them. Readers without such a fault take its partitions meanwhile.");
   }
 
   /** Asks every broker and reader. Throws OperationException if no controller leader answers. */

@@ -47,7 +47,7 @@ public final class StatusCollector {
   private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REMOTE_TIMEOUT = Duration.ofSeconds(10);
   private static final ReaderQuery.Readers NO_READERS =
-      new ReaderQuery.Readers(List.of(), false, 0, Set.of());
+      new ReaderQuery.Readers(List.of(), false, 0, Set.of(), List.of());
 
   private final Queue<String> warnings = new ConcurrentLinkedQueue<>();
 

@@ -49,7 +49,7 @@ public record BucketMarkers(ObjectStore store, String clusterId) {
                     .toList());
   }
 
-  CompletableFuture<Boolean> hasMarker(int endpointIndex) {
+  public CompletableFuture<Boolean> hasMarker(int endpointIndex) {
     return store
         .readRange(getKey(endpointIndex), 0, 1)
         .thenAccept(ByteBuf::release)

@@ -1,5 +1,6 @@
 package io.tidelog.metadata.model;
 
+import java.util.List;
 import io.tidelog.common.Address;
 import java.util.Map;
 
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param addressesByListener the advertised addresses of the listeners besides the default one
  * @param loadPercent the highest of its uses of CPU and of its capacity for responses
  * @param tailBytesPerSecondByPartitionId what it serves from the tails of its busiest partitions
+ * @param unreachableTargets describes the brokers and object store endpoints that do not answer it
  */
 public record Reader(
     int readerId,
@@ -19,11 +21,24 @@ public record Reader(
     String zone,
     Map<String, Address> addressesByListener,
     int loadPercent,
-    Map<Long, Long> tailBytesPerSecondByPartitionId) {
+    Map<Long, Long> tailBytesPerSecondByPartitionId,
+    List<String> unreachableTargets) {
   /** The Kafka node id of reader 0, so that readers and brokers have different ones. */
   public static final int FIRST_NODE_ID = 1_000_000_000;
 
   public static final int MAX_READER_ID = 999_999;
+
+  /** Creates a reader that reaches all that it needs. */
+  public Reader(
+      int readerId,
+      Address kafkaAddress,
+      Address rpcAddress,
+      String zone,
+      Map<String, Address> addressesByListener,
+      int loadPercent,
+      Map<Long, Long> tailBytesPerSecondByPartitionId) {
+    this(readerId, kafkaAddress, rpcAddress, zone, addressesByListener, loadPercent, tailBytesPerSecondByPartitionId, List.of());
+  }
 
   /** Returns the broker that the clients of readers are told about. */
   public Broker toBroker() {
