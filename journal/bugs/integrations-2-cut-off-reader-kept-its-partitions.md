@@ -11,3 +11,5 @@
 Letting the reader leave by itself was rejected: in an outage of the store all would leave, although they still serve the tails. So was counting only the failures of consumers' reads, which end once it has left.
 
 **Cost.** One GET for each endpoint and one call of each broker every 2 s, and two appended components of the readers' messages.
+
+In one run of the tester's script with the store's cut, all 640 records were read, and the check and `/health` failed.

@@ -34,6 +34,9 @@ final class ReplicaPlacement {
   private FailureDomains domains = new FailureDomains(VolumeServiceList.EMPTY, Map.of());
   private Set<String> activeServiceIds = Set.of();
 
+  /** The default stays replicated, because this leader's settings may only omit services. */
+  private boolean hasSeenReplicatedWal;
+
   ReplicaPlacement(LeaderContext context, VolumeManager manager, SlowVolumeServices services) {
     this.context = context;
     this.manager = manager;
@@ -47,6 +50,11 @@ final class ReplicaPlacement {
     VolumeServiceList serviceList = manager.getServices();
     domains = manager.getFailureDomains();
     activeServiceIds = serviceList.listServiceIds(VolumeServiceList.Phase.ACTIVE);
+    hasSeenReplicatedWal =
+        hasSeenReplicatedWal
+            || (!activeServiceIds.isEmpty()
+                && context.getFleet().getWals().stream()
+                    .anyMatch(wal -> !wal.isLost() && wal.getVolumeIds().size() > 1));
   }
 
   void balanceReplicas() {
@@ -57,7 +65,7 @@ final class ReplicaPlacement {
     if (context.getFeatureLevel() < FeatureLevel.REPLICATED_WAL) {
       return 1;
     }
-    int defaultCount = activeServiceIds.size() >= DEFAULT_REPLICA_COUNT ? DEFAULT_REPLICA_COUNT : 1;
+    int defaultCount = hasSeenReplicatedWal || activeServiceIds.size() >= DEFAULT_REPLICA_COUNT ? DEFAULT_REPLICA_COUNT : 1;
     return configuredReplicaCount == 0 ? defaultCount : configuredReplicaCount;
   }
 

@@ -61,6 +61,19 @@ class WalRedundancyTest {
   }
 
   @Test
+  void keepsTheReplicasByDefaultIfALeaderKnowsOnlyTwoServices() {
+    SimulatedFleet fleet = createFleet(3, "a,b", 2);
+    finishUpgrade(fleet);
+    fleet.runUntil(() -> listWals(fleet).stream().allMatch(wal -> wal.getVolumeIds().size() == 2));
+
+    fleet.replaceLeader(Map.of());
+    fleet.scheduler.runFor(120_000);
+
+    assertTrue(listWals(fleet).stream().allMatch(wal -> wal.getVolumeIds().size() == 2));
+    assertEquals(3, fleet.describeCluster().listUnderReplicatedWals().size());
+  }
+
+  @Test
   void keepsOneReplicaIfConfigured() {
     SimulatedFleet fleet = createFleet(3, "a,b,c", 1);
     List<Long> walEpochs = listWalEpochs(fleet);
