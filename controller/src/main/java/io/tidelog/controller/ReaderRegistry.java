@@ -59,7 +59,8 @@ final class ReaderRegistry {
       }
     }
     List<Reader> running = reportsByReaderId.values().stream().map(Report::reader).toList();
-    List<Reader> intact = running.stream().filter(reader -> reader.unreachableTargets().isEmpty()).toList();
+    List<Reader> intact =
+        running.stream().filter(reader -> reader.unreachableTargets().isEmpty()).toList();
     // In an outage of the object store, all readers still serve the tails.
     List<Reader> readers = intact.isEmpty() ? running : intact;
     hotPartitionIds = findHotPartitions(readers);
@@ -69,7 +70,7 @@ final class ReaderRegistry {
         nowNs - completeTimeNs >= 0,
         Math.max(Math.min(1, readers.size()), Math.ceilDiv(loadPercent, TARGET_LOAD_PERCENT)),
         hotPartitionIds,
- running.stream().filter(reader -> !reader.unreachableTargets().isEmpty()).toList());
+        running.stream().filter(reader -> !reader.unreachableTargets().isEmpty()).toList());
   }
 
   private Set<Long> findHotPartitions(List<Reader> readers) {

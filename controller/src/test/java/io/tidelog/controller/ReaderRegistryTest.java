@@ -24,7 +24,9 @@ class ReaderRegistryTest {
     var address = new Address("localhost", 1);
     var impaired = new Reader(0, address, address, "", Map.of(), 0, Map.of(), List.of("broker 1"));
     var intact = new Reader(1, address, address, "", Map.of(), 0, Map.of());
-    assertEquals(List.of(impaired), registry.answerQuery(new ReaderQuery.ReportReader(impaired, false)).readers());
+    assertEquals(
+        List.of(impaired),
+        registry.answerQuery(new ReaderQuery.ReportReader(impaired, false)).readers());
 
     ReaderQuery.Readers answer = registry.answerQuery(new ReaderQuery.ReportReader(intact, false));
 

@@ -1,10 +1,5 @@
 package io.tidelog.broker.reader;
 
-import io.tidelog.log.remote.OwnerPoll;
-import io.tidelog.metadata.model.Broker;
-import io.tidelog.cloud.object.BucketMarkers;
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -30,6 +25,7 @@ import io.tidelog.broker.network.NetworkLoops;
 import io.tidelog.broker.network.Pacer;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.broker.security.BrokerSecurity;
+import io.tidelog.cloud.object.BucketMarkers;
 import io.tidelog.cloud.object.ObjectStore;
 import io.tidelog.common.Address;
 import io.tidelog.common.Node;
@@ -45,7 +41,9 @@ import io.tidelog.history.ObjectHistory;
 import io.tidelog.log.BrokerLog;
 import io.tidelog.log.LogDependencies;
 import io.tidelog.log.ViewChange;
+import io.tidelog.log.remote.OwnerPoll;
 import io.tidelog.log.remote.RemoteLog;
+import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.ClusterView;
 import io.tidelog.metadata.model.Reader;
@@ -54,7 +52,9 @@ import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcServer;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -304,7 +304,11 @@ public final class ReaderNode implements Node {
       }
       view.brokers().values().stream()
           .filter(Broker::isRunning)
-          .forEach(broker -> probes.put("broker " + broker.brokerId(), owners.sendPoll(broker, new OwnerPoll(List.of(), false))));
+          .forEach(
+              broker ->
+                  probes.put(
+                      "broker " + broker.brokerId(),
+                      owners.sendPoll(broker, new OwnerPoll(List.of(), false))));
     }
     return probes;
   }
@@ -344,7 +348,8 @@ public final class ReaderNode implements Node {
         settings.getValue(NodeSettings.ZONE),
         ListenerDefinition.getAdvertisedAddresses(settings),
         load.getLoadPercent(),
-        load.getTailRates(), reachability.listUnreachableTargets());
+        load.getTailRates(),
+        reachability.listUnreachableTargets());
   }
 
   private CompletableFuture<Void> applyUpdate(ClusterUpdate update) {

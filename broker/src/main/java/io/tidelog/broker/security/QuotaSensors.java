@@ -68,7 +68,9 @@ final class QuotaSensors implements AutoCloseable {
       if (metric.config().quota() != null && metric.metricValue().equals(0.0)) {
         Map<String, String> tags = metric.metricName().tags();
         String suffix =
-            tags.get(ClientQuotaManager.USER_TAG) + ":" + tags.get(ClientQuotaManager.CLIENT_ID_TAG);
+            tags.get(ClientQuotaManager.USER_TAG)
+                + ":"
+                + tags.get(ClientQuotaManager.CLIENT_ID_TAG);
         registry.removeSensor(type + "-" + suffix);
         registry.removeSensor(type + "ThrottleTime-" + suffix);
       }

@@ -1,6 +1,5 @@
 package io.tidelog.broker.security;
 
-import java.util.concurrent.ForkJoinPool;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.core.metrics.Counter;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -109,7 +109,10 @@ final class Quotas implements AutoCloseable {
         Math.min(
             type == QuotaType.REQUEST ? MAX_REQUEST_THROTTLE_MS : Integer.MAX_VALUE,
             manager.recordAndGetThrottleTimeMs(
-                session, limitClientId(type, session, clientId), amount, System.currentTimeMillis()));
+                session,
+                limitClientId(type, session, clientId),
+                amount,
+                System.currentTimeMillis()));
     if (throttleMs > 0) {
       throttleSeconds.labelValues(type.toString()).inc(throttleMs / 1000.0);
     }
@@ -228,7 +231,7 @@ final class Quotas implements AutoCloseable {
         type,
         _ -> {
           var sensors =
-new QuotaSensors(type, Time.SYSTEM, MAX_METRIC_COUNT, ForkJoinPool.commonPool());
+              new QuotaSensors(type, Time.SYSTEM, MAX_METRIC_COUNT, ForkJoinPool.commonPool());
           sensorRegistries.put(type, sensors);
           return new ClientQuotaManager(
               new ClientQuotaManagerConfig(), sensors.getRegistry(), type, Time.SYSTEM, "");

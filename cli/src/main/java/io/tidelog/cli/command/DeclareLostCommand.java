@@ -135,6 +135,7 @@ public final class DeclareLostCommand implements Runnable {
         remainingIds.size() < wal.getReadQuorum()
             ? "WAL %d keeps too few replicas for a recovery. Unless its broker uploads it, it needs `tidelog abandon-wal %1$d`."
                 .formatted(wal.walEpoch())
-            : "WAL %d keeps %s.".formatted(wal.walEpoch(), String.join(" and ", remainingIds)));
+            : "WAL %d keeps %s, unless their disks were emptied, which the leader checks."
+                .formatted(wal.walEpoch(), String.join(" and ", remainingIds)));
   }
 }

@@ -1,7 +1,5 @@
 package io.tidelog.cli.health;
 
-import io.tidelog.metadata.model.Reader;
-import io.tidelog.metadata.protocol.ReaderQuery;
 import io.netty.channel.EventLoopGroup;
 import io.tidelog.broker.diagnostics.Diagnostics;
 import io.tidelog.broker.diagnostics.DiagnosticsService;
@@ -18,9 +16,11 @@ import io.tidelog.common.settings.Settings;
 import io.tidelog.metadata.model.AuditEvent;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.ClusterStatus;
+import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.HistoryQuery;
+import io.tidelog.metadata.protocol.ReaderQuery;
 import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.Transport;
@@ -104,8 +104,10 @@ public final class HealthSampler implements AutoCloseable {
   private static Problem describeImpairedReader(Reader reader) {
     return Problem.of(
             Kind.NODE_NOT_READY,
-            "Reader %d gets no answer from %s".formatted(reader.readerId(), String.join(", ", reader.unreachableTargets())))
-        .withAction("Repair the network between them. Readers without such a fault take its partitions meanwhile.");
+            "Reader %d gets no answer from %s"
+                .formatted(reader.readerId(), String.join(", ", reader.unreachableTargets())))
+        .withAction(
+            "Repair the network between them. Readers without such a fault take its partitions meanwhile.");
   }
 
   /** Asks every broker and reader. Throws OperationException if no controller leader answers. */

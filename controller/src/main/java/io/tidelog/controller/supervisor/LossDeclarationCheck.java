@@ -1,6 +1,7 @@
 package io.tidelog.controller.supervisor;
 
 import io.tidelog.cloud.volume.VolumeManager;
+import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
 import io.tidelog.metadata.model.Wal;
 import io.tidelog.metadata.protocol.CommandResult;
 import io.tidelog.metadata.protocol.CommandResult.Status;
@@ -8,6 +9,7 @@ import io.tidelog.metadata.protocol.OperatorCommand.DeclareVolumesLost;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ final class LossDeclarationCheck {
   private final VolumeManager manager;
   private boolean listing;
   private long listingExpiryMs = Long.MIN_VALUE;
+
+  /** The WALs' volumes that the last listing lacked although their service answered. */
+  private Set<String> missingVolumeIds = Set.of();
 
   LossDeclarationCheck(LeaderContext context, VolumeManager manager) {
     this.context = context;
@@ -57,9 +62,11 @@ final class LossDeclarationCheck {
                 .formatted(walEpochs));
   }
 
-  private static boolean losesReadQuorum(Wal wal, Set<String> declaredIds) {
+  private boolean losesReadQuorum(Wal wal, Set<String> declaredIds) {
     List<String> currentIds =
-        wal.getVolumeIds().stream().filter(id -> !wal.getLostVolumeIds().contains(id)).toList();
+        wal.getVolumeIds().stream()
+            .filter(id -> !wal.getLostVolumeIds().contains(id) && !missingVolumeIds.contains(id))
+            .toList();
     long remainingCount = currentIds.stream().filter(id -> !declaredIds.contains(id)).count();
     return !wal.isLost()
         && remainingCount < currentIds.size()
@@ -69,11 +76,32 @@ final class LossDeclarationCheck {
   private void startListing() {
     if (!listing) {
       listing = true;
-      context.onCompletion(manager.listVolumes(), _ -> endListing(), _ -> endListing());
+      List<String> expectedIds =
+          context.getFleet().getWals().stream()
+              .flatMap(wal -> wal.getVolumeIds().stream())
+              .toList();
+      context.onCompletion(
+          manager.listVolumes(),
+          volumes -> endListing(findMissingVolumes(expectedIds, volumes)),
+          _ -> endListing(Set.of()));
     }
   }
 
-  private void endListing() {
+  private Set<String> findMissingVolumes(
+      List<String> expectedIds, List<VolumeDescription> volumes) {
+    Set<String> listedIds =
+        volumes.stream().map(VolumeDescription::volumeId).collect(Collectors.toSet());
+    Map<String, Boolean> availability = manager.getAvailabilityByServiceId();
+    return expectedIds.stream()
+        .filter(
+            id ->
+                !listedIds.contains(id)
+                    && availability.getOrDefault(manager.getServiceId(id), false))
+        .collect(Collectors.toSet());
+  }
+
+  private void endListing(Set<String> missingIds) {
+    missingVolumeIds = missingIds;
     listing = false;
     listingExpiryMs = context.getTimeMs() + MAX_LISTING_AGE_MS;
   }

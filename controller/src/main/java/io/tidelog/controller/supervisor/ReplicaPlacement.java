@@ -65,7 +65,10 @@ final class ReplicaPlacement {
     if (context.getFeatureLevel() < FeatureLevel.REPLICATED_WAL) {
       return 1;
     }
-    int defaultCount = hasSeenReplicatedWal || activeServiceIds.size() >= DEFAULT_REPLICA_COUNT ? DEFAULT_REPLICA_COUNT : 1;
+    int defaultCount =
+        hasSeenReplicatedWal || activeServiceIds.size() >= DEFAULT_REPLICA_COUNT
+            ? DEFAULT_REPLICA_COUNT
+            : 1;
     return configuredReplicaCount == 0 ? defaultCount : configuredReplicaCount;
   }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.cloud.service.FakeVolumeNode;
+import io.tidelog.cloud.service.FakeVolumeNode.DiskImage;
 import io.tidelog.cloud.service.FakeVolumeService;
 import io.tidelog.cloud.volume.ServiceDisk;
 import io.tidelog.cloud.volume.VolumeManager.VolumeDescription;
@@ -366,6 +367,18 @@ class WalRedundancyTest {
     fleet.scheduler.runFor(5_000);
     assertTrue(declareLost(fleet, 1, false).message().contains("too few replicas"));
     assertEquals(CommandResult.Status.OK, declareLost(fleet, 1, true).status());
+  }
+
+  @Test
+  void countsNoReplicaOnAnEmptiedDiskForADeclaration() {
+    SimulatedFleet fleet = createReplicatedFleet(1, "a,b,c");
+    fleet.getBroker(0).killProcess();
+    fleet.scheduler.runFor(5_000);
+    fleet.volumes.getNode(0).killProcess();
+    fleet.volumes.getNode(2).restartProcess(DiskImage.EMPTY);
+    fleet.scheduler.runFor(20_000);
+
+    assertTrue(declareLost(fleet, 0, false).message().contains("too few replicas"));
   }
 
   /** Repeats the declaration while it is UNAVAILABLE, as the command line does. */

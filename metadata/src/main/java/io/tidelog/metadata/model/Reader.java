@@ -1,7 +1,7 @@
 package io.tidelog.metadata.model;
 
-import java.util.List;
 import io.tidelog.common.Address;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,7 +37,15 @@ public record Reader(
       Map<String, Address> addressesByListener,
       int loadPercent,
       Map<Long, Long> tailBytesPerSecondByPartitionId) {
-    this(readerId, kafkaAddress, rpcAddress, zone, addressesByListener, loadPercent, tailBytesPerSecondByPartitionId, List.of());
+    this(
+        readerId,
+        kafkaAddress,
+        rpcAddress,
+        zone,
+        addressesByListener,
+        loadPercent,
+        tailBytesPerSecondByPartitionId,
+        List.of());
   }
 
   /** Returns the broker that the clients of readers are told about. */

@@ -25,8 +25,13 @@ public sealed interface ReaderQuery extends Query<ReaderQuery.Readers> {
    * @param complete false until the leader has led long enough for each reader to report
    * @param desiredCount how many readers their load needs
    * @param hotPartitionIds those whose consumers are spread over all readers
-   * @param impairedReaders those with unreachable targets. {@code readers} has them only if it would otherwise be empty
+   * @param impairedReaders those with unreachable targets. {@code readers} has them only if it
+   *     would otherwise be empty
    */
   record Readers(
-      List<Reader> readers, boolean complete, int desiredCount, Set<Long> hotPartitionIds, List<Reader> impairedReaders) {}
+      List<Reader> readers,
+      boolean complete,
+      int desiredCount,
+      Set<Long> hotPartitionIds,
+      List<Reader> impairedReaders) {}
 }
