@@ -359,7 +359,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
   void closeWithoutLogging() {
     closed = true;
-    channel.eventLoop().execute(channel::close);
+    // TLS would keep an unsent response for 3 s more, to send its close_notify, and then warn.
+    ChannelHandlerContext tls =
+        output.isDraining() ? channel.pipeline().context(SslHandler.class) : null;
+    channel.eventLoop().execute(tls == null ? channel::close : tls::close);
   }
 
   /** Runs about once a second. */

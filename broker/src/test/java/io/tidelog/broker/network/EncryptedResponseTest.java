@@ -27,11 +27,12 @@ class EncryptedResponseTest implements ConnectionAdmission {
   private static final int RESPONSE_BYTES = 16 << 20;
 
   private TestTls tls;
+  private volatile Channel accepted;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Timeout(120)
-  void chargesTheCopyOfALargeResponseUntilItIsSent(boolean shared, @TempDir Path directory)
+  void chargesTheCopyOfALargeResponseUntilItIsSentOrDropped(boolean shared, @TempDir Path directory)
       throws Exception {
     tls = new TestTls(directory);
     var settings =
@@ -65,9 +66,12 @@ class EncryptedResponseTest implements ConnectionAdmission {
         response.readFully(new byte[sizeBytes]);
         waitUntilReleased(executors);
         assertEquals(sizeBytes, sendRequest(client).readInt());
+
+        Connection connection = accepted.pipeline().get(Connection.class);
+        accepted.eventLoop().execute(() -> connection.closeChannel("it reads slowly"));
+        waitUntilReleased(executors);
         client.setSoLinger(true, 0);
       }
-      waitUntilReleased(executors);
     } finally {
       Transport.closeGroup(loops);
     }
@@ -80,6 +84,7 @@ class EncryptedResponseTest implements ConnectionAdmission {
 
   @Override
   public void admitChannel(Channel channel, ClientState state, Runnable onAdmitted) {
+    accepted = channel;
     tls.addServerHandler(channel);
     onAdmitted.run();
   }

@@ -49,6 +49,7 @@ final class TestTls {
     engine.setUseClientMode(false);
     var handler = new SslHandler(engine);
     handler.setHandshakeTimeoutMillis(0);
+    handler.setCloseNotifyFlushTimeoutMillis(0);
     channel.pipeline().addLast(handler);
   }
 

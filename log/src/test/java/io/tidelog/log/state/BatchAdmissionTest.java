@@ -27,7 +27,9 @@ class BatchAdmissionTest {
     assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 8));
   }
 
-  /** The producer's new records at sequence 1 are refused, and it will send sequence 2 again too. */
+  /**
+   * The producer's new records at sequence 1 are refused, and it will send sequence 2 again too.
+   */
   @Test
   @ExpectedFailure(bug = "integrations-4")
   void appendsNoBatchBehindAReusedSequenceInARestoredTopic() {
