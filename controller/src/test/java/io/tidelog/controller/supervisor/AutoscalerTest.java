@@ -3,6 +3,7 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +40,19 @@ class AutoscalerTest {
     setTotalRate(10e6);
     assertTrue(fleet.runUntil(() -> !fleet.provisionerCalls.isEmpty()) >= 60_000);
     fleet.runUntil(() -> fleet.provisionerCalls.contains(3));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "overload-5")
+  void keepsTheDesiredCountOfAGrowingFleetAcrossAnElection() {
+    var growing = new SimulatedFleet(1, 3, Map.of());
+    growing.createTopic(30);
+    growing.bytesPerSecondByPartitionId = _ -> 6e6;
+    growing.runUntil(() -> growing.describeCluster().desiredBrokerCount() == 8);
+
+    growing.replaceLeader();
+
+    assertEquals(8, growing.describeCluster().desiredBrokerCount());
   }
 
   @Test
