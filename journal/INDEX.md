@@ -95,6 +95,7 @@ Generated by `journal/generate-index`.
 - [The slowest acknowledgement after the failure of a replica](decisions/successor-handoff-latency.md)
 - [Takeovers in storms and under overload](decisions/takeover-storms.md)
 - [What a takeover spends its second on](decisions/takeover-time.md)
+- [Tests on a slow host](decisions/tests-on-a-slow-host.md)
 - [The mirror on three volumes, and what a restore trusts](decisions/three-volume-mirror.md)
 - [TLS on the Kafka port](decisions/tls.md)
 - [One module for the test tools](decisions/tools-module.md)
@@ -180,7 +181,7 @@ Generated by `journal/generate-index`.
 - [Independent test of homes, sequences, clocks and access](reports/homes-and-sequences.md)
 - [An independent check of the promises](reports/independent-check.md)
 - [Stored offsets without a topic id, and sends after a timeout](reports/inheritance-offsets-without-topic-id.md)
-- [Clients, connectors and the operator's mistakes](reports/integrations-clients-and-operator-mistakes.md)
+- [Independent test of clients, connectors and the operator's procedures](reports/integrations-clients-and-operator-mistakes.md)
 - [Clients, connectors and the migration guide at 62b126cb](reports/interop-clients-connectors-and-migration.md)
 - [Reused sequences, classic groups after a move, and recorded clients (commit 21e24a55)](reports/invariants-reused-sequences-and-classic-groups.md)
 - [Check of the fixes for read isolation, leader epochs and idle times](reports/isolation-reads-epochs-and-idle-times.md)
@@ -272,13 +273,11 @@ Generated by `journal/generate-index`.
 - [adapters-5: kafka-python's `end_offsets()` kept failing after a move](bugs/adapters-5-kafka-python-end-offsets-kept-failing.md)
 - [adapters-8: one move keeps concurrent sends of @platformatic/kafka slow](bugs/adapters-8-one-move-keeps-concurrent-sends-platformatic.md)
 - [assignors-4: after a move and a conversion, a group refuses a member with its second assignor](bugs/assignors-4-after-move-conversion-group-refuses-member.md)
-- [ceiling-3: a joining broker gets no partition while half of the fleet replaces its WALs](bugs/ceiling-3-join-waits-for-wal-replacement.md)
 - [closing-1: a librdkafka pipeline stalled after all brokers were killed](bugs/closing-1-librdkafka-pipeline-stalled-after-all-brokers.md)
 - [core-7: moving partitions stay paused while the controllers have no leader](bugs/core-7-moving-partitions-stay-paused-while-controllers.md)
 - [detection-2: a client's power loss behind NAT evacuates a healthy broker](bugs/detection-2-client-power-loss-behind-nat-evacuates.md)
 - [detection-4: a client host with packet loss evacuated a healthy broker](bugs/detection-4-client-host-packet-loss-evacuated-healthy.md)
 - [detection-5: an idle client kept a congested broker in service](bugs/detection-5-idle-client-kept-congested-broker-service.md)
-- [drain-2: a Java member's leave is lost when a drained broker closes its connection](bugs/drain-2-leave-lost-with-closed-connection.md)
 - [epochs-2: a repeated `abort_transaction()` can return early](bugs/epochs-2-repeated-abort-transaction-return-early.md)
 - [epochs-3: librdkafka 2.8.0 crashes after a topic's re-creation](bugs/epochs-3-librdkafka-2-8-0-crashes-after.md)
 - [evidence-1: a restore from a former copy of the volumes reported no loss](bugs/evidence-1-restore-former-copy-volumes-reported-no.md)
@@ -287,29 +286,31 @@ Generated by `journal/generate-index`.
 - [frameworks-5: a move blocks librdkafka's abort for 60 s and ends the producer](bugs/frameworks-5-move-blocks-librdkafka-abort-60-ends.md)
 - [guards-3: Accepted topics kept every broker from starting](bugs/guards-3-accepted-topics-kept-every-broker-starting.md)
 - [homes-3: librdkafka's abort was fatal after its coordinator was paused](bugs/homes-3-librdkafka-abort-fatal-after-coordinator-pause.md)
+- [integrations-4: the batches behind a refused reused sequence are appended](bugs/integrations-4-batches-behind-reused-sequence-are-appended.md)
 - [interop-6: a kafka-go consumer skips records when its coordinator moves](bugs/interop-6-kafka-go-consumer-skips-records-when.md)
 - [lastrun-1: an outage fences the only instance of a static librdkafka member](bugs/lastrun-1-outage-fences-only-instance-static-librdkafka.md)
 - [ledger-5: a transaction coordinator's power loss was fatal for a librdkafka producer](bugs/ledger-5-transaction-coordinator-power-loss-fatal-librdkafka.md)
-- [linking-5: a Tidelog source's lost range makes its topic uncopyable](bugs/linking-5-source-lost-range-fails-topic.md)
 - [Slow machines paused stock producers for up to 18.5 s](bugs/machines-4-slow-machines-pause-writes.md)
 - [machines-7: relief spreads through a fleet with many slow machines](bugs/machines-7-relief-spreads-through-a-slow-fleet.md)
 - [newcomer-3: KafkaJS stops for minutes when its home loses power](bugs/newcomer-3-kafkajs-waits-for-silent-home.md)
 - [outages-4: a commit that was refused after `abandon-wal` was fatal for kafka-python and Java 2.8](bugs/outages-4-commit-refused-after-abandon-wal-fatal.md)
+- [overload-5: an election resets the desired broker count to the fleet's size](bugs/overload-5-election-resets-desired-count.md)
 - [positions-2: a librdkafka consumer never starts its partitions after its coordinator is killed](bugs/positions-2-librdkafka-consumer-never-starts-partitions-after.md)
 - [pressure-3: slow consumers of large batches stop all fast replays](bugs/pressure-3-slow-large-batches-stop-replays.md)
-- [Five seconds of CPU contention fenced a working broker](bugs/rebalancing-1-takeover-of-a-working-broker.md)
-- [rebalancing-3: after a promotion, the source drops writes with `acks=0` without an alert](bugs/rebalancing-3-fence-drops-unacknowledged-writes.md)
 - [record-2: `REBOOTSTRAP_REQUIRED` stops a Java producer whose bootstrap address no longer answers](bugs/record-2-rebootstrap-required-stops-java-producer-whose.md)
+- [record-7: a former owner answered Fetch with stale offsets and deleted records](bugs/record-7-former-owner-answered-fetch-stale-offsets.md)
 - [revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits](bugs/revocation-2-isolated-coordinator-commits-half-transaction-while.md)
 - [rotation-2: the run lists' fixed size stops producers long before the WAL is full](bugs/rotation-2-run-lists-fixed-size-stops-producers.md)
 - [services-2: the failure of the mirror's only service stops all writes, although the other has returned](bugs/services-2-failure-mirror-only-service-stops-all.md)
 - [soak-1: A broker ran out of direct memory after 37 minutes of faults](bugs/soak-1-idle-allocator-chunks-exhaust-direct-memory.md)
 - [storage-6: batches after the wrap of a sequence were acknowledged and not stored](bugs/storage-6-batches-after-wrap-sequence-acknowledged-not.md)
 - [successors-3: librdkafka 2.3 and 2.6 consumers stall after 50 quick moves and a kill](bugs/successors-3-librdkafka-2-3-2-6-consumers.md)
+- [unlisted-17: after a power loss, one volume service that stays down needs an operator](bugs/unlisted-17-power-loss-with-one-service-down.md)
 - [unlisted-19: a compacted topic fails once its copy lags beyond `delete.retention.ms`](bugs/unlisted-19-compacted-copy-fails-after-long-lag.md)
 - [unlisted-2: a promotion misses a source producer that is silent for 4 s](bugs/unlisted-2-promotion-misses-silent-producer.md)
-- [unlisted-23: a source response over 80 MiB blocks its leader's backlog](bugs/unlisted-23-oversized-response-blocks-backlog.md)
-- [unlisted-29: a promotion once delayed a librdkafka write by 5.3 s](bugs/unlisted-29-promotion-delays-librdkafka.md)
+- [unlisted-21: with two of three disks full, starting brokers wait and the controllers later stop](bugs/unlisted-21-two-full-volume-disks.md)
+- [unlisted-22: damage to the only copy of an unconfirmed frame counts as corruption](bugs/unlisted-22-damaged-only-copy-of-unconfirmed-frame.md)
+- [unlisted-4, unlisted-5: a transaction's outcome after its WAL was lost](bugs/unlisted-4-transactions-without-their-markers.md)
 - [unlisted-6: a forced promotion can leave a committed transaction in only some partitions](bugs/unlisted-6-forced-promotion-splits-transaction.md)
 - [uploads-1: A backlog outside the hot cache is uploaded more slowly than a fast writer fills it](bugs/uploads-1-reread-backlog-slower-than-writer.md)
 
@@ -321,13 +322,12 @@ Generated by `journal/generate-index`.
 - [J32: a delayed request reaches the next transaction, or a retry comes in a new epoch](bugs/J32-delayed-request-reaches-next-transaction-retry.md)
 - [audit-5: librdkafka's `close()` commits records that it never delivered](bugs/audit-5-librdkafka-close-commits-records-never-delivered.md)
 - [clients-6: a scale-in blocked `listOffsets()` of Java 4.0 to 4.3 for 60 s](bugs/clients-6-scale-blocked-listoffsets-java-4-0.md)
+- [drain-2: a Java member's leave is lost when a drained broker closes its connection](bugs/drain-2-leave-lost-with-closed-connection.md)
 - [homes-2: a kafka-python producer stalls after its broker is paused](bugs/homes-2-kafka-python-producer-stalls-after-broker-pause.md)
 - [homes-5: kafka-python 2.3.0 does not send its requests with `acks=0`](bugs/homes-5-kafka-python-does-not-send-with-acks-0.md)
 - [interop-4: kafka-go delivers transaction markers and aborted records](bugs/interop-4-kafka-go-delivers-transaction-markers-aborted.md)
-- [invariants-2: librdkafka inferred the success of a batch with reused sequences](bugs/invariants-2-librdkafka-inferred-success-batch-reused-sequences.md)
 - [invariants-4: an abort after a coordinator's move ended a librdkafka producer](bugs/invariants-4-abort-after-coordinator-move-ended-librdkafka.md)
 - [listener-2: a listing omitted groups after a broker's pause](bugs/listener-2-listing-omitted-groups-after-broker-pause.md)
-- [pipelines-1: Sarama before 1.48 lost acknowledged records after a move](bugs/pipelines-1-sarama-before-1-48-lost-acknowledged.md)
 - [pipelines-4: Sarama before 1.46.3 lost records when it resumed after its expiry](bugs/pipelines-4-sarama-before-1-46-3-lost.md)
 - [recreation-1: a Java KIP-848 consumer stalls if its topic is re-created twice between two polls](bugs/recreation-1-kip-848-consumer-commits-to-deleted-topic.md)
 - [refusals-1: a committed transaction lost its first batch after another broker froze](bugs/refusals-1-committed-transaction-lost-first-batch-after.md)
@@ -364,6 +364,7 @@ Generated by `journal/generate-index`.
 - [J58: the `load` profile lacked retention and stock clients](bugs/J58-load-profile-lacked-retention-stock-clients.md)
 - [J59: gaps in the checker](bugs/J59-gaps-checker.md)
 - [J60: checks outside CI](bugs/J60-checks-outside-ci.md)
+- [An abandoned InitProducerId fenced its own retry](bugs/abandoned-initialization-fences-its-retry.md)
 - [accept-1: a broker on a saturated host accepted 40 to 170 connections a second](bugs/accept-1-busy-broker-accepted-connections-slowly.md)
 - [acceptance-1: a librdkafka consumer ignores its committed offset](bugs/acceptance-1-librdkafka-consumer-ignores-committed-offset.md)
 - [acceptance-2: `history verify` reported intact objects as damaged](bugs/acceptance-2-history-verify-reported-intact-objects-damaged.md)
@@ -415,12 +416,14 @@ Generated by `journal/generate-index`.
 - [catch-up-3: beside a replay, the consumer of a busy partition never catches up](bugs/catch-up-3-replay-starves-a-busy-partition.md)
 - [ceiling-1: consumers that lag into the WAL during an object store outage almost stop](bugs/ceiling-1-lagging-wal-reads-collapse.md)
 - [ceiling-2: several lagging consumers of one hot partition can lose their read-ahead](bugs/ceiling-2-consumers-of-one-partition-lose-read-ahead.md)
+- [ceiling-3: a joining broker gets no partition while half of the fleet replaces its WALs](bugs/ceiling-3-join-waits-for-wal-replacement.md)
 - [checker-1, leads-1: a forwarded request runs long after its retry succeeded](bugs/checker-1-forwarded-request-runs-late.md)
 - [checker-2, routing-2: a resumed broker keeps its connections, and deletes later records](bugs/checker-2-fenced-broker-keeps-connections.md)
 - [checker-3, routing-3: a resumed reader deletes a re-created topic](bugs/checker-3-resumed-reader-deletes-topic.md)
 - [checker-4: a consumer's close makes its home drop batches in a later takeover](bugs/checker-4-old-failure-ends-hold.md)
 - [checker-5, public-4: a reader reports a stale high watermark](bugs/checker-5-reader-reports-stale-high-watermark.md)
 - [checker-6: a scale-in stalls and fails KafkaJS transactions](bugs/checker-6-scale-in-stalls-kafkajs.md)
+- [chronicle-1: a restarted broker was fenced as starved](bugs/chronicle-1-restarted-broker-fenced-as-starved.md)
 - [clients-1: new records were acknowledged as old duplicates](bugs/clients-1-new-records-acknowledged-old-duplicates.md)
 - [clients-2: a move made a librdkafka consumer of a re-created topic skip records](bugs/clients-2-move-made-librdkafka-consumer-re-created.md)
 - [clients-3: a Java consumer that polls on a schedule never bootstraps](bugs/clients-3-java-consumer-polls-schedule-never-bootstraps.md)
@@ -479,6 +482,7 @@ Generated by `journal/generate-index`.
 - [core-9: producers that waited for a full WAL blocked large offset commits](bugs/core-9-producers-waited-full-wal-blocked-large.md)
 - [datapath-1: A drained broker halted instead of exiting](bugs/datapath-1-drained-broker-halted.md)
 - [The autoscaler's count fell during a rise, lagged behind a step, and stayed high in the trough](bugs/day-autoscaler-count-missed-the-load.md)
+- [`declare-lost` waited 30 s and gave a wrong reason while two of three volume services were down](bugs/declare-lost-without-a-mirror.md)
 - [deletion-timeout: a DELETE of 1,000 keys had the timeout of one small request](bugs/deletion-timeout-bulk-delete-had-one-timeout.md)
 - [departures-1: a Java Admin client took one broker's answers for another's](bugs/departures-1-java-admin-client-took-one-broker.md)
 - [design-1: An index update exceeded the size of a command](bugs/design-1-index-update-exceeded-command-limit.md)
@@ -488,6 +492,7 @@ Generated by `journal/generate-index`.
 - [design-5: a refused handoff kept its decoded states until a garbage collection](bugs/design-5-refused-handoff-kept-decoded-states.md)
 - [detection-1: idle client hosts hid a cut from all clients](bugs/detection-1-idle-client-hosts-hid-cut-all.md)
 - [detection-3: an unreachable broker passed its trial between two writes](bugs/detection-3-unreachable-broker-passed-trial-between-two.md)
+- [differential-names: the comparison with Kafka depended on the time of its run](bugs/differential-names-collided.md)
 - [digests-1: a backlog blocks the takeover of a larger broker](bugs/digests-1-backlog-blocks-takeover-larger-broker.md)
 - [digests-2: a backlog makes a commit of new offsets fail](bugs/digests-2-backlog-makes-commit-new-offsets-fail.md)
 - [digests-3: repeated moves in an object store outage stop all producers](bugs/digests-3-repeated-moves-object-store-outage-stop.md)
@@ -510,6 +515,7 @@ Generated by `journal/generate-index`.
 - [evidence-4: two containers on one machine outvoted a right clock](bugs/evidence-4-two-containers-one-machine-outvoted-right.md)
 - [expiries-1: an expiry after a Heartbeat was not stored](bugs/expiries-1-expiry-after-heartbeat-not-stored.md)
 - [expiries-2: a repeated `add-missing-offsets` rewound a group whose topic was deleted on Kafka](bugs/expiries-2-repeated-add-missing-offsets-rewound-group.md)
+- [The fault test's moves starved its other administrative calls](bugs/fault-test-moves-starve-its-admin-client.md)
 - [fleet-1: a writer that Ceph rejected once was never taken over](bugs/fleet-1-writer-ceph-rejected-once-never-taken.md)
 - [fleet-10: with a large WAL, a recoverer ends with `OutOfMemoryError`](bugs/fleet-10-large-wal-recoverer-ends-outofmemoryerror.md)
 - [fleet-11: takeovers stopped after about 20 in one object store outage](bugs/fleet-11-takeovers-stopped-after-about-20-one.md)
@@ -574,6 +580,7 @@ Generated by `journal/generate-index`.
 - [history-7: merges kept a quiet partition's records beyond retention.ms](bugs/history-7-merges-kept-quiet-partition-records-beyond.md)
 - [history-8: merges kept a quiet partition from key compaction](bugs/history-8-merges-kept-quiet-partition-key-compaction.md)
 - [history-9: partitions that waited for an object blocked another of their Fetch](bugs/history-9-partitions-waited-object-blocked-another-fetch.md)
+- [home-exit-response: a response during a home's exit discarded `acks=0` batches](bugs/home-exit-response-closes-input.md)
 - [homes-1: KafkaJS loses records in the rolling upgrade from 0.3.0](bugs/homes-1-kafkajs-loses-records-before-finish-upgrade.md)
 - [homes-4: after a refused batch, an owner's failure loses or reorders valid batches without idempotence](bugs/homes-4-refused-batch-disables-assigned-sequences.md)
 - [homes-6, replication-6: a home's empty Fetch response repeats an earlier high watermark](bugs/homes-6-empty-fetch-repeats-high-watermark.md)
@@ -581,6 +588,10 @@ Generated by `journal/generate-index`.
 - [inheritance-1: an upgrade and a rollback deleted an offset with a long retention time](bugs/inheritance-1-upgrade-rollback-deleted-offset-long-retention.md)
 - [inheritance-2: the rewrite of stored offsets stalled or ended an upgraded broker](bugs/inheritance-2-rewrite-stored-offsets-stalled-ended-upgraded.md)
 - [inheritance-3: an offset that was pending during the load was still inherited](bugs/inheritance-3-offset-pending-during-load-still-inherited.md)
+- [integrations-1: at a reader, one unreachable owner stops KafkaJS on all partitions](bugs/integrations-1-unreachable-owner-stops-kafkajs-at-reader.md)
+- [integrations-2: a reader without a route to the bucket or the brokers kept its partitions](bugs/integrations-2-cut-off-reader-kept-its-partitions.md)
+- [integrations-3: one controller with a short `volume.service.addresses` made every WAL unreplicated](bugs/integrations-3-short-service-list-removed-replicas.md)
+- [integrations-5: `declare-lost` counted replicas on an emptied disk](bugs/integrations-5-declare-lost-counted-an-emptied-disk.md)
 - [interop-1: MirrorMaker reverted a switched topic's retention](bugs/interop-1-mirrormaker-reverted-switched-topic-retention.md)
 - [interop-10: KafkaJS stores records twice when it adds topics during overlapping calls](bugs/interop-10-kafkajs-stores-records-twice-when-adds.md)
 - [interop-2: MirrorMaker reverted a switched group's rewind](bugs/interop-2-mirrormaker-reverted-switched-group-rewind.md)
@@ -590,6 +601,7 @@ Generated by `journal/generate-index`.
 - [interop-8: after a move, KafkaJS with `acks: 0` drops records until its periodic refresh](bugs/interop-8-after-move-kafkajs-acks-0-drops.md)
 - [interop-9: `check-copy` misread a deleted position of MirrorMaker](bugs/interop-9-check-copy-misread-deleted-position-mirrormaker.md)
 - [invariants-1: a committed transaction lost records that passed for retries of an aborted one](bugs/invariants-1-committed-transaction-lost-records-passed-retries.md)
+- [invariants-2: librdkafka inferred the success of a batch with reused sequences](bugs/invariants-2-librdkafka-inferred-success-batch-reused-sequences.md)
 - [invariants-3: an idempotent KafkaJS producer lost the send that followed a failed one](bugs/invariants-3-idempotent-kafkajs-producer-lost-send-followed.md)
 - [invariants-5: after a move, a group refused a member with its second assignor](bugs/invariants-5-after-move-group-refused-member-second.md)
 - [invariants-6: a move during a rebalance fenced a restarted static member](bugs/invariants-6-move-during-rebalance-fenced-restarted-static.md)
@@ -629,6 +641,7 @@ Generated by `journal/generate-index`.
 - [linking-2: the relay skips a batch that librdkafka then reports as delivered](bugs/linking-2-relay-skips-batch.md)
 - [linking-3: a reused sequence is acknowledged through the relay and never stored](bugs/linking-3-relay-drops-reused-sequence.md)
 - [linking-4: a promotion misses a direct producer beside relayed writes](bugs/linking-4-promotion-misses-direct-producer.md)
+- [linking-5: a Tidelog source's lost range makes its topic uncopyable](bugs/linking-5-source-lost-range-fails-topic.md)
 - [linking-6: a group gets the position of a re-created source topic](bugs/linking-6-position-of-recreated-topic.md)
 - [linking-7: after the promotion, a group gets a stale position after 2 s](bugs/linking-7-stale-position-after-promotion.md)
 - [linking-8: a group never starts while its source coordinator is down](bugs/linking-8-group-waits-for-source-coordinator.md)
@@ -700,10 +713,15 @@ Generated by `journal/generate-index`.
 - [outages-3: `abandon-wal` failed while the cluster's entries were full](bugs/outages-3-abandon-wal-failed-while-cluster-entries.md)
 - [outages-5: an obsolete failure of key compaction returned to `status` with the next record](bugs/outages-5-obsolete-failure-key-compaction-returned-status.md)
 - [overflow-1: retired mirror sets use up the attachments in an outage of the object store](bugs/overflow-1-retired-mirror-sets-use-up-attachments.md)
+- [overload-1: after many short-lived client ids, all clients of a default quota shared one](bugs/overload-1-short-lived-client-ids-merged-all-quotas.md)
+- [overload-2: aborted transactions filled the heap, and every restart failed](bugs/overload-2-aborted-transactions-fill-the-heap.md)
+- [overload-3: producers that disconnect from a saturated broker exhaust its direct memory](bugs/overload-3-disconnects-exhaust-direct-memory.md)
+- [overload-4: full Metadata over TLS exhausts the direct memory](bugs/overload-4-tls-metadata-exhausts-direct-memory.md)
 - [owners-1: an isolated broker made kafka-python take the cluster for Kafka 0.9](bugs/owners-1-isolated-broker-made-kafka-python-take.md)
 - [owners-2: an unfinished classic join expired a KIP-848 group's offsets](bugs/owners-2-unfinished-classic-join-expired-kip-848.md)
 - [owners-3: during an upgrade, an identical retry was taken for a restart of the sequences](bugs/owners-3-during-upgrade-identical-retry-taken-restart.md)
 - [Failed snapshot transfers stayed on a controller's disk](bugs/partial-snapshots.md)
+- [pipelines-1: Sarama before 1.48 lost acknowledged records after a move](bugs/pipelines-1-sarama-before-1-48-lost-acknowledged.md)
 - [pipelines-2: kafka-go reread a quiet compacted partition without end](bugs/pipelines-2-kafka-go-reread-quiet-compacted-partition.md)
 - [pipelines-3: kafka-python and aiokafka failed at an emptied last marker](bugs/pipelines-3-kafka-python-aiokafka-failed-emptied-last.md)
 - [pipelines-5: listings omitted groups and transactions in a scale-out](bugs/pipelines-5-listings-omitted-groups-transactions-scale-out.md)
@@ -739,7 +757,9 @@ Generated by `journal/generate-index`.
 - [reading-7: a stalled successor stalls its healthy predecessor](bugs/reading-7-stalled-successor-stalls-predecessor.md)
 - [reading-8: the aborted moves of a slow source were blamed on their targets](bugs/reading-8-slow-source-blamed-on-targets.md)
 - [reading-9: a promotion skips the last DeleteRecords](bugs/reading-9-promotion-skips-log-start.md)
+- [rebalancing-1: five seconds of CPU contention fenced a working broker](bugs/rebalancing-1-takeover-of-a-working-broker.md)
 - [rebalancing-2: a second link copied a promotion's fence](bugs/rebalancing-2-second-link-copied-the-fence.md)
+- [rebalancing-3: after a promotion, the source drops writes with `acks=0` without an alert](bugs/rebalancing-3-fence-drops-unacknowledged-writes.md)
 - [rebootstrap-race: a Java client could lose a frozen broker from its metadata before its rebootstrap](bugs/rebootstrap-race.md)
 - [recheck-1: a queued retry of a config change undid later ones](bugs/recheck-1-queued-retry-config-change-undid-later.md)
 - [recheck-2: kafka-python assumed an old broker if an isolation ended during its probes](bugs/recheck-2-kafka-python-assumed-old-broker-if.md)
@@ -755,7 +775,6 @@ Generated by `journal/generate-index`.
 - [record-4: one slow clock expired new records](bugs/record-4-one-slow-clock-expired-new-records.md)
 - [record-5: `REBOOTSTRAP_REQUIRED` stops a Java Admin client's metadata updates](bugs/record-5-rebootstrap-required-stops-java-admin-client.md)
 - [record-6: A fenced broker applied an old config change](bugs/record-6-fenced-broker-applied-old-config-change.md)
-- [record-7: a former owner answered Fetch with stale offsets and deleted records](bugs/record-7-former-owner-answered-fetch-stale-offsets.md)
 - [record-8: timestamp lookups stopped until a restart](bugs/record-8-timestamp-lookups-stopped-until-restart.md)
 - [record-9: a transaction marker counted as client traffic](bugs/record-9-transaction-marker-counted-client-traffic.md)
 - [recovery-1: `open-gate` on a copy blocked the live cluster's restore](bugs/recovery-1-open-gate-copy-blocked-live-cluster.md)
@@ -773,6 +792,8 @@ Generated by `journal/generate-index`.
 - [rejoin-1: healthy KafkaJS consumers skipped records after another broker failed](bugs/rejoin-1-healthy-kafkajs-consumers-skipped-records-after.md)
 - [release-1: a link that 0.4.0 stored would not have opened](bugs/release-1-link-of-0.4.0-would-not-open.md)
 - [release-2: a journal page linked to a file that the archive lacks](bugs/release-2-archived-page-links-outside-archive.md)
+- [relief-1: an overloaded host degraded healthy brokers](bugs/relief-1-slow-host-degrades-healthy-brokers.md)
+- [relief-2: a broker that is always somewhat slower was never refilled](bugs/relief-2-slower-broker-is-never-refilled.md)
 - [replay-1: with `fetch.min.bytes`, a waiting partition delayed a full one](bugs/replay-1-fetch-min-bytes-waiting-partition-delayed.md)
 - [replay-2: `fetch.min.bytes` of 1 MiB made a replay four times slower](bugs/replay-2-fetch-min-bytes-1-mib-made.md)
 - [replicas-1: one damaged volume file kept a volume service from serving](bugs/replicas-1-damaged-volume-file-stopped-service.md)
@@ -835,6 +856,7 @@ Generated by `journal/generate-index`.
 - [specs-6: one hidden source topic blocks a consumer of other topics](bugs/specs-6-hidden-source-topic-blocks-consumer.md)
 - [specs-7: one unreadable state file stops a volume service](bugs/specs-7-unreadable-state-file-stops-service.md)
 - [specs-8: the default link includes topics that the source's brokers write](bugs/specs-8-default-link-includes-broker-topics.md)
+- [`StalledProducerThreadTest` suspended librdkafka at the wrong response](bugs/stalled-thread-test-stops-at-wrong-response.md)
 - [storage-1: a producer with acks=0 lost the records that preceded its close](bugs/storage-1-producer-acks-0-lost-records-preceded.md)
 - [storage-2: a retired WAL handed off a sequence that was never stored](bugs/storage-2-retired-wal-handed-off-sequence-never.md)
 - [storage-3: key compaction never reached the higher shards](bugs/storage-3-key-compaction-never-reached-higher-shards.md)
@@ -882,13 +904,21 @@ Generated by `journal/generate-index`.
 - [unlisted-1: a forced promotion loses acknowledged relayed writes](bugs/unlisted-1-forced-promotion-loses-relayed-writes.md)
 - [unlisted-11: an ACL that the source has revoked stays, and opens topics that are not linked](bugs/unlisted-11-revoked-acl-stays.md)
 - [unlisted-12: a link's credentials are stored unencrypted](bugs/unlisted-12-link-credentials-unencrypted.md)
+- [unlisted-13: a volume service accepted injected faults by default](bugs/unlisted-13-volume-service-emulated-by-default.md)
+- [unlisted-14: unchecked revocation lists, and unencrypted credentials in backups](bugs/unlisted-14-unchecked-lists-and-unencrypted-backups.md)
+- [unlisted-18: overflow WALs could fill a Ceph pool](bugs/unlisted-18-overflow-wals-could-fill-a-ceph-pool.md)
+- [unlisted-23: a source response over 80 MiB blocks its leader's backlog](bugs/unlisted-23-oversized-response-blocks-backlog.md)
+- [unlisted-29: a promotion once delayed a librdkafka write by 5.3 s](bugs/unlisted-29-promotion-delays-librdkafka.md)
 - [unlisted-3: a home drops an `acks=0` batch that waits for a quota or a full WAL](bugs/unlisted-3-home-drops-waiting-batch.md)
+- [unlisted-33: `status --check` missed refused groups and offsets, and corrupt objects](bugs/unlisted-33-status-missed-refusals-and-corruption.md)
 - [unlisted-7: a home may store a batch twice](bugs/unlisted-7-home-stores-batch-twice.md)
 - [unlisted-8: a home's planned restart duplicates records](bugs/unlisted-8-planned-restart-of-home-duplicates.md)
 - [unlisted-9: a moving group gets a stale position although the source can answer](bugs/unlisted-9-stale-position-from-silent-source.md)
 - [upgrade-1: different racks stall Java consumers during an upgrade](bugs/upgrade-1-racks-stall-java-consumers.md)
 - [webconsole-1: an unknown lag is reported as 0](bugs/webconsole-1-unknown-lag-shown-as-zero.md)
+- [webconsole-3, -6 and -8: the console omitted readers, and showed aborted records unmarked](bugs/webconsole-3-readers-transactions-and-messages.md)
 - [webconsole-4: the console counted the gap of a forced promotion as records](bugs/webconsole-4-forced-promotion-counts-its-gap.md)
+- [webconsole-5: a link vanished from the console while no manager had its status](bugs/webconsole-5-link-vanishes-without-manager.md)
 - [witness-1: a transaction committed after the loss of some of its records](bugs/witness-1-transaction-committed-after-loss-some-records.md)
 - [witness-2: a retention of `6M` was read as six minutes](bugs/witness-2-retention-6m-read-six-minutes.md)
 - [witness-3: deleting an unrelated topic rewinds a group](bugs/witness-3-deleting-unrelated-topic-rewinds-group.md)

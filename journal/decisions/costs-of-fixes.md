@@ -23,7 +23,14 @@ All timings are from a shared machine with steal time, so none shows a p99. "Not
 | homes-1, for `acks=0` | A home's exit can take 6 s instead of 1 s | | |
 | undo-8 | franz-go producers older than such a restoration take 128 bytes for each partition | A true retry from before the deletion is stored again | An appended field |
 | maintenance-2 | Up to 1 s for each attempt, only when too few replicas remain | | |
-| unlisted-2 | Three more requests to the source | The source's topics refuse writes, and drop those with `acks=0` without an alert (rebalancing-3) | |
-| [Congestion relief](congestion-relief.md) | More moves and takeovers among slow machines (machines-7) | **Weaker promises:** the fleet gives up half of its weight instead of a fifth (M31), and slow requests can evacuate a broker (M26, rebalancing-1) | An appended field in heartbeats |
-| [Fewer moves](fewer-moves.md) | Plans leave up to 5% of imbalance instead of about 1%. A drain can wait 1.5 s for the others of its step | Partition counts are uneven during an autoscaled resize (M21) | |
+| [Congestion relief](congestion-relief.md) | More moves among slow machines (machines-7). Within a fifth of the weight, a broker is saturated for up to 280 s while half of the machines are slow, against 2 s within a half (simulated) | A congested broker falls to 25% at once, where M26 says one halving in 10 s. Below 1 MB/s, its first halving takes 16 s instead of 2 s (relief-1) | An appended field in heartbeats |
+| [Fewer moves](fewer-moves.md) | Plans leave up to 5% of imbalance instead of about 1%. A drain can wait 1.5 s for the others of its step. Even counts cost 143,400 instead of 114,600 moves in the simulated day | | |
 | [Lagging consumers](lagging-consumers.md) | One more thread for every two network threads. One more round trip for a partition's first read of a volume | The hot cache can exceed its budget by one segment | Appended fields |
+| pipelines-1, invariants-2, J14 | | For clients other than Java, librdkafka and franz-go, a true retry older than five batches fails although it is stored | |
+| record-7 | Up to 10 ms for a Fetch that has waited, while no controller answers | | |
+| overload-1 to -4 | A scan of the quota sensors each second, from half of their limit | In an outage, a WAL holds one transaction for each KiB of heap. TLS clients get large responses in turns, and slow ones are closed after 3 s while others wait | |
+| leads-3 | | If the controller leader and the WAL both stall for a quarter of a session, members get `NOT_COORDINATOR` | |
+| J44, unlisted-14 | One more query for a change of access; up to 3 s after an election or a node's exit | Such a change is committed but times out while a WAL cannot be fenced. An expired revocation list refuses its issuer's clients | A query of level 3 |
+| unlisted-9, links-1, linking-5 | A DescribeConfigs and a repeated Fetch at a partition's first gap after an interruption | A group with linked positions cannot be deleted while the source is silent | The command `CopyLostRange` of level 3 |
+| integrations-2 | A reader sends a GET to each endpoint and a call to each broker every 2 s | | Appended fields |
+| undo-5, bucket-5, tools-4, unlisted-18 | | Older deletions keep their deadline. After `abandon-wal`, a partition that has deleted over 3 × 2^30 offsets can wait for a backup. A restore beside a live cluster needs `--force`. A small Ceph pool bridges a shorter outage | An appended field in two records of level 3 |
