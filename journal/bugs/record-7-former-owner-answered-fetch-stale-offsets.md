@@ -54,4 +54,13 @@ unless that owner asks something that every takeover changes: its volumes, or a 
 The guess that it slows every tail consumer was wrong for few consumers, whose wait for records hides the round trip. The fanout pair differs in steal time, so it does not settle the cost for many.
 
 It was dropped because a stalled volume then stops every consumer of that broker, against the promise that an outage of only the volume stops no read.
-**Left to try:** accept either that round trip or one that the controller leader answers after it has checked its majority and the broker's registration. Readers' polls and share fetches need the same rule.
+
+These designs were examined against the code, and none was built or measured:
+
+| Design | Obstacle |
+|---|---|
+| Accept either that round trip, or one that the controller leader answers after it has checked its majority and the broker's registration | Reads survive a stalled volume, but every Fetch still waits for a round trip. Without one, the state at 300 ms in the expected-to-fail test equals that of a healthy owner with a late heartbeat |
+| Fence no broker within 0.5 s of its last heartbeat | It needs no round trip, and is exact while clocks run. But a probe cannot tell a killed process from reset connections, so every takeover after a kill would start up to 0.5 s later. The controller must also stop answering a fenced broker's heartbeats, and a new leader must wait out its predecessor's lease |
+| End the lease when the broker loses its controller connection | The broker may see the reset only at its next heartbeat, or never. It shortens the interval and does not close it |
+
+**Left to try:** the first or the second, if exact Fetch offsets are worth their cost. Readers' polls and share fetches need the same rule.
