@@ -2,6 +2,7 @@
 
 **State:** fixed for every client that is recognized as librdkafka.
 **Test:** `SequenceRestartTest.withholdsSuccessAfterAReusedSequenceThatMissedTheOwner`
+**Expected-to-fail test:** `SequenceRestartTest.withholdsSuccessFromARenamedWrapperAfterAReusedSequence`, for a wrapper that replaces every name
 
 **Found by** the independent test of invariants. After an abort as in [invariants-1](invariants-1-committed-transaction-lost-records-passed-retries.md), a batch that matched no stored one
 was reported as delivered without an offset, and its transaction committed without it.

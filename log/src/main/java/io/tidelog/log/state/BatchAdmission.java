@@ -71,6 +71,10 @@ final class BatchAdmission {
     Status status = result.getStatus();
     if (status == Status.UNKNOWN_SEQUENCE && oldest) {
       result.setOutcome(Status.APPENDED, -1, 0);
+    } else if (status == Status.APPENDED
+        && !oldest
+        && mayFollowReusedSequence(buffer, index, entry, digest)) {
+      result.setOutcome(Status.UNKNOWN_SEQUENCE, -1, 0);
     } else if (status == Status.OUT_OF_ORDER_SEQUENCE
         && entry == ProducerEntries.NO_ENTRY
         && !oldest) {
@@ -110,6 +114,21 @@ final class BatchAdmission {
               PartitionState.computeContentChecksum(buffer, index, BatchDigests.NONE),
               result.getDuplicateEvidence()));
     }
+  }
+
+  /**
+   * Returns whether a batch with the expected sequence may be pipelined behind new records with a
+   * used one, because its producer has restarted in another topic of this name. The client would
+   * send it again in a new epoch. Such a client's digests are retained only after the restoration,
+   * so the hash of its newest batch shows that it has appended since then.
+   */
+  private boolean mayFollowReusedSequence(ByteBuf buffer, int index, int entry, long digest) {
+    return BatchDigests.isRetained(digest)
+        && RecordBatches.getProducerId(buffer, index) < minContinuousProducerId
+        && !RecordBatches.isTransactional(buffer, index)
+        && RecordBatches.getBaseSequence(buffer, index) > 0
+        && RecordBatches.getProducerEpoch(buffer, index) == producers.getEpoch(entry)
+        && !producers.hasNewestHash(entry);
   }
 
   /** A client that aborts with unacknowledged batches may reuse their sequences for new records. */

@@ -227,6 +227,10 @@ final class ProducerTable {
     }
   }
 
+  boolean hasNewestHash(int entry) {
+    return getHash(entry, BATCHES) != 0;
+  }
+
   boolean hasDetails(long producerId) {
     return details != null && details.getEntries().findEntry(producerId) != NO_ENTRY;
   }

@@ -4,11 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tidelog.common.ExpectedFailure;
 import io.tidelog.log.api.AppendResult.Status;
+import io.tidelog.log.api.BatchDigests;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class BatchAdmissionTest {
   private static final long OLD_PRODUCER_ID = 5;
   private static final long NEW_PRODUCER_ID = 10;
+  private static final long RETAINED_DIGEST = BatchDigests.createDigest(1, true);
 
   private final StateFixture fixture = new StateFixture(StateFixture.createLargeBudget(), 0);
 
@@ -31,11 +37,61 @@ class BatchAdmissionTest {
    * The producer's new records at sequence 1 are refused, and it will send sequence 2 again too.
    */
   @Test
-  @ExpectedFailure(bug = "integrations-4")
   void appendsNoBatchBehindAReusedSequenceInARestoredTopic() {
     assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 0));
     assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 1));
     fixture.state.setMinContinuousProducerId(NEW_PRODUCER_ID);
+    fixture.digest = RETAINED_DIGEST;
+    assertEquals(Status.DUPLICATE, fixture.appendIdempotent(OLD_PRODUCER_ID, 1, false));
+
+    assertEquals(Status.UNKNOWN_SEQUENCE, fixture.appendIdempotent(OLD_PRODUCER_ID, 2, false));
+    assertEquals(Status.UNKNOWN_SEQUENCE, fixture.appendIdempotent(OLD_PRODUCER_ID, 3, false));
+  }
+
+  @Test
+  void requiresTheOldestBatchOnlyUntilTheFirstAppendAcrossMoves() {
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 0));
+    fixture.digest = RETAINED_DIGEST;
+    moveRestoredPartition();
+    assertEquals(Status.UNKNOWN_SEQUENCE, fixture.appendIdempotent(OLD_PRODUCER_ID, 1, false));
+
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 1, true));
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 2, false));
+    moveRestoredPartition();
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 3, false));
+  }
+
+  @Test
+  void delaysNoOtherProducerOfARestoredTopic() {
+    for (long producerId : List.of(1L, 2L, NEW_PRODUCER_ID)) {
+      assertEquals(Status.APPENDED, fixture.appendIdempotent(producerId, 0));
+    }
+    assertEquals(Status.APPENDED, fixture.appendTransactional(3, 0));
+    fixture.digest = RETAINED_DIGEST;
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(4, 0));
+    moveRestoredPartition();
+
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(NEW_PRODUCER_ID, 1));
+    assertEquals(Status.APPENDED, fixture.appendTransactional(3, 1));
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(4, 1));
+    MemoryRecords newEpoch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE, 2, (short) 1, 0, new SimpleRecord(new byte[1]));
+    assertEquals(Status.APPENDED, fixture.appendBatch(newEpoch, false));
+    fixture.digest = BatchDigests.NONE;
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(1, 1));
+  }
+
+  /** The hashes from after the first restoration hide the second one. */
+  @Test
+  @ExpectedFailure(bug = "integrations-4")
+  void appendsNoBatchBehindAReusedSequenceAfterASecondRestoration() {
+    fixture.state.setMinContinuousProducerId(NEW_PRODUCER_ID);
+    fixture.digest = RETAINED_DIGEST;
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 0));
+    assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 1));
+    fixture.state.setMinContinuousProducerId(NEW_PRODUCER_ID + 1);
+    fixture.digest = BatchDigests.createDigest(2, true);
     assertEquals(Status.DUPLICATE, fixture.appendIdempotent(OLD_PRODUCER_ID, 1, false));
 
     assertEquals(Status.UNKNOWN_SEQUENCE, fixture.appendIdempotent(OLD_PRODUCER_ID, 2, false));
@@ -48,5 +104,10 @@ class BatchAdmissionTest {
     assertEquals(Status.APPENDED, fixture.appendIdempotent(NEW_PRODUCER_ID, 0));
     assertEquals(Status.OUT_OF_ORDER_SEQUENCE, fixture.appendIdempotent(NEW_PRODUCER_ID, 7, true));
     assertEquals(Status.APPENDED, fixture.appendIdempotent(OLD_PRODUCER_ID, 3, true));
+  }
+
+  private void moveRestoredPartition() {
+    fixture.changeOwner();
+    fixture.state.setMinContinuousProducerId(NEW_PRODUCER_ID);
   }
 }

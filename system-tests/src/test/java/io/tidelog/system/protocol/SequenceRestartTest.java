@@ -9,6 +9,7 @@ import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.Topic;
 import io.tidelog.system.CommandRun;
 import io.tidelog.system.TestCluster;
@@ -347,6 +348,17 @@ class SequenceRestartTest {
   /** librdkafka keeps its epoch after an abort unless it reports a version from 2.0 on. */
   @Test
   void withholdsSuccessAfterAReusedSequenceThatMissedTheOwner() {
+    assertNoSuccessAfterAReusedSequenceThatMissedTheOwner("librdkafka");
+  }
+
+  /** A wrapper of librdkafka that replaces every name also keeps its epoch after an abort. */
+  @Test
+  @ExpectedFailure(bug = "invariants-2")
+  void withholdsSuccessFromARenamedWrapperAfterAReusedSequence() {
+    assertNoSuccessAfterAReusedSequenceThatMissedTheOwner("wrapper");
+  }
+
+  private void assertNoSuccessAfterAReusedSequenceThatMissedTheOwner(String softwareName) {
     InitProducerIdResponseData producer = endThreeBatches(false);
     try (WireClient formerOwner = client) {
       client = FIXTURE.moveTopic(topic, 0);
@@ -361,7 +373,7 @@ class SequenceRestartTest {
                   2,
                   new SimpleRecord(1000, new byte[2]))));
     }
-    sendSoftwareName("librdkafka");
+    sendSoftwareName(softwareName);
 
     assertNotEquals(Errors.NONE.code(), sendTransactionalBatch(producer, 3).errorCode());
   }
@@ -534,15 +546,7 @@ class SequenceRestartTest {
   @Test
   void refusesUsedSequencesAfterARestartInAnotherTopicOfTheName() {
     storeBatches("kgo", 20, "CreateTime");
-    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
-    var directory = FIXTURE.failover.cluster.getDirectory();
-    String deletionId =
-        CommandRun.runCommand(0, "undelete", "--dir", directory)
-            .getOutput()
-            .replaceFirst("(?sm).*^" + topic + " +(\\d+).*", "$1");
-    FIXTURE.createTopic(topic, 1).close();
-    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
-    var _ = CommandRun.runCommand(0, "undelete", "--dir", directory, topic, "--id", deletionId);
+    restoreTopicAfterReuseOfItsName();
 
     for (int sequence : List.of(3, 18)) {
       client.close();
@@ -558,6 +562,53 @@ class SequenceRestartTest {
     client = FIXTURE.moveTopic(topic, 1);
     sendSoftwareName("kgo");
     assertAppended(21, produceBatch(client, topic, retried));
+  }
+
+  /** The client sends the batches in flight behind a refused one again in its new epoch. */
+  @Test
+  void appendsNoBatchBehindAReusedSequenceInARestoredTopic() {
+    restoreTwoBatchesOfFranzGo();
+
+    assertAnswer(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, createIdempotentBatch(1, 0, 1, "new"));
+    assertAnswer(Errors.NOT_ENOUGH_REPLICAS, createIdempotentBatch(1, 0, 2, "new"));
+    assertAnswer(Errors.NOT_ENOUGH_REPLICAS, createIdempotentBatch(1, 0, 3, "new"));
+    assertAppended(2, produceBatch(client, topic, createIdempotentBatch(1, 1, 0, "new")));
+    assertAppended(3, produceBatch(client, topic, createIdempotentBatch(1, 1, 1, "new")));
+  }
+
+  @Test
+  void appendsAContinuingProducerInARestoredTopicAtItsThirdAttempt() {
+    restoreTwoBatchesOfFranzGo();
+    MemoryRecords first = createIdempotentBatch(1, 0, 2, "new");
+    MemoryRecords second = createIdempotentBatch(1, 0, 3, "new");
+
+    for (MemoryRecords batch : List.of(first, second, first, second)) {
+      assertAnswer(Errors.NOT_ENOUGH_REPLICAS, batch);
+    }
+    assertAppended(2, produceBatch(client, topic, first));
+    assertAppended(3, produceBatch(client, topic, second));
+  }
+
+  private void restoreTwoBatchesOfFranzGo() {
+    storeBatches("kgo", 1, "CreateTime");
+    assertAppended(1, produceBatch(client, topic, createIdempotentBatch(1, 0, 1, "old")));
+    restoreTopicAfterReuseOfItsName();
+    client.close();
+    // The restoration begins the same move, which raises the leader epoch.
+    client = FIXTURE.moveTopic(topic, 0);
+    sendSoftwareName("kgo");
+  }
+
+  private void restoreTopicAfterReuseOfItsName() {
+    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
+    var directory = FIXTURE.failover.cluster.getDirectory();
+    String deletionId =
+        CommandRun.runCommand(0, "undelete", "--dir", directory)
+            .getOutput()
+            .replaceFirst("(?sm).*^" + topic + " +(\\d+).*", "$1");
+    FIXTURE.createTopic(topic, 1).close();
+    getResult(FIXTURE.admin.deleteTopics(List.of(topic)).all());
+    var _ = CommandRun.runCommand(0, "undelete", "--dir", directory, topic, "--id", deletionId);
   }
 
   private void deleteFirstBatch() {
