@@ -225,6 +225,7 @@ Generated by `journal/generate-index`.
 - [Review of links, overflow WALs, volume services and readers](reports/review-of-links-and-overflow.md)
 - [Review of the new data path](reports/review-of-new-data-path.md)
 - [The wait of `abandon-wal` for revoked WALs, and merged outage periods](reports/revocation-abandon-wal-and-revoked-wals.md)
+- [Independent test of the fixes to access changes, operator commands and links](reports/revocations-access-changes-and-links.md)
 - [Check of the state ring's reserve for rotations](reports/rotation-state-ring-reserve.md)
 - [The operator's tools, retention and erasure](reports/runbook-tools-retention-and-erasure.md)
 - [Volume services, the mirror and takeover scheduling](reports/services-volume-services-and-mirror.md)
