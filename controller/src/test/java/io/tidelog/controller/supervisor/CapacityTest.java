@@ -187,7 +187,7 @@ class CapacityTest {
     fleet.createTopic(2500);
     CommandResult result = fleet.applyCommand(new OperatorCommand.DrainBrokers(List.of(2, 3)));
     assertEquals(
-        "Draining brokers [2, 3] would leave memory for 2000 of the 2500 partitions",
+        "Draining brokerIds=[2, 3] would leave memory for 2000 of the 2500 partitions",
         result.message());
     fleet.drainBrokers(List.of(3));
     fleet.runUntil(() -> !fleet.getBroker(3).isRunning());

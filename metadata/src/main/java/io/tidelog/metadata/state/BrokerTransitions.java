@@ -110,14 +110,14 @@ final class BrokerTransitions {
     requireCondition(
         drainedBrokers.isEmpty() || drainedBrokers.size() < activeBrokers.size(),
         Status.UNAVAILABLE,
-        "Draining brokers %s would leave no ACTIVE broker",
+        "Draining brokerIds=%s would leave no ACTIVE broker",
         drainedIds);
     List<Broker> remainingBrokers =
         activeBrokers.stream().filter(broker -> !drainedIds.contains(broker.brokerId())).toList();
     requireCondition(
         drainedBrokers.isEmpty() || placement.canHoldAllPartitions(remainingBrokers),
         Status.INSUFFICIENT_CAPACITY,
-        "Draining brokers %s would leave memory for %d of the %d partitions",
+        "Draining brokerIds=%s would leave memory for %d of the %d partitions",
         drainedIds,
         Placement.sumCapacity(remainingBrokers),
         partitions.getPartitionCount());
@@ -127,7 +127,7 @@ final class BrokerTransitions {
       requireCondition(
           drainedBrokers.isEmpty(),
           Status.INSUFFICIENT_CAPACITY,
-          "Draining brokers %s would leave memory for %d of the %d bytes of groups, offsets and transactional ids",
+          "Draining brokerIds=%s would leave memory for %d of the %d bytes of groups, offsets and transactional ids",
           drainedIds,
           shortage.usableBytes(),
           shortage.totalBytes());
