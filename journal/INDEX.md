@@ -220,10 +220,12 @@ Generated by `journal/generate-index`.
 - [Independent test of the client workarounds](reports/rejoin-client-workarounds.md)
 - [Cold reads, expiry and job planning after their fixes](reports/replay-cold-reads-and-job-planning.md)
 - [Recorded clients under faults of the replicated WAL](reports/replicated-wal.md)
+- [Independent test of fixes to the data path, the coordinators and the supervisor](reports/retest-data-path-coordinators-and-supervisor.md)
 - [Independent test of the fix of interop-7](reports/retries-resent-batches.md)
 - [Review of the changed tests, from `bce3e774` to `8c2ece60`](reports/review-of-changed-tests.md)
 - [Review of links, overflow WALs, volume services and readers](reports/review-of-links-and-overflow.md)
 - [Review of the new data path](reports/review-of-new-data-path.md)
+- [Review of the tests after the overload fixes](reports/review-tests-after-the-overload-fixes.md)
 - [The wait of `abandon-wal` for revoked WALs, and merged outage periods](reports/revocation-abandon-wal-and-revoked-wals.md)
 - [Independent test of the fixes to access changes, operator commands and links](reports/revocations-access-changes-and-links.md)
 - [Check of the state ring's reserve for rotations](reports/rotation-state-ring-reserve.md)
