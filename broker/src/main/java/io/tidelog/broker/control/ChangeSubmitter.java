@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * leaves the connection open after a timeout, so an old request does not adopt a newer version.
  */
 public final class ChangeSubmitter {
-  /** {@code answer} holds in the state with {@code version}. */
-  private record Outcome<T>(T answer, long version) {}
-
   static final int MAX_REBASE_AGE_MS = 1000;
 
   private final ControllerAccess controller;
@@ -41,6 +38,9 @@ public final class ChangeSubmitter {
 
   /** The latest version that precedes any request that the client sent after giving up this one. */
   private final AtomicLong maxBaseVersion;
+
+  /** The latest version in which an answer of this submitter holds. */
+  private final AtomicLong answerVersion = new AtomicLong();
 
   ChangeSubmitter(
       ControllerAccess controller,
@@ -65,23 +65,16 @@ public final class ChangeSubmitter {
    */
   public <T> CompletableFuture<T> submitChange(
       int timeoutMs, Function<ClusterView, Decision<T>> computeDecision) {
-    return attemptChange(computeDecision, controller.computeDeadlineNs(timeoutMs))
-        .thenApply(Outcome::answer);
+    return attemptChange(computeDecision, controller.computeDeadlineNs(timeoutMs));
   }
 
   /**
-   * As {@link #submitChange}, and then fails unless every node that serves clients has the change
-   * within the timeout. A decision without a command waits too, since it may repeat such a failure.
+   * Fails unless every node that serves clients has the completed changes within the timeout. A
+   * decision without a command counts too, since it may repeat such a failure. The error says that
+   * the change is committed, so a request calls this only after its last command.
    */
-  public <T> CompletableFuture<T> submitAndAwaitAllViews(
-      int timeoutMs, Function<ClusterView, Decision<T>> computeDecision) {
-    long deadlineNs = controller.computeDeadlineNs(timeoutMs);
-    return attemptChange(computeDecision, deadlineNs)
-        .thenCompose(
-            outcome ->
-                controller
-                    .awaitAllViews(outcome.version(), deadlineNs)
-                    .thenApply(_ -> outcome.answer()));
+  public CompletableFuture<Void> awaitAllViews(int timeoutMs) {
+    return controller.awaitAllViews(answerVersion.get(), controller.computeDeadlineNs(timeoutMs));
   }
 
   /** As {@link #submitChange}, and then fails unless {@code hasEffect} holds within the timeout. */
@@ -91,7 +84,6 @@ public final class ChangeSubmitter {
       BiPredicate<T, ClusterView> hasEffect) {
     long deadlineNs = controller.computeDeadlineNs(timeoutMs);
     return attemptChange(computeDecision, deadlineNs)
-        .thenApply(Outcome::answer)
         .thenCompose(
             answer ->
                 controller
@@ -99,7 +91,7 @@ public final class ChangeSubmitter {
                     .thenApply(_ -> answer));
   }
 
-  private <T> CompletableFuture<Outcome<T>> attemptChange(
+  private <T> CompletableFuture<T> attemptChange(
       Function<ClusterView, Decision<T>> computeDecision, long deadlineNs) {
     return controller
         .readCurrentView(deadlineNs)
@@ -113,8 +105,8 @@ public final class ChangeSubmitter {
                       maxBaseVersion.accumulateAndGet(mayRebase ? view.version() : 0, Math::max));
               Decision<T> decision = computeDecision.apply(view);
               if (decision.command() == null) {
-                return CompletableFuture.completedFuture(
-                    new Outcome<T>(decision.buildAnswer().apply(List.of()), view.version()));
+                answerVersion.accumulateAndGet(view.version(), Math::max);
+                return CompletableFuture.completedFuture(decision.buildAnswer().apply(List.of()));
               }
               Command command =
                   decision.command().withPrecondition(new Precondition(baseVersion, brokerEpoch));
@@ -123,13 +115,10 @@ public final class ChangeSubmitter {
                   .thenCompose(
                       result -> {
                         if (result.status() == CommandResult.Status.OK) {
+                          answerVersion.accumulateAndGet(result.version(), Math::max);
                           return controller
                               .awaitVersion(result.version(), deadlineNs)
-                              .thenApply(
-                                  _ ->
-                                      new Outcome<T>(
-                                          decision.buildAnswer().apply(result.items()),
-                                          result.version()));
+                              .thenApply(_ -> decision.buildAnswer().apply(result.items()));
                         }
                         if (result.status() == CommandResult.Status.CONFLICT && !mayRebase) {
                           throw Errors.NOT_CONTROLLER.exception(

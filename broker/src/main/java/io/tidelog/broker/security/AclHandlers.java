@@ -100,11 +100,35 @@ final class AclHandlers {
           buildResponse(errorSelectors, ApiError.NONE, ApiError.NONE));
     }
     ChangeSubmitter submitter = controller.createSubmitter(request);
-    CompletableFuture<ApiError> denialOutcome = addAcls(submitter, denials);
-    return denialOutcome.thenCombine(
-        denialOutcome.thenCompose(
-            error -> error.isFailure() ? denialOutcome : addAcls(submitter, grants)),
-        (denialError, grantError) -> buildResponse(errorSelectors, denialError, grantError));
+    return addAcls(submitter, denials)
+        .thenCompose(
+            denialError ->
+                denialError.isFailure()
+                    ? CompletableFuture.completedFuture(
+                        buildResponse(errorSelectors, denialError, denialError))
+                    : addGrantsAndAwaitViews(
+                        submitter, grants, !denials.isEmpty(), errorSelectors));
+  }
+
+  private static CompletableFuture<CreateAclsResponseData> addGrantsAndAwaitViews(
+      ChangeSubmitter submitter,
+      List<Acl> grants,
+      boolean hasStoredDenials,
+      List<BinaryOperator<ApiError>> errorSelectors) {
+    return addAcls(submitter, grants)
+        .thenCompose(
+            grantError ->
+                grantError.isFailure() && !hasStoredDenials
+                    ? CompletableFuture.completedFuture(
+                        buildResponse(errorSelectors, grantError, grantError))
+                    : Futures.captureApiError(
+                            () -> submitter.awaitAllViews(ControllerAccess.DEFAULT_TIMEOUT_MS))
+                        .thenApply(
+                            viewError ->
+                                buildResponse(
+                                    errorSelectors,
+                                    viewError,
+                                    grantError.isFailure() ? grantError : viewError)));
   }
 
   CompletableFuture<DeleteAclsResponseData> deleteAcls(KafkaRequest request) {
@@ -169,7 +193,7 @@ final class AclHandlers {
         ? CompletableFuture.completedFuture(ApiError.NONE)
         : Futures.captureApiError(
             () ->
-                submitter.submitAndAwaitAllViews(
+                submitter.submitChange(
                     ControllerAccess.DEFAULT_TIMEOUT_MS,
                     view ->
                         Decision.createDecision(
@@ -181,13 +205,15 @@ final class AclHandlers {
       ChangeSubmitter submitter,
       Function<ClusterView, Deletion> computeDeletion) {
     return submitter
-        .submitAndAwaitAllViews(
+        .submitChange(
             ControllerAccess.DEFAULT_TIMEOUT_MS,
             view -> decideNextCommand(view, computeDeletion.apply(view)))
         .thenCompose(
             rest ->
                 rest.remainingAcls().isEmpty()
-                    ? CompletableFuture.completedFuture(rest.response())
+                    ? submitter
+                        .awaitAllViews(ControllerAccess.DEFAULT_TIMEOUT_MS)
+                        .thenApply(_ -> rest.response())
                     : submitDeletion(
                         request, controller.createDependentSubmitter(request), _ -> rest));
   }

@@ -2,6 +2,7 @@ package io.tidelog.broker.security;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidelog.broker.control.ChangeSubmitter;
 import io.tidelog.broker.control.ControllerAccess;
 import io.tidelog.broker.control.Decision;
 import io.tidelog.broker.network.KafkaRequest;
@@ -60,11 +61,16 @@ final class CredentialHandlers {
   CompletableFuture<AlterUserScramCredentialsResponseData> alterCredentials(KafkaRequest request) {
     AlterUserScramCredentialsRequestData data =
         request.getBody(AlterUserScramCredentialsRequest.class).data();
-    return controller
-        .createSubmitter(request)
-        .submitAndAwaitAllViews(
+    ChangeSubmitter submitter = controller.createSubmitter(request);
+    return submitter
+        .submitChange(
             ControllerAccess.DEFAULT_TIMEOUT_MS,
-            view -> applyAlterations(data, Credentials.FORMAT.readRecords(view.entries())));
+            view -> applyAlterations(data, Credentials.FORMAT.readRecords(view.entries())))
+        .thenCompose(
+            response ->
+                submitter
+                    .awaitAllViews(ControllerAccess.DEFAULT_TIMEOUT_MS)
+                    .thenApply(_ -> response));
   }
 
   /** The alterations of one user take effect together or not at all. */
