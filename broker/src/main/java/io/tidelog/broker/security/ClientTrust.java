@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CRLException;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
@@ -89,11 +88,11 @@ final class ClientTrust implements X509TrustManager {
           new RevocationLists(revocationFile.isEmpty() ? List.of() : readRevocationLists(parser));
       var issuers = KeyStore.getInstance(KeyStore.getDefaultType());
       issuers.load(null, null);
-      for (Certificate issuer : parser.generateCertificates(input)) {
-        // A client's chain may omit an issuer that is in the trust file.
-        if (!revocationLists.isRevoked(issuer)) {
-          issuers.setCertificateEntry(Integer.toString(issuers.size()), issuer);
-        }
+      List<X509Certificate> certificates =
+          parser.generateCertificates(input).stream().map(X509Certificate.class::cast).toList();
+      // A client's chain may omit an issuer that is in the trust file.
+      for (X509Certificate issuer : revocationLists.removeRevoked(certificates)) {
+        issuers.setCertificateEntry(Integer.toString(issuers.size()), issuer);
       }
       if (issuers.size() == 0) {
         throw new CertificateException(trustFile + " has no certificate that is not revoked");

@@ -1,7 +1,6 @@
 package io.tidelog.broker.security;
 
 import java.security.GeneralSecurityException;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
@@ -29,45 +28,108 @@ final class RevocationLists {
     this.lists = lists;
   }
 
-  boolean isRevoked(Certificate certificate) {
-    return lists.stream().anyMatch(list -> list.isRevoked(certificate));
+  /** Omits the revoked {@code issuers}, and those that only omitted ones have signed. */
+  List<X509Certificate> removeRevoked(List<X509Certificate> issuers) {
+    List<X509Certificate> remaining = issuers;
+    List<X509Certificate> next = issuers.stream().filter(issuer -> !isRevoked(issuer)).toList();
+    while (next.size() < remaining.size()) {
+      List<X509Certificate> candidates = next;
+      remaining = next;
+      next =
+          candidates.stream()
+              .filter(
+                  issuer ->
+                      findIssuers(issuer, issuers).isEmpty()
+                          || !findIssuers(issuer, candidates).isEmpty())
+              .toList();
+    }
+    return remaining;
   }
 
   /**
    * Throws if a certificate of {@code chain} is revoked, or if its issuer has lists of which none
-   * is both authentic and unexpired, so that its status is unknown.
+   * is both authentic and unexpired, so that its status is unknown. The same holds for its issuers
+   * in {@code trustedIssuers}, which a client may omit.
    */
   void verifyChain(X509Certificate[] chain, X509Certificate[] trustedIssuers, Instant time)
       throws CertificateException {
+    if (lists.isEmpty()) {
+      return;
+    }
+    List<X509Certificate> candidates =
+        Stream.concat(Arrays.stream(trustedIssuers), Arrays.stream(chain)).toList();
     for (X509Certificate certificate : chain) {
-      if (isRevoked(certificate)) {
-        throw new CertificateException(
-            "The certificate with serialNumber=%X is revoked"
-                .formatted(certificate.getSerialNumber()));
-      }
-      X500Principal issuerName = certificate.getIssuerX500Principal();
-      List<X509CRL> issuerLists =
-          lists.stream().filter(list -> list.getIssuerX500Principal().equals(issuerName)).toList();
-      if (issuerLists.isEmpty()) {
-        continue;
-      }
-      // There is none if the certificate is itself a trust anchor, and the chain ends with it.
-      List<X509Certificate> issuers =
-          Stream.concat(Arrays.stream(trustedIssuers), Arrays.stream(chain))
-              .filter(issuer -> issuer.getSubjectX500Principal().equals(issuerName))
-              .filter(issuer -> hasValidSignature(() -> certificate.verify(issuer.getPublicKey())))
-              .toList();
-      if (!issuers.isEmpty()
-          && issuerLists.stream().noneMatch(list -> isValidList(list, issuers.getFirst(), time))) {
-        String message =
-            "kafka.tls.client.crl.file has only expired or wrongly signed lists of issuer=%s, so its certificates are refused"
-                .formatted(issuerName);
-        if (loggedIssuers.add(issuerName)) {
-          LOG.error(message);
-        }
-        throw new CertificateException(message);
+      verifyPath(certificate, List.of(trustedIssuers), candidates, time);
+    }
+  }
+
+  /** One valid path through {@code trustedIssuers} suffices, since an issuer may have several. */
+  private void verifyPath(
+      X509Certificate certificate,
+      List<X509Certificate> trustedIssuers,
+      List<X509Certificate> candidates,
+      Instant time)
+      throws CertificateException {
+    verifyCertificate(certificate, candidates, time);
+    if (!findIssuers(certificate, List.of(certificate)).isEmpty()) {
+      return;
+    }
+    // The removal ends a cycle of issuers that have signed each other.
+    List<X509Certificate> others =
+        trustedIssuers.stream().filter(issuer -> !issuer.equals(certificate)).toList();
+    CertificateException failure = null;
+    for (X509Certificate issuer : findIssuers(certificate, others)) {
+      try {
+        verifyPath(issuer, others, candidates, time);
+        return;
+      } catch (CertificateException e) {
+        failure = e;
       }
     }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void verifyCertificate(
+      X509Certificate certificate, List<X509Certificate> candidates, Instant time)
+      throws CertificateException {
+    if (isRevoked(certificate)) {
+      throw new CertificateException(
+          "The certificate with serialNumber=%X is revoked"
+              .formatted(certificate.getSerialNumber()));
+    }
+    X500Principal issuerName = certificate.getIssuerX500Principal();
+    List<X509CRL> issuerLists =
+        lists.stream().filter(list -> list.getIssuerX500Principal().equals(issuerName)).toList();
+    if (issuerLists.isEmpty()) {
+      return;
+    }
+    // There is none if the certificate is itself a trust anchor, and the chain ends with it.
+    List<X509Certificate> issuers = findIssuers(certificate, candidates);
+    if (!issuers.isEmpty()
+        && issuerLists.stream().noneMatch(list -> isValidList(list, issuers.getFirst(), time))) {
+      String message =
+          "kafka.tls.client.crl.file has only expired or wrongly signed lists of issuer=%s, so its certificates are refused"
+              .formatted(issuerName);
+      if (loggedIssuers.add(issuerName)) {
+        LOG.error(message);
+      }
+      throw new CertificateException(message);
+    }
+  }
+
+  private boolean isRevoked(X509Certificate certificate) {
+    return lists.stream().anyMatch(list -> list.isRevoked(certificate));
+  }
+
+  private static List<X509Certificate> findIssuers(
+      X509Certificate certificate, List<X509Certificate> candidates) {
+    return candidates.stream()
+        .filter(
+            issuer -> issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+        .filter(issuer -> hasValidSignature(() -> certificate.verify(issuer.getPublicKey())))
+        .toList();
   }
 
   /** thisUpdate is ignored: an issuer whose clock is ahead has only published newer revocations. */

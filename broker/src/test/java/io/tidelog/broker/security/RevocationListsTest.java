@@ -35,6 +35,9 @@ class RevocationListsTest {
     createCertificate("false-issuer", "-subj /CN=issuer");
     createCertificate("unrelated", "-subj /CN=unrelated");
     createCertificate("client", "-subj /CN=client -CA issuer.pem -CAkey issuer.key");
+    createCertificate("nested-issuer", "-subj /CN=nested-issuer -CA issuer.pem -CAkey issuer.key");
+    createCertificate(
+        "nested-client", "-subj /CN=nested-client -CA nested-issuer.pem -CAkey nested-issuer.key");
   }
 
   @ParameterizedTest
@@ -62,6 +65,49 @@ class RevocationListsTest {
   void acceptsAnExpiredListBesideItsSuccessor() throws Exception {
     String lists = createList("issuer", EXPIRED_TIME) + createList("issuer", FUTURE_TIME);
     assertDoesNotThrow(() -> verifyClient(lists));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "client,false-root," + FUTURE_TIME,
+    "client,root," + EXPIRED_TIME,
+    "nested-client,root," + EXPIRED_TIME,
+    "nested-client,false-issuer," + FUTURE_TIME
+  })
+  void checksTheListsOfTrustedIssuersThatAClientOmits(String client, String signer, String expiry)
+      throws Exception {
+    verifyWithoutChain(client, createList("root", FUTURE_TIME));
+
+    String list = createList(signer, expiry);
+    assertThrows(CertificateException.class, () -> verifyWithoutChain(client, list));
+  }
+
+  @Test
+  void refusesTheClientsOfATrustedIssuerBelowARevokedOne() throws Exception {
+    String list;
+    try {
+      var _ =
+          runOpenssl(
+              "ca -revoke issuer.pem -md sha256 -name test -config config -cert root.pem -keyfile root.key");
+      list = createList("root", FUTURE_TIME);
+    } finally {
+      Files.writeString(directory.resolve("index"), "");
+    }
+
+    verifyWithoutChain("root", list);
+    assertThrows(CertificateException.class, () -> verifyWithoutChain("client", list));
+    assertThrows(CertificateException.class, () -> verifyWithoutChain("nested-client", list));
+  }
+
+  private static void verifyWithoutChain(String client, String lists) throws Exception {
+    var bundle = new StringBuilder();
+    for (String name : List.of("root", "issuer", "nested-issuer")) {
+      bundle.append(Files.readString(directory.resolve(name + ".pem")));
+    }
+    new ClientTrust(
+            Files.writeString(directory.resolve("bundle.pem"), bundle).toString(),
+            Files.writeString(directory.resolve("lists.pem"), lists).toString())
+        .checkClientTrusted(new X509Certificate[] {readCertificate(client)}, "EC");
   }
 
   private static void verifyClient(String lists) throws Exception {
