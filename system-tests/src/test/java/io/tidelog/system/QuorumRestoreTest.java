@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.EventLoopGroup;
+import io.tidelog.cli.admin.QuorumClient;
 import io.tidelog.cli.config.Role;
-import io.tidelog.cli.http.NodeHttpClient;
 import io.tidelog.cli.local.LocalNode;
 import io.tidelog.cloud.s3.ObjectFault;
 import io.tidelog.cloud.volume.VolumeBackend;
@@ -165,8 +165,10 @@ class QuorumRestoreTest {
       controller.killProcess();
       cluster.getCluster().setOverride("controller/volume.service.addresses", unusedAddress);
       controller.startProcess();
-      TestCluster.waitUntil(
-          "the controller runs", () -> controller.checkHealth() != NodeHttpClient.Health.NO_ANSWER);
+      try (var quorum = new QuorumClient(cluster.getCluster().getClientSettings())) {
+        TestCluster.waitUntil(
+            "the controller answers", () -> quorum.describeMembers().getFirst().status() != null);
+      }
 
       CommandRun.startCommand(environment, "quorum", "restore", "--into", directory)
           .assertExitCode(1)

@@ -7,6 +7,7 @@ import io.tidelog.controller.client.ControllerClientSettings;
 import io.tidelog.controller.raft.RaftProtocol;
 import io.tidelog.controller.raft.RaftProtocol.MemberStatus;
 import io.tidelog.rpc.RpcClient;
+import io.tidelog.rpc.RpcException;
 import io.tidelog.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls each controller directly. */
 public final class QuorumClient implements AutoCloseable {
-  /** A controller's status, or the reason why it gave none. */
-  public record Member(int nodeId, Address address, @Nullable MemberStatus status, String error) {}
+  /**
+   * A controller's status, or the reason why it gave none.
+   *
+   * @param unreachable whether no connection could be established, as opposed to a missing answer
+   */
+  public record Member(
+      int nodeId,
+      Address address,
+      @Nullable MemberStatus status,
+      String error,
+      boolean unreachable) {}
 
   private static final long CALL_TIMEOUT_MS = 3_000;
 
@@ -89,6 +99,8 @@ public final class QuorumClient implements AutoCloseable {
                     nodeId,
                     address,
                     status,
-                    error == null ? "" : String.valueOf(error.getMessage())));
+                    error == null ? "" : String.valueOf(error.getMessage()),
+                    error instanceof RpcException rpcError
+                        && rpcError.getKind() == RpcException.Kind.UNREACHABLE));
   }
 }

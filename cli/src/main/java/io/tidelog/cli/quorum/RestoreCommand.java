@@ -30,6 +30,8 @@ import picocli.CommandLine.Option;
       "Without --into it only reports what a restore recovers."
     })
 final class RestoreCommand implements Runnable {
+  private static final int MAX_CHECK_ATTEMPT_COUNT = 10;
+
   @Option(
       names = "--into",
       paramLabel = "DATA_DIRECTORY",
@@ -119,7 +121,7 @@ final class RestoreCommand implements Runnable {
         .join();
   }
 
-  private static void requireStoppedControllers(Settings settings, List<String> addresses) {
+  private void requireStoppedControllers(Settings settings, List<String> addresses) {
     if (!addresses.isEmpty()) {
       requireStoppedControllers(
           settings.withValue(
@@ -127,14 +129,38 @@ final class RestoreCommand implements Runnable {
     }
   }
 
-  private static void requireStoppedControllers(Settings settings) {
-    try (var client = new QuorumClient(settings)) {
-      for (QuorumClient.Member member : client.describeMembers()) {
+  private void requireStoppedControllers(Settings settings) {
+    requireStoppedMembers(
+        () -> {
+          // A reused connection would time out in its handshake, which counts as unreachable.
+          try (var client = new QuorumClient(settings)) {
+            return client.describeMembers();
+          }
+        },
+        forced);
+  }
+
+  /** A paused or slow controller accepts connections, so a missing answer proves no exit. */
+  static void requireStoppedMembers(
+      Supplier<List<QuorumClient.Member>> describeMembers, boolean forced) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      List<QuorumClient.Member> members =
+          describeMembers.get().stream().filter(member -> !member.unreachable()).toList();
+      for (QuorumClient.Member member : members) {
         if (member.status() != null) {
           throw new OperationException(
               "Controller %d is running at %s. Stop all controllers first."
                   .formatted(member.nodeId(), member.address()));
         }
+      }
+      if (members.isEmpty() || forced) {
+        return;
+      }
+      if (attemptCount == MAX_CHECK_ATTEMPT_COUNT) {
+        QuorumClient.Member member = members.getFirst();
+        throw new OperationException(
+            "Cannot tell whether controller %d at %s is running: %s. Stop it, or add --force if no controller has that address."
+                .formatted(member.nodeId(), member.address(), member.error()));
       }
     }
   }

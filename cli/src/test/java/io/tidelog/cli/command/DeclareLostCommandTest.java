@@ -31,6 +31,7 @@ class DeclareLostCommandTest {
         new MirrorStatus(
             problem.isEmpty(), false, problem, "", false, false, "", "", false, Set.of());
     var leader = new MemberStatus(1, true, 1, 1, List.of(), true, mirror, List.of(), 3, 0);
-    return List.of(new Member(0, address, null, "refused"), new Member(1, address, leader, ""));
+    return List.of(
+        new Member(0, address, null, "refused", true), new Member(1, address, leader, "", false));
   }
 }

@@ -75,7 +75,7 @@ class StatusCollectorTest {
 
   private static QuorumClient.Member createController(int memberCount) {
     var status = new MemberStatus(0, true, 1, 1, List.of(), true, null, List.of(), memberCount, 0);
-    return new QuorumClient.Member(0, ADDRESS, status, "");
+    return new QuorumClient.Member(0, ADDRESS, status, "", false);
   }
 
   private static BrokerStatus createBroker(int brokerId, Phase phase, boolean hasOpenWal) {
