@@ -23,12 +23,12 @@ From feature level 3, CreateAcls, DeleteAcls and AlterUserScramCredentials succe
 
 | May serve from a former view | Awaited until |
 |---|---|
-| A running broker | It has applied the change, or is fenced |
-| A reader or a fenced broker | It has applied the change, or its last poll is 3 s old. A reader then compares its view with a broker's |
-| The writer of a revoked WAL | The WAL is fenced |
-| A node that has polled only the previous leader | The term is 3 s old |
+| A running broker | It has applied the change, or is fenced. [500 ms longer](revocations-1-cut-off-reader-served-after-a-revocation.md) if a reader relies on its view |
+| A reader or a fenced broker | It has applied the change, or its last poll is 3.5 s old. A reader then compares its view with a broker's |
+| The writer of a revoked WAL | The WAL has been fenced for 1 s |
+| A node that has polled only the previous leader | The term is 3.5 s old |
 
 After 20 s the request fails with `REQUEST_TIMED_OUT`, says that the change is committed, and names those nodes. A repetition that has nothing to change waits too.
 Grants wait as well, because an ALLOW ACL can end the access that a resource without ACLs gives to all.
 
-**Cost.** One more query for each change, and up to 3 s after a node's exit or an election. While a WAL cannot be fenced, changes take effect but are not confirmed.
+**Cost.** One more query for each change, and up to 3.5 s after a node's exit or an election. While a WAL cannot be fenced, changes take effect but are not confirmed.

@@ -183,7 +183,7 @@ public final class BrokerNode implements Node {
     log.addListener(copiers);
     LinkMetrics.registerCopiedBytes(copiers::getCopiedBytes, metrics);
     var fenceCheck = new FenceCheck(this::getViewFreshness, log::confirmOwnership);
-    RpcOwnerClient.servePolls(rpcServer, rpcLoop.next(), log, fenceCheck);
+    RpcOwnerClient.servePolls(rpcServer, rpcLoop.next(), log, fenceCheck, this::getViewFreshness);
     var apis = new ApiRegistry();
     controlPlane =
         new ControlPlane(

@@ -3,6 +3,7 @@ package io.tidelog.broker;
 import io.netty.channel.EventLoop;
 import io.tidelog.broker.partition.FenceCheck;
 import io.tidelog.common.settings.Settings;
+import io.tidelog.controller.client.ViewFreshness;
 import io.tidelog.log.api.Log;
 import io.tidelog.log.remote.OwnerClient;
 import io.tidelog.log.remote.OwnerFeed;
@@ -12,6 +13,7 @@ import io.tidelog.rpc.RpcClient;
 import io.tidelog.rpc.RpcMethod;
 import io.tidelog.rpc.RpcServer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Carries a reader's polls to the brokers, on connections that no read of a tail shares. */
 public final class RpcOwnerClient implements OwnerClient {
@@ -27,7 +29,12 @@ public final class RpcOwnerClient implements OwnerClient {
   }
 
   /** {@code eventLoop} is the only one of {@code server}. */
-  static void servePolls(RpcServer server, EventLoop eventLoop, Log log, FenceCheck fenceCheck) {
+  static void servePolls(
+      RpcServer server,
+      EventLoop eventLoop,
+      Log log,
+      FenceCheck fenceCheck,
+      Supplier<ViewFreshness> viewFreshness) {
     var feed =
         new OwnerFeed(
             log,
@@ -37,7 +44,15 @@ public final class RpcOwnerClient implements OwnerClient {
             },
             eventLoop);
     log.addListener(feed);
-    server.addHandler(METHOD, feed::answerPoll);
+    server.addHandler(
+        METHOD,
+        poll -> {
+          // RemoteLog.confirmView names no partition.
+          if (poll.partitions().isEmpty()) {
+            viewFreshness.get().recordViewCheck(System.nanoTime());
+          }
+          return feed.answerPoll(poll);
+        });
   }
 
   @Override

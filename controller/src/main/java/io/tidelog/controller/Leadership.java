@@ -101,6 +101,7 @@ public final class Leadership implements AutoCloseable {
   public void onCommandApplied(Command command, CommandResult result) {
     supervisor.onCommandApplied(command, result);
     trimFailures.onCommandApplied(command, result);
+    views.onCommandApplied(command);
     deletionClock.scheduleAdvance();
     polls.onStateChanged();
   }
@@ -208,7 +209,7 @@ public final class Leadership implements AutoCloseable {
 
   public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
     supervisor.onUpdatePoll(poll.brokerId(), poll.knownVersion());
-    views.recordPoll(poll.brokerId(), poll.knownVersion());
+    views.recordPoll(poll.brokerId(), poll.knownVersion(), poll.hasRecentViewCheck());
     return polls.pollUpdate(poll);
   }
 

@@ -7,6 +7,7 @@ import io.tidelog.common.ManualScheduler;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.Reader;
 import io.tidelog.metadata.model.Wal;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ class ViewVersionsTest {
 
   @Test
   void awaitsAnIsolatedBrokerUntilItsWalIsFenced() {
-    views.recordPoll(0, VERSION - 1);
+    views.recordPoll(0, VERSION - 1, false);
     scheduler.runFor(60_000);
     assertEquals(List.of("broker 0"), listStaleViews(Broker.Phase.ACTIVE));
 
@@ -29,10 +30,10 @@ class ViewVersionsTest {
 
   @Test
   void awaitsOtherNodesWhileTheyTrustTheirLastPoll() {
-    scheduler.runFor(3000);
-    views.recordPoll(0, VERSION - 1);
-    views.recordPoll(Reader.FIRST_NODE_ID + 2, VERSION - 1);
-    scheduler.runFor(2999);
+    scheduler.runFor(3500);
+    views.recordPoll(0, VERSION - 1, false);
+    views.recordPoll(Reader.FIRST_NODE_ID + 2, VERSION - 1, false);
+    scheduler.runFor(3499);
     assertEquals(List.of("broker 0", "reader 2"), listStaleViews(Broker.Phase.FENCED));
 
     scheduler.runFor(1);
@@ -42,11 +43,37 @@ class ViewVersionsTest {
   @Test
   void aNewLeaderAwaitsTheNodesThatItDoesNotKnow() {
     assertEquals(2, listStaleViews(Broker.Phase.ACTIVE).size());
-    views.recordPoll(0, VERSION);
+    views.recordPoll(0, VERSION, false);
     assertEquals(1, listStaleViews(Broker.Phase.ACTIVE).size());
 
-    scheduler.runFor(3000);
+    scheduler.runFor(3500);
     assertEquals(List.of(), listStaleViews(Broker.Phase.ACTIVE));
+  }
+
+  @Test
+  void awaitsTheExpiryOfAReadersComparisonWithAFormerView() {
+    scheduler.runFor(3500);
+    views.recordPoll(0, VERSION - 1, false);
+    views.recordPoll(0, VERSION, true);
+    scheduler.runFor(499);
+    views.recordPoll(0, VERSION + 1, true);
+    assertEquals(List.of("broker 0"), listStaleViews(Broker.Phase.ACTIVE));
+
+    scheduler.runFor(1);
+    assertEquals(List.of(), listStaleViews(Broker.Phase.ACTIVE));
+    views.recordPoll(0, VERSION + 2, true);
+    assertEquals(List.of(), listStaleViews(Broker.Phase.ACTIVE));
+  }
+
+  @Test
+  void awaitsTheExpiryOfAFormerWritersLastFenceRead() {
+    scheduler.runFor(3500);
+    views.onCommandApplied(new BrokerCommand.CommitWalEnd(7, 8, 0));
+    scheduler.runFor(999);
+    assertEquals(List.of("the former writer of WAL 7"), listStaleViews(Broker.Phase.FENCED));
+
+    scheduler.runFor(1);
+    assertEquals(List.of(), listStaleViews(Broker.Phase.FENCED));
   }
 
   private List<String> listStaleViews(Broker.Phase phase, Wal... wals) {

@@ -21,7 +21,7 @@ public final class FenceCheck {
   /** Exceeds the time for which Ceph blocks all volumes after the loss of a zone. */
   private static final long COMMON_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
-  private static final long MAX_READ_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_READ_AGE_NS = ViewFreshness.MAX_CHECK_AGE_NS;
 
   private final Supplier<ViewFreshness> viewFreshness;
   private final Supplier<CompletableFuture<Boolean>> confirmOwnership;

@@ -94,8 +94,15 @@ public final class ControllerProtocol {
   /**
    * A long poll for the changes after {@code knownVersion}, or for the full state if that is 0. The
    * answer has at least {@code minVersion}, also if it comes from a leader that has been replaced.
+   *
+   * @param hasRecentViewCheck see {@link ViewFreshness#hasRecentViewCheck}
    */
-  public record UpdatePoll(int brokerId, long knownVersion, long minVersion) {}
+  public record UpdatePoll(
+      int brokerId, long knownVersion, long minVersion, boolean hasRecentViewCheck) {
+    public UpdatePoll(int brokerId, long knownVersion, long minVersion) {
+      this(brokerId, knownVersion, minVersion, false);
+    }
+  }
 
   public static String describeUnsupportedController(Address address) {
     return "The controller at %s runs release 0.2.0, which cannot share a cluster with this release. Upgrade every node to 0.3.0 first, or stop all nodes before this upgrade."

@@ -228,7 +228,12 @@ public final class ControllerSession implements AutoCloseable {
     long sendTimeNs = scheduler.getTimeNs();
     long epoch = brokerEpoch;
     heartbeatScheduler.onCompletion(
-        client.pollUpdate(new UpdatePoll(identity.brokerId(), knownVersion, minVersion)),
+        client.pollUpdate(
+            new UpdatePoll(
+                identity.brokerId(),
+                knownVersion,
+                minVersion,
+                viewFreshness.hasRecentViewCheck(sendTimeNs))),
         update -> {
           checkState(
               update.version() >= minVersion,

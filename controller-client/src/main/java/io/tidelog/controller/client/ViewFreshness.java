@@ -1,5 +1,6 @@
 package io.tidelog.controller.client;
 
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -12,12 +13,16 @@ public final class ViewFreshness {
   /** The controller holds a poll for up to a second, so the normal age is up to two. */
   public static final long MAX_POLL_AGE_NS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How long a fence read, or a reader's comparison with a broker's view, replaces a poll. */
+  public static final long MAX_CHECK_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long MAX_HEARTBEAT_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final BooleanSupplier hasControllerContact;
   private volatile boolean hasPolled;
   private volatile long pollTimeNs;
   private volatile long heartbeatTimeNs;
+  private volatile OptionalLong viewCheckTimeNs = OptionalLong.empty();
 
   /** When the heartbeats last resumed. The controller may have fenced the broker before that. */
   private volatile long resumeTimeNs;
@@ -49,6 +54,16 @@ public final class ViewFreshness {
   public void recordUpdate(long sendTimeNs) {
     pollTimeNs = sendTimeNs;
     hasPolled = true;
+  }
+
+  /** Records that a reader compares its view with this broker's. Precedes the comparison. */
+  public void recordViewCheck(long nowNs) {
+    viewCheckTimeNs = OptionalLong.of(nowNs);
+  }
+
+  /** Returns whether a reader may still rely on a comparison with a former view of this broker. */
+  public boolean hasRecentViewCheck(long nowNs) {
+    return viewCheckTimeNs.stream().anyMatch(timeNs -> nowNs - timeNs <= MAX_CHECK_AGE_NS);
   }
 
   /** Returns the time since the view's poll was sent, or Long.MAX_VALUE without a view. */

@@ -34,6 +34,7 @@ class ControllerSessionTest {
   private final ClusterState state = new ClusterState();
   private final List<Heartbeat> heartbeats = new ArrayList<>();
   private final List<Delivery> deliveries = new ArrayList<>();
+  private final List<UpdatePoll> polls = new ArrayList<>();
   private final SessionClient client =
       new SessionClient() {
         @Override
@@ -55,6 +56,7 @@ class ControllerSessionTest {
 
         @Override
         public CompletableFuture<ClusterUpdate> pollUpdate(UpdatePoll poll) {
+          polls.add(poll);
           var update = new CompletableFuture<ClusterUpdate>();
           scheduler.scheduleMs(
               10, () -> update.complete(state.getUpdate(poll.brokerId(), poll.knownVersion())));
@@ -86,6 +88,18 @@ class ControllerSessionTest {
     scheduler.runFor(1000);
     assertEquals(10, heartbeats.size());
     assertEquals(2, heartbeats.stream().filter(heartbeat -> heartbeat.load() != null).count());
+  }
+
+  @Test
+  void reportsAReadersViewCheckUntilItExpires() {
+    assertEquals(0, polls.stream().filter(UpdatePoll::hasRecentViewCheck).count());
+
+    session.getViewFreshness().recordViewCheck(scheduler.getTimeNs());
+    polls.clear();
+    scheduler.runFor(1000);
+
+    assertEquals(50, polls.stream().takeWhile(UpdatePoll::hasRecentViewCheck).count());
+    assertEquals(100, polls.size());
   }
 
   @Test
