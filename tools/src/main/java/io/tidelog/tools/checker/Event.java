@@ -134,6 +134,10 @@ public sealed interface Event {
    */
   record IdleMove(int partitionCount, long receivedBytes, long maintenanceBytes) implements Event {}
 
+  /** A request to move {@code partition} during a burst of sends to it. */
+  record BurstMove(TopicPartition partition, long startNs, long endNs, Outcome outcome)
+      implements Event {}
+
   /** A whole partition, read by a new consumer after the faults and the writes have ended. */
   record FinalRead(
       TopicPartition partition,

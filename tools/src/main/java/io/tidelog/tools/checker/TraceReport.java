@@ -61,6 +61,7 @@ public final class TraceReport {
         Offset commits: %s
         Acknowledgements in share groups: %s
         Offset fetches: %d, offset queries: %d, deletions: %d
+        Move requests during bursts of sends: %s
         Records in the final logs: %d, with %d bytes of values
         Limits reached: %s
         %s\
@@ -77,6 +78,7 @@ public final class TraceReport {
         trace.getEvents(OffsetFetch.class).size(),
         trace.getEvents(OffsetQuery.class).size(),
         trace.getEvents(Deletion.class).size(),
+        countBy(trace.getEvents(Event.BurstMove.class), Event.BurstMove::outcome),
         trace.getEvents(Event.FinalRead.class).stream()
             .filter(read -> !read.committedOnly())
             .mapToLong(read -> read.entries().size())

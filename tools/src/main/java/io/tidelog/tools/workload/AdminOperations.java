@@ -2,6 +2,7 @@ package io.tidelog.tools.workload;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidelog.tools.checker.Event;
+import io.tidelog.tools.checker.Event.BurstMove;
 import io.tidelog.tools.checker.Event.Deletion;
 import io.tidelog.tools.checker.Event.OffsetFetch;
 import io.tidelog.tools.checker.Event.OffsetQuery;
@@ -259,21 +260,32 @@ final class AdminOperations implements AutoCloseable {
   }
 
   /**
-   * Requests a move to the broker at {@code brokerIndex} modulo their count, and ignores the
-   * result.
+   * Requests a move to the broker at {@code brokerIndex} modulo their count, and records the
+   * outcome without waiting for it.
    */
   void startMove(TopicPartition partition, int brokerIndex) {
+    long startNs = context.getTimeNs();
     var _ =
         moveAdmin
             .describeCluster()
             .nodes()
-            .thenApply(
+            .toCompletionStage()
+            .thenCompose(
                 brokers -> {
                   int brokerId =
                       List.copyOf(brokers).get(Math.floorMod(brokerIndex, brokers.size())).id();
-                  return moveAdmin.alterPartitionReassignments(
-                      Map.of(
-                          partition, Optional.of(new NewPartitionReassignment(List.of(brokerId)))));
+                  var target = Optional.of(new NewPartitionReassignment(List.of(brokerId)));
+                  return moveAdmin
+                      .alterPartitionReassignments(Map.of(partition, target))
+                      .all()
+                      .toCompletionStage();
+                })
+            .whenComplete(
+                (_, error) -> {
+                  Outcome outcome = error == null ? Outcome.SUCCEEDED : Outcome.UNKNOWN;
+                  context
+                      .getTrace()
+                      .addEvent(new BurstMove(partition, startNs, context.getTimeNs(), outcome));
                 });
   }
 
