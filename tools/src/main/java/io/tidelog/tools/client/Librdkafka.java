@@ -33,8 +33,8 @@ public final class Librdkafka implements ClientLibrary {
       return fields.get(JAVA_INT, 0);
     }
 
-    MemorySegment getTopic() {
-      return fields.get(ADDRESS, 8);
+    long getTopicAddress() {
+      return fields.get(JAVA_LONG, 8);
     }
 
     int getPartitionIndex() {
@@ -59,11 +59,13 @@ public final class Librdkafka implements ClientLibrary {
 
     /** The field at {@code position} is a pointer, and the next field is its size in bytes. */
     private @Nullable ByteBuffer copyBytes(int position) {
-      MemorySegment pointer = fields.get(ADDRESS, position);
-      long sizeBytes = fields.get(JAVA_LONG, position + Long.BYTES);
-      return pointer.address() == 0
-          ? null
-          : ByteBuffer.wrap(pointer.reinterpret(sizeBytes).toArray(JAVA_BYTE));
+      long address = fields.get(JAVA_LONG, position);
+      if (address == 0) {
+        return null;
+      }
+      byte[] bytes = new byte[Math.toIntExact(fields.get(JAVA_LONG, position + Long.BYTES))];
+      MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, bytes, 0, bytes.length);
+      return ByteBuffer.wrap(bytes);
     }
   }
 
@@ -82,11 +84,17 @@ public final class Librdkafka implements ClientLibrary {
   private static final int LIST_ELEMENT_SIZE_BYTES = 64;
   private static final int DESTROY_WITHOUT_CONSUMER_CLOSE = 0x8;
 
+  /** Reading through one segment avoids creating a segment for each pointer. */
+  private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   private final NativeLibrary functions;
+  private final EventFunctions eventFunctions;
 
   public Librdkafka(String library) {
     try {
-      functions = new NativeLibrary(SymbolLookup.libraryLookup(library, Arena.global()));
+      SymbolLookup symbols = SymbolLookup.libraryLookup(library, Arena.global());
+      functions = new NativeLibrary(symbols);
+      eventFunctions = new EventFunctions(symbols);
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(
           "Cannot load "
@@ -148,24 +156,24 @@ public final class Librdkafka implements ClientLibrary {
   /** Passes the next event and its type to {@code handler}, and returns whether there was one. */
   boolean pollEvent(
       MemorySegment queue, int timeoutMs, BiConsumer<Integer, MemorySegment> handler) {
-    MemorySegment event = callPointer("queue_poll", queue, timeoutMs);
-    if (event.address() == 0) {
+    long event = eventFunctions.pollQueue(queue.address(), timeoutMs);
+    if (event == 0) {
       return false;
     }
     try {
-      handler.accept(callInt("event_type", event), event);
+      handler.accept(eventFunctions.getType(event), MemorySegment.ofAddress(event));
       return true;
     } finally {
-      callVoid("event_destroy", event);
+      eventFunctions.destroyEvent(event);
     }
   }
 
   List<Message> readMessages(MemorySegment event) {
     var messages = new ArrayList<Message>();
-    for (MemorySegment pointer = callPointer("event_message_next", event);
-        pointer.address() != 0;
-        pointer = callPointer("event_message_next", event)) {
-      messages.add(new Message(pointer.reinterpret(MESSAGE_SIZE_BYTES)));
+    for (long address = eventFunctions.takeMessage(event.address());
+        address != 0;
+        address = eventFunctions.takeMessage(event.address())) {
+      messages.add(new Message(ADDRESS_SPACE.asSlice(address, MESSAGE_SIZE_BYTES)));
     }
     return messages;
   }

@@ -40,6 +40,10 @@ final class LibrdkafkaConsumer implements ConsumerClient {
   private final MemorySegment client;
   private final MemorySegment queue;
   private final Queue<Consumer<Map<TopicPartition, Long>>> commitCallbacks = new ArrayDeque<>();
+
+  /** Valid for one poll, during which the assignment keeps its topics from being freed. */
+  private final Map<Long, String> topicNamesByAddress = new HashMap<>();
+
   private RebalanceListener listener = _ -> {};
 
   /** A rebalance or an error, which takes effect after the records that precede it are returned. */
@@ -81,6 +85,7 @@ final class LibrdkafkaConsumer implements ConsumerClient {
       deferredEvent = null;
       action.run();
     }
+    topicNamesByAddress.clear();
     var records = new ArrayList<ConsumerRecord<ByteBuffer, ByteBuffer>>();
     for (int count = 0; count < MAX_EVENTS_PER_POLL && deferredEvent == null; count++) {
       int timeoutMs = count == 0 ? (int) timeout.toMillis() : 0;
@@ -134,6 +139,11 @@ final class LibrdkafkaConsumer implements ConsumerClient {
 
   private void handleEvent(
       int type, MemorySegment event, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+    // librdkafka reports a failed fetch as an error event.
+    if (type == EVENT_FETCH) {
+      library.readMessages(event).forEach(message -> records.add(copyRecord(message)));
+      return;
+    }
     int errorCode = library.callInt("event_error", event);
     if (type == EVENT_REBALANCE && errorCode == ERR_ASSIGN_PARTITIONS) {
       Map<TopicPartition, Long> positions = readOffsets(event);
@@ -156,17 +166,18 @@ final class LibrdkafkaConsumer implements ConsumerClient {
           };
     } else if (errorCode != 0) {
       LOG.info("librdkafka consumer: {}", library.callString("event_error_string", event));
-    } else if (type == EVENT_FETCH) {
-      for (Librdkafka.Message message : library.readMessages(event)) {
-        records.add(
-            new ConsumerRecord<>(
-                library.callString("topic_name", message.getTopic()),
-                message.getPartitionIndex(),
-                message.getOffset(),
-                message.copyKey(),
-                message.copyValue()));
-      }
     }
+  }
+
+  private ConsumerRecord<ByteBuffer, ByteBuffer> copyRecord(Librdkafka.Message message) {
+    return new ConsumerRecord<>(
+        topicNamesByAddress.computeIfAbsent(
+            message.getTopicAddress(),
+            address -> library.callString("topic_name", MemorySegment.ofAddress(address))),
+        message.getPartitionIndex(),
+        message.getOffset(),
+        message.copyKey(),
+        message.copyValue());
   }
 
   private void revokePartitions() {
