@@ -36,13 +36,13 @@ final class PartitionEstimates {
     final long partitionId;
     final boolean internal;
 
-    /** Per second and without smoothing, in the previous owner's last report. */
+    /** From clients, per second and without smoothing, in the previous owner's last report. */
     double batchesBeforeMove;
 
     /** The time of the current owner's first report. */
     long moveTimeMs;
 
-    /** The time of the last report with appends. */
+    /** The time of the last report with clients' appends. */
     long appendTimeMs = Long.MIN_VALUE;
 
     private Owner owner;
@@ -111,7 +111,7 @@ final class PartitionEstimates {
     return new Load(totalBytesIn, totalBytesOut, totalBatches, 0).raiseTo(Load.ZERO);
   }
 
-  /** Returns the time of the last report with appends to a user partition. */
+  /** Returns the time of the last report with clients' appends to a user partition. */
   long getLastAppendTimeMs() {
     return lastAppendTimeMs;
   }
@@ -229,8 +229,8 @@ final class PartitionEstimates {
       estimate.batchesBeforeMove = estimate.latestBatches;
       estimate.moveTimeMs = timeMs;
     }
-    estimate.latestBatches = batches;
-    if (batches > 0) {
+    estimate.latestBatches = batches > 0 && isWrittenByLink(estimate) ? 0 : batches;
+    if (estimate.latestBatches > 0) {
       estimate.appendTimeMs = timeMs;
       lastAppendTimeMs = estimate.internal ? lastAppendTimeMs : timeMs;
     }
@@ -245,6 +245,12 @@ final class PartitionEstimates {
         (bytesIn - estimate.bytesIn) * weight,
         (bytesOut - estimate.bytesOut) * weight,
         (batches - estimate.batches) * weight);
+  }
+
+  /** A link appends without any request of a client. */
+  private boolean isWrittenByLink(Estimate estimate) {
+    Topic topic = context.findTopic(PartitionIds.getTopicNumber(estimate.partitionId));
+    return topic != null && topic.isUnpromoted();
   }
 
   private void addRates(Estimate estimate, double bytesIn, double bytesOut, double batches) {

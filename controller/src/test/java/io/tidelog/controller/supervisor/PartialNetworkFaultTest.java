@@ -5,14 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tidelog.common.ExpectedFailure;
+import io.tidelog.common.codec.FeatureLevel;
+import io.tidelog.metadata.model.ActiveFeatureLevel;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
+import io.tidelog.metadata.model.Link;
+import io.tidelog.metadata.model.LinkCredentials;
+import io.tidelog.metadata.protocol.LinkCommand;
+import io.tidelog.metadata.protocol.TopicCommand;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +45,41 @@ class PartialNetworkFaultTest {
     assertTrue(runUntilEvacuated(brokerId) < 25_000);
 
     assertOnlyTrialsFor(brokerId, 120);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsANewWalWhoseOnlyTrafficIsTheCopyOfALink(boolean joining) {
+    fleet = new SimulatedFleet(1, 2, Map.of());
+    fleet.hasOnlyLinkTraffic = true;
+    fleet.bytesPerSecondByPartitionId = _ -> 100_000;
+    createLinkedTopic();
+    runForSeconds(30);
+
+    if (!joining) {
+      fleet.drainBrokers(List.of(1));
+      fleet.runUntil(() -> !fleet.getBroker(1).isRunning());
+    }
+    int brokerId = joining ? 2 : 1;
+    fleet.startBroker(brokerId);
+    runForSeconds(120);
+
+    assertEquals(Set.of(), evacuatedIds);
+    assertTrue(fleet.getPartitionCount(brokerId) > 0);
+  }
+
+  private void createLinkedTopic() {
+    fleet.applyCommand(
+        new TopicCommand.UpdateEntries(
+            ActiveFeatureLevel.createEntry(FeatureLevel.LINKS), List.of()));
+    var linkId = new UUID(2, 1);
+    var options = new Link.Options("source:9092", ".*", 0, false, Set.of());
+    fleet.applyCommand(
+        new LinkCommand.CreateLink(linkId, "link", "source", options, LinkCredentials.NONE));
+    var topic =
+        new LinkCommand.SourceTopic(
+            new UUID(2, 2), "copied", SHARE_COUNT, Map.of(), 1, 1, List.of(), 0);
+    fleet.applyCommand(new LinkCommand.MirrorTopics(linkId, List.of(topic)));
   }
 
   @Test

@@ -221,7 +221,8 @@ final class SimulatedBroker {
     if (clientRoundTripMs < BrokerHealth.MAX_ROUND_TRIP_MS) {
       connectedEpoch = brokerEpoch;
     }
-    boolean hasClients = connectedEpoch == brokerEpoch && !loads.isEmpty();
+    boolean hasClients =
+        connectedEpoch == brokerEpoch && !loads.isEmpty() && !fleet.hasOnlyLinkTraffic;
     List<PartitionLoad> markerLoads =
         loads.stream()
             .limit(receivesMarkers ? 1 : 0)
@@ -234,7 +235,8 @@ final class SimulatedBroker {
       loads.clear();
     }
     long bytesPerSecond = loads.stream().mapToLong(PartitionLoad::bytesInPerSecond).sum();
-    int requestsPerSecond = (int) (bytesPerSecond / fleet.requestSizeBytes);
+    int requestsPerSecond =
+        fleet.hasOnlyLinkTraffic ? 0 : (int) (bytesPerSecond / fleet.requestSizeBytes);
     int latencyMs =
         wals.stream().filter(Wal::isWritable).mapToInt(fleet.writeLatencyMsByWal).max().orElse(0);
     requestCount += requestsPerSecond;

@@ -71,6 +71,7 @@ final class SimulatedFleet {
   long walUsedBytes;
   long failedUploadCount;
   boolean uploadsFailing;
+  boolean hasOnlyLinkTraffic;
   int clientHostCount = 1;
   int requestSizeBytes = 1000;
   ToIntFunction<Wal> writeLatencyMsByWal = _ -> 1;
