@@ -7,6 +7,7 @@
 
 **Cause.** `volume.emulation.enabled` defaulted to `true`, so that local clusters needed no setting. Only the units and the chart turned it off.
 
-**Fix.** The default is `false`. A local cluster and the chart's stand-ins set it for their own services, and the units and the chart no longer name it otherwise.
+**Fix.** The default is `false`. A local cluster and the chart's stand-ins set it for their own services.
+At first the units and the chart no longer set it to `false`. That was wrong: with them, a service that was rolled back to 0.4.0 would have run the emulator. They set it again.
 
 **Cost.** A service that was started by hand without the setting now allocates each new volume in full.

@@ -72,6 +72,8 @@ imagePullSecrets:
   "kafka.tls.key.file" "/etc/tidelog-tls/tls.key") }}
 {{- end }}
 {{- if include "tidelog.runsVolumeServices" . }}
+{{- /* The default is true in 0.4.0, to which the image may be rolled back. */}}
+{{- $_ := set $settings "volume.emulation.enabled" false }}
 {{- $_ := set $settings "volume.service.addresses" (include "tidelog.addresses" (list "volume-service-%d.volume-service:9093" .Values.volumeService.initialReplicas)) }}
 {{- end }}
 {{- $_ := mergeOverwrite $settings .Values.settings }}

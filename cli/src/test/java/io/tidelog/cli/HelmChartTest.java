@@ -211,6 +211,7 @@ class HelmChartTest {
   void runsVolumeServicesWithoutTheEmulatorAndAddsOneWithoutRestartingTheBrokers()
       throws Exception {
     renderChart(ENDPOINT, "settings.volume\\.backend=service");
+    assertTrue(loadSettings().hasValue(VolumeSettings.EMULATION_ENABLED), "0.4.0 defaults to true");
     assertFalse(loadSettings().getValue(VolumeSettings.EMULATION_ENABLED));
     assertEquals(
         listAddresses("volume-service", "", loadSettings().getValue(NodeSettings.RPC_PORT)),
