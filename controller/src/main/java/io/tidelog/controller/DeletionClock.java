@@ -79,7 +79,9 @@ final class DeletionClock implements AutoCloseable {
         startClockMs + TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNs() - startTimeNs);
     long maxGraceMs = Math.min(configuredGraceMs.getAsLong(), eraseDelays.getMaxPendingGraceMs());
     scheduler.onCompletion(
-        submit.apply(new AdvanceDeletionClock(clockMs, getGraceMs(), maxGraceMs)),
+        submit.apply(
+            new AdvanceDeletionClock(
+                clockMs, getGraceMs(), maxGraceMs, eraseDelays.getMinNewDeletionId())),
         result -> finishAdvance(result.status() == CommandResult.Status.OK),
         _ -> finishAdvance(false));
   }

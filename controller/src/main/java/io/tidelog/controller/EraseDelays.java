@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
  */
 final class EraseDelays {
   private final Map<Long, Long> delaysMsByBrokerEpoch = new HashMap<>();
+  private Set<Long> runningEpochs = Set.of();
+  private long minNewDeletionId;
   private long maxGraceMs;
 
   /** The highest limit so far, which is unknown after an election. Is 0 if there has been none. */
@@ -25,12 +27,20 @@ final class EraseDelays {
     highestLimitMs = storedGraceMs > 0 ? Long.MAX_VALUE : 0;
   }
 
-  void recordDelay(long brokerEpoch, long delayMs, Collection<Broker> brokers) {
-    Set<Long> runningEpochs =
+  /** Must be called after each registration and before {@link #recordDelay}. */
+  void updateBrokers(Collection<Broker> brokers, long stateVersion) {
+    Set<Long> epochs =
         brokers.stream()
             .filter(Broker::isRunning)
             .map(Broker::brokerEpoch)
             .collect(Collectors.toSet());
+    if (runningEpochs.isEmpty() || !epochs.containsAll(runningEpochs)) {
+      minNewDeletionId = stateVersion + 1;
+    }
+    runningEpochs = epochs;
+  }
+
+  void recordDelay(long brokerEpoch, long delayMs) {
     delaysMsByBrokerEpoch.put(brokerEpoch, delayMs);
     delaysMsByBrokerEpoch.keySet().retainAll(runningEpochs);
     if (!delaysMsByBrokerEpoch.isEmpty()) {
@@ -59,6 +69,14 @@ final class EraseDelays {
    */
   long getMaxPendingGraceMs() {
     return highestLimitMs > 0 ? highestLimitMs : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the id from which deletions get the current limit even if it has fallen since: every
+   * broker that has run since then is still running, and may have reported late. Is 0 if unknown.
+   */
+  long getMinNewDeletionId() {
+    return minNewDeletionId;
   }
 
   /** Returns 0 before the first report. */

@@ -11,6 +11,7 @@ import io.tidelog.controller.supervisor.Supervisor;
 import io.tidelog.metadata.model.ClusterSettings;
 import io.tidelog.metadata.model.ClusterUpdate;
 import io.tidelog.metadata.model.DynamicSettings;
+import io.tidelog.metadata.protocol.BrokerCommand;
 import io.tidelog.metadata.protocol.ClockQuery;
 import io.tidelog.metadata.protocol.ClusterQuery;
 import io.tidelog.metadata.protocol.Command;
@@ -102,6 +103,9 @@ public final class Leadership implements AutoCloseable {
     supervisor.onCommandApplied(command, result);
     trimFailures.onCommandApplied(command, result);
     views.onCommandApplied(command);
+    if (command instanceof BrokerCommand.RegisterBroker) {
+      eraseDelays.updateBrokers(state.getFleet().getBrokers(), state.getVersion());
+    }
     deletionClock.scheduleAdvance();
     polls.onStateChanged();
   }
@@ -175,8 +179,8 @@ public final class Leadership implements AutoCloseable {
   }
 
   private CompletableFuture<HistoryQuery.FoundJob> findJob(HistoryQuery.FindJob request) {
-    eraseDelays.recordDelay(
-        request.brokerEpoch(), request.policy().eraseDelayMs(), state.getFleet().getBrokers());
+    eraseDelays.updateBrokers(state.getFleet().getBrokers(), state.getVersion());
+    eraseDelays.recordDelay(request.brokerEpoch(), request.policy().eraseDelayMs());
     deletionClock.scheduleAdvance();
     return backups
         .findJob(request, this::planJob)

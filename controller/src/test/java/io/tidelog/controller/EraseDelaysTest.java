@@ -15,10 +15,10 @@ class EraseDelaysTest {
   @Test
   void theLimitRisesWhenABrokerRestartsWithALongerDeadline() {
     var delays = new EraseDelays(0);
-    delays.recordDelay(1, SHORT_DELAY_MS, createBrokers(1));
+    reportDelay(delays, 1, SHORT_DELAY_MS, createBrokers(1));
     assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
 
-    delays.recordDelay(2, LONG_DELAY_MS, createBrokers(2));
+    reportDelay(delays, 2, LONG_DELAY_MS, createBrokers(2));
 
     assertEquals(LONG_DELAY_MS, delays.getMaxGraceMs());
     assertEquals(LONG_DELAY_MS, delays.getMinDelayMs());
@@ -27,13 +27,13 @@ class EraseDelaysTest {
   @Test
   void theLimitFallsOnlyOnceEveryRunningBrokerHasAShorterDeadline() {
     var delays = new EraseDelays(LONG_DELAY_MS);
-    delays.recordDelay(1, SHORT_DELAY_MS, createBrokers(1, 2));
+    reportDelay(delays, 1, SHORT_DELAY_MS, createBrokers(1, 2));
     assertEquals(LONG_DELAY_MS, delays.getMaxGraceMs());
-    delays.recordDelay(2, LONG_DELAY_MS, createBrokers(1, 2));
-    delays.recordDelay(1, SHORT_DELAY_MS, createBrokers(1, 2));
+    reportDelay(delays, 2, LONG_DELAY_MS, createBrokers(1, 2));
+    reportDelay(delays, 1, SHORT_DELAY_MS, createBrokers(1, 2));
     assertEquals(LONG_DELAY_MS, delays.getMaxGraceMs());
 
-    delays.recordDelay(3, SHORT_DELAY_MS, createBrokers(1, 3));
+    reportDelay(delays, 3, SHORT_DELAY_MS, createBrokers(1, 3));
 
     assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
   }
@@ -41,14 +41,49 @@ class EraseDelaysTest {
   @Test
   void onlyTheFirstLimitShortensPendingDeletions() {
     var delays = new EraseDelays(0);
-    delays.recordDelay(1, LONG_DELAY_MS, createBrokers(1));
+    reportDelay(delays, 1, LONG_DELAY_MS, createBrokers(1));
     assertEquals(LONG_DELAY_MS, delays.getMaxPendingGraceMs());
-    delays.recordDelay(2, SHORT_DELAY_MS, createBrokers(2));
+    reportDelay(delays, 2, SHORT_DELAY_MS, createBrokers(2));
     assertEquals(LONG_DELAY_MS, delays.getMaxPendingGraceMs());
 
     var nextTerm = new EraseDelays(SHORT_DELAY_MS);
-    nextTerm.recordDelay(2, SHORT_DELAY_MS, createBrokers(2));
+    reportDelay(nextTerm, 2, SHORT_DELAY_MS, createBrokers(2));
     assertEquals(Long.MAX_VALUE, nextTerm.getMaxPendingGraceMs());
+  }
+
+  @Test
+  void theLimitAppliesFromTheRegistrationOfABrokerThatReportsLate() {
+    var delays = new EraseDelays(LONG_DELAY_MS);
+    assertEquals(0, delays.getMinNewDeletionId());
+    delays.updateBrokers(createBrokers(1), 10);
+    delays.updateBrokers(createBrokers(1, 2), 20);
+    delays.updateBrokers(createBrokers(1, 2), 30);
+    delays.recordDelay(1, SHORT_DELAY_MS);
+    delays.recordDelay(2, SHORT_DELAY_MS);
+
+    assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
+    assertEquals(11, delays.getMinNewDeletionId());
+  }
+
+  @Test
+  void theLimitDoesNotApplyToTheTimeInWhichAStoppedBrokerRan() {
+    var delays = new EraseDelays(LONG_DELAY_MS);
+    delays.updateBrokers(List.of(), 5);
+    delays.updateBrokers(createBrokers(1), 10);
+    assertEquals(11, delays.getMinNewDeletionId());
+    delays.updateBrokers(createBrokers(1, 2), 20);
+
+    delays.updateBrokers(createBrokers(2), 30);
+    delays.recordDelay(2, SHORT_DELAY_MS);
+
+    assertEquals(SHORT_DELAY_MS, delays.getMaxGraceMs());
+    assertEquals(31, delays.getMinNewDeletionId());
+  }
+
+  private static void reportDelay(
+      EraseDelays delays, long brokerEpoch, long delayMs, List<Broker> brokers) {
+    delays.updateBrokers(brokers, 0);
+    delays.recordDelay(brokerEpoch, delayMs);
   }
 
   private static List<Broker> createBrokers(long... epochs) {

@@ -148,13 +148,14 @@ public sealed interface SupervisorCommand extends Command {
    * @param clockMs the previous leader's last value, plus the monotonic time of this leader's term
    * @param graceMs the period of new deletions
    * @param maxGraceMs up to this, an earlier deletion keeps a longer period
+   * @param minNewDeletionId unless 0, deletions from this id on count as new
    */
   @Tag(441)
   @Since(FeatureLevel.RESTORABLE_DELETIONS)
-  record AdvanceDeletionClock(long clockMs, long graceMs, long maxGraceMs)
+  record AdvanceDeletionClock(long clockMs, long graceMs, long maxGraceMs, long minNewDeletionId)
       implements SupervisorCommand {
     public AdvanceDeletionClock(long clockMs, long graceMs) {
-      this(clockMs, graceMs, graceMs);
+      this(clockMs, graceMs, graceMs, 0);
     }
   }
 }

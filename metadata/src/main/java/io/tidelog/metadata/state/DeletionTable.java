@@ -77,12 +77,15 @@ final class DeletionTable {
     setDeletions(topicNumber, deletions);
   }
 
-  void advanceClock(long newClockMs, long newGraceMs, long maxGraceMs) {
+  void advanceClock(long newClockMs, long newGraceMs, long maxGraceMs, long minNewDeletionId) {
     clockMs = Math.max(clockMs, newClockMs);
     UnaryOperator<RestorableDeletion> update =
         deletion ->
             deletion.withTimes(
-                clockMs, Math.max(newGraceMs, Math.min(getGraceMs(deletion), maxGraceMs)));
+                clockMs,
+                minNewDeletionId > 0 && deletion.deletionId() >= minNewDeletionId
+                    ? newGraceMs
+                    : Math.max(newGraceMs, Math.min(getGraceMs(deletion), maxGraceMs)));
     deletionsByTopicNumber.replaceAll((_, deletions) -> deletions.stream().map(update).toList());
     graceMs = newGraceMs;
   }

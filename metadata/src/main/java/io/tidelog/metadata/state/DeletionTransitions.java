@@ -192,7 +192,8 @@ final class DeletionTransitions {
 
   /** Returns the number of topics removed. */
   int advanceClock(SupervisorCommand.AdvanceDeletionClock command) {
-    deletions.advanceClock(command.clockMs(), command.graceMs(), command.maxGraceMs());
+    deletions.advanceClock(
+        command.clockMs(), command.graceMs(), command.maxGraceMs(), command.minNewDeletionId());
     int topicCount = topics.getTopics().size();
     for (int topicNumber : deletions.listTopicNumbers()) {
       finalizeDeletions(getTopic(topicNumber), deletion -> deletions.getRemainingMs(deletion) == 0);

@@ -55,21 +55,39 @@ class DeletionTransitionsTest {
   void aShorterEraseDeadlineShortensOnlyLaterDeletions() {
     Topic later = fixture.createTopic("later", 1);
     fixture.applyCommand(new TopicCommand.AdvanceLogStartOffsets(Map.of(partitionId, 10L)));
-    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS));
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS, 0));
     fixture.applyCommand(
         new TopicCommand.AdvanceLogStartOffsets(
             Map.of(PartitionIds.of(later.topicNumber(), 0), 10L)));
-    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS));
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS, 0));
     assertEquals(2, listDeletions().size());
 
-    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(1000, 1000, GRACE_MS));
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(1000, 1000, GRACE_MS, 0));
     assertEquals(
         List.of(GRACE_MS - 1000),
         listDeletions().stream().map(DeletionStatus::remainingMs).toList());
 
     // A lower undelete.grace.ms applies to it.
-    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(1000, 1000, 1000));
+    fixture.applyCommand(new SupervisorCommand.AdvanceDeletionClock(1000, 1000, 1000, 0));
     assertEquals(List.of(), listDeletions());
+  }
+
+  @Test
+  void aShorterEraseDeadlineThatIsReportedLateShortensTheDeletionsSinceTheRegistration() {
+    Topic later = fixture.createTopic("later", 1);
+    fixture.applyCommand(new TopicCommand.AdvanceLogStartOffsets(Map.of(partitionId, 10L)));
+    long minNewDeletionId = fixture.state.getVersion() + 1;
+    fixture.applyCommand(
+        new TopicCommand.AdvanceLogStartOffsets(
+            Map.of(PartitionIds.of(later.topicNumber(), 0), 10L)));
+    advanceClock(0);
+
+    fixture.applyCommand(
+        new SupervisorCommand.AdvanceDeletionClock(0, 1000, GRACE_MS, minNewDeletionId));
+
+    assertEquals(
+        List.of(GRACE_MS, 1000L),
+        listDeletions().stream().map(DeletionStatus::remainingMs).toList());
   }
 
   /** The leader stores no grace period before the upgrade is finished. */
