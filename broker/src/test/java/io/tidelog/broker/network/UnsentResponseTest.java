@@ -82,6 +82,29 @@ class UnsentResponseTest {
     assertEquals(150_000, window.getMaxBytes());
   }
 
+  /** A socket's buffers accept a new client's first responses at once, however slowly it reads. */
+  @Test
+  @ExpectedFailure(bug = "saturation-6")
+  void keepsMemoryForAMeasuredClientWhileNewClientsFillTheBudget() {
+    ResponseWindow measured = new Client().connection.getResponseWindow();
+    for (int index = 0; index < 200; index++) {
+      measured.endTransfer(BATCH_BYTES, 0);
+    }
+
+    for (int index = 0; index < 20; index++) {
+      ResponseWindow window = new Client().connection.getResponseWindow();
+      window.endTransfer(2 * BATCH_BYTES, 0);
+      int sizeBytes = window.getMaxBytes();
+      if (sizeBytes > ResponseWindow.MIN_BYTES) {
+        window.beginTransfer(sizeBytes);
+      }
+    }
+
+    int maxBytes = measured.getMaxBytes();
+    clients.forEach(client -> client.connection.getResponseWindow().endTransfer(0, 0));
+    assertTrue(maxBytes > ResponseWindow.MIN_BYTES, "maxBytes=" + maxBytes);
+  }
+
   @Test
   void sendsOneBatchAtATimeThatDoesNotFit() {
     fillMemory();
