@@ -54,4 +54,4 @@ is refused as a reused sequence, and the transaction can only abort.
 librdkafka 2.14 under the name `node-rdkafka` ran 30 transactions with this answer, a third of them aborted, and read exactly the 400 committed records at their reported offsets. No 1.x release was run.
 
 **Cost.** Those clients count each transactional Produce response as an error in their statistics. The application sees a success with the offset.
-`refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt` now names version 2.0.2, because it expects code 0 for its first batch. `SequencePolicyTest` has the other versions.
+`refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt` expects that code for version 1, and code 0 for 2.0.2.

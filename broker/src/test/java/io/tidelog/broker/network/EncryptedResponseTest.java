@@ -19,7 +19,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** TLS copies a whole response when it is flushed, whether or not its client reads. */
 class EncryptedResponseTest implements ConnectionAdmission {
@@ -30,9 +30,9 @@ class EncryptedResponseTest implements ConnectionAdmission {
   private volatile Channel accepted;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   @Timeout(120)
-  void chargesTheCopyOfALargeResponseUntilItIsSentOrDropped(boolean shared, @TempDir Path directory)
+  void chargesTheCopyOfALargeResponseUntilItIsSentOrDropped(boolean shared, boolean closedByBroker, @TempDir Path directory)
       throws Exception {
     tls = new TestTls(directory);
     var settings =
@@ -67,11 +67,14 @@ class EncryptedResponseTest implements ConnectionAdmission {
         waitUntilReleased(executors);
         assertEquals(sizeBytes, sendRequest(client).readInt());
 
-        Connection connection = accepted.pipeline().get(Connection.class);
-        accepted.eventLoop().execute(() -> connection.closeChannel("it reads slowly"));
-        waitUntilReleased(executors);
+        if (closedByBroker) {
+          Connection connection = accepted.pipeline().get(Connection.class);
+          accepted.eventLoop().execute(() -> connection.closeChannel("it reads slowly"));
+          waitUntilReleased(executors);
+        }
         client.setSoLinger(true, 0);
       }
+      waitUntilReleased(executors);
     } finally {
       Transport.closeGroup(loops);
     }

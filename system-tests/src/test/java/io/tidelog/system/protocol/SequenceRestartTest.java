@@ -7,6 +7,7 @@ import static io.tidelog.system.protocol.ProtocolFixture.assertAppended;
 import static io.tidelog.system.protocol.ProtocolFixture.assertError;
 import static io.tidelog.system.protocol.ProtocolFixture.produceBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.tidelog.common.ExpectedFailure;
@@ -260,16 +261,20 @@ class SequenceRestartTest {
 
   @ParameterizedTest
   @CsvSource({
-    "librdkafka, 1, UNKNOWN_PRODUCER_ID",
-    "librdkafka, 2, UNKNOWN_PRODUCER_ID",
-    "other, 1, OUT_OF_ORDER_SEQUENCE_NUMBER",
-    "other, 2, OUT_OF_ORDER_SEQUENCE_NUMBER"
+    "librdkafka, 2.0.2, 1, NONE, UNKNOWN_PRODUCER_ID",
+    "librdkafka, 2.0.2, 2, NONE, UNKNOWN_PRODUCER_ID",
+    "librdkafka, 1, 1, DUPLICATE_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID",
+    "librdkafka, 1, 2, DUPLICATE_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID",
+    "other, 1, 1, NONE, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    "other, 1, 2, NONE, OUT_OF_ORDER_SEQUENCE_NUMBER"
   })
   void refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt(
-      String softwareName, int recordCount, Errors expected) {
+      String softwareName, String softwareVersion, int recordCount, Errors success, Errors expected) {
     InitProducerIdResponseData producer = endThreeBatches(false);
-    sendSoftwareVersion(client, softwareName, "2.0.2");
-    assertAppended(4, sendTransactionalBatch(producer, 3));
+    sendSoftwareVersion(client, softwareName, softwareVersion);
+    PartitionProduceResponse stored = sendTransactionalBatch(producer, 3);
+    assertError(success, stored.errorCode());
+    assertEquals(4, stored.baseOffset());
     var records = new SimpleRecord[recordCount];
     Arrays.fill(records, new SimpleRecord(1000, new byte[1]));
     MemoryRecords batch =
