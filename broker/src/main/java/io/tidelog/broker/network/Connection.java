@@ -88,6 +88,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether any request so far would have outlived the connection. */
   private boolean hasOutlivingRequests;
 
+  private boolean hasProduceRequests;
+
   private boolean activeSinceCheck = true;
   private boolean requestStartedSinceCheck = true;
   private boolean paused;
@@ -326,8 +328,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /**
    * Keeps the bytes that precede the client's close and have no memory of their own, but starts
-   * none of them yet. Connections that have never used acks=0 leave half of the budget to those
-   * that have.
+   * none of them yet. Connections that have produced, but never with acks=0, leave half of the
+   * budget to the others.
    */
   void bufferLastInput(ByteBuf received) {
     if (closed) {
@@ -335,7 +337,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     MemoryBudget memory = resources.closedConnectionMemory();
     long usedBytes = input.getOtherUsedBytes(memory);
-    if (usedBytes >= memory.getLimitBytes() / (hasOutlivingRequests ? 1 : 2)) {
+    boolean mayOutliveConnection = hasOutlivingRequests || !hasProduceRequests;
+    if (usedBytes >= memory.getLimitBytes() / (mayOutliveConnection ? 1 : 2)) {
       closeChannel(
           "its client has disconnected, and closed connections already hold %d bytes, so its unread requests are dropped"
               .formatted(usedBytes));
@@ -577,6 +580,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     source.skipBytes(sizeBytes);
     reader.recordStartedRequest(sizeBytes);
     pendingResponses.addResponse(response);
+    hasProduceRequests |= apiKey == ApiKeys.PRODUCE;
     hasOutlivingRequests |= response.outlivesConnection();
     if (closedCharge != null && response.outlivesConnection()) {
       closedCharge.addRequest(response);

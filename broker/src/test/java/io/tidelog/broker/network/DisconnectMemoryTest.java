@@ -72,9 +72,10 @@ class DisconnectMemoryTest implements ConnectionAdmission, RequestProcessor, Pen
         }
       }
 
+      // Each request is its connection's first, and may use the whole budget.
       long startedBytes = (long) startedCount.get() * REQUEST_BYTES;
       assertTrue(
-          LIMIT_BYTES / 8 < startedBytes && startedBytes < LIMIT_BYTES / 2,
+          LIMIT_BYTES / 2 < startedBytes && startedBytes < LIMIT_BYTES,
           "startedBytes=" + startedBytes);
     } finally {
       Transport.closeGroup(loops);

@@ -32,8 +32,8 @@ class EncryptedResponseTest implements ConnectionAdmission {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   @Timeout(120)
-  void chargesTheCopyOfALargeResponseUntilItIsSentOrDropped(boolean shared, boolean closedByBroker, @TempDir Path directory)
-      throws Exception {
+  void chargesTheCopyOfALargeResponseUntilItIsSentOrDropped(
+      boolean shared, boolean closedByBroker, @TempDir Path directory) throws Exception {
     tls = new TestTls(directory);
     var settings =
         new Settings(Map.of("network.threads", "2", "kafka.port", "0", "bind.host", "127.0.0.1"));

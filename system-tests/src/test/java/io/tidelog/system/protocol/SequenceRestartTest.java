@@ -269,7 +269,11 @@ class SequenceRestartTest {
     "other, 1, 2, NONE, OUT_OF_ORDER_SEQUENCE_NUMBER"
   })
   void refusesSequencesOfAnAbortedTransactionAtTheFirstAttempt(
-      String softwareName, String softwareVersion, int recordCount, Errors success, Errors expected) {
+      String softwareName,
+      String softwareVersion,
+      int recordCount,
+      Errors success,
+      Errors expected) {
     InitProducerIdResponseData producer = endThreeBatches(false);
     sendSoftwareVersion(client, softwareName, softwareVersion);
     PartitionProduceResponse stored = sendTransactionalBatch(producer, 3);

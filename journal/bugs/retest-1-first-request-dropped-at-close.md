@@ -1,0 +1,16 @@
+# retest-1: a closing producer's first request was dropped at half of the budget
+
+**State:** fixed.
+**Test:** `DisconnectMemoryTest`
+
+**Found by** an independent test of the fix of [overload-3](overload-3-disconnects-exhaust-direct-memory.md), before any release.
+
+**How it showed.** 230 short-lived producers with `acks=0` each sent one record of 45 KB to a saturated broker, and closed during its pause of 0.2 s. 40 and 89 records were dropped, although all fitted the budget of closed connections.
+
+**Cause.** Only a connection that had started an `acks=0` request could use the second half of that budget. One whose first request still waited for memory counted as `acks=all`.
+
+**Fix.** The half applies only to a connection that has started Produce requests, none of them with `acks=0`. Parsing `acks` from the buffered bytes was rejected, because it needs a second parser for every version of the request.
+
+**Cost.** Connections that close during their first `acks=all` request can use the whole budget too, until their close is handled.
+
+**Changed test.** `DisconnectMemoryTest` sends only first requests, and expected less than half of the budget to start. It now expects between half and all of it.
