@@ -311,6 +311,26 @@ class LinkFailureTest {
             .awaitResult(operator.promoteTopics(List.of(operator.getTopic(TOPIC)))));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1000, 0", "1000, 1", "1073741824, 3"})
+  void aCopiedLostRangeExcludesTheOffsetsThatCompactionHasRemovedBehindIt(int offsetCount, int removedCount) {
+    startLink(Map.of(), Map.of(), 0);
+    appendRecords(3);
+    waitUntilCopied();
+    setPaused(true);
+    source.appendLostRange(offsetCount, /* wasOpen= */ true);
+    for (int count = 0; count < removedCount; count++) {
+      appendRecords(1);
+    }
+    source.removeBatchesBetween(3, source.endOffset);
+    appendRecords(3);
+
+    setPaused(false);
+    waitUntilCopied();
+
+    assertEquals(List.of(new LostRange(LostRange.SOURCE_EPOCH, 3, 3 + offsetCount)), findPartition().getLostRanges());
+  }
+
   @Test
   void aLostRangeOfTheSourceIsCopiedOnlyOnceItIsRecorded() {
     startLink(Map.of(), Map.of(), 0);

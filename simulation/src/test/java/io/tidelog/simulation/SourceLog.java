@@ -78,6 +78,11 @@ final class SourceLog {
     endOffset = range.endOffset();
   }
 
+  /** Does what compaction does to the batches that start in this interval. */
+  void removeBatchesBetween(long fromOffset, long toOffset) {
+    batchesByOffset.subMap(fromOffset, toOffset).clear();
+  }
+
   /** Does what Kafka's cleaner does to its producer's last marker. */
   void emptyLastMarker() {
     RecordBatch marker = batchesByOffset.lastEntry().getValue().firstBatch();

@@ -51,9 +51,18 @@ final class LostRangeProbe {
     }
   }
 
+  /**
+   * The possible ends of a range. {@code bounds} follows from the batches, and also has the valid
+   * offsets behind the range if compaction has removed its last batch and their records.
+   */
+  private record Search(LostRange bounds, long minEndOffset, long maxEndOffset) {}
+
   private final SourceReader reader;
   private final SourceClient client;
   private final SourceClient.Endpoint endpoint;
+
+  /** Sends no reset, so its Fetch fails exactly at the offsets of a range. */
+  private final SourceClient.Endpoint searchEndpoint;
 
   /** The first one is in progress. */
   private final ArrayDeque<Query> queries = new ArrayDeque<>();
@@ -62,6 +71,7 @@ final class LostRangeProbe {
     this.reader = reader;
     this.client = client;
     endpoint = new SourceClient.Endpoint(address, "lost-range");
+    searchEndpoint = new SourceClient.Endpoint(address, "lost-range-end");
   }
 
   /** Calls {@code receiver}, or else has the cursor retried, unless its attempt number changes. */
@@ -77,27 +87,62 @@ final class LostRangeProbe {
   }
 
   private void provokeError(Query query) {
-    sendFetch(query, query.cursor().getFetchOffset(), MAX_WAIT_MS, (_, _) -> listLogStart(query));
+    sendFetch(endpoint, query, query.cursor().getFetchOffset(), MAX_WAIT_MS, (_, _) -> listLogStart(query));
   }
 
   private void listLogStart(Query query) {
     Cursor cursor = query.cursor();
     sendRequest(
-        query,
+        endpoint, query,
         OffsetProbe.createStartRequest(Map.of(cursor.topicPartition.topic(), List.of(cursor))),
-        _ -> sendFetch(query, query.logStartOffset(), 0, (_, _) -> readRange(query)));
+        _ -> sendFetch(endpoint, query, query.logStartOffset(), 0, (_, _) -> readRange(query, null)));
   }
 
-  private void readRange(Query query) {
+  /** Runs again after the search, because a response's memory does not outlast its callback. */
+  private void readRange(Query query, @Nullable Search finishedSearch) {
     Cursor cursor = query.cursor();
-    sendFetch(
+    sendFetch(endpoint,
         query,
         cursor.getFetchOffset(),
         MAX_WAIT_MS,
         (data, memory) -> {
-          query.receiver().acceptRange(truncateAfterRange(cursor, data), data, memory);
-          finishQuery();
+          LostRange bounds = truncateAfterRange(cursor, data);
+          if (bounds == null) {
+            deliverResult(query, null, data, memory);
+          } else if (finishedSearch != null && finishedSearch.bounds().equals(bounds)) {
+            deliverResult(query, new LostRange(LostRange.SOURCE_EPOCH, bounds.startOffset(), finishedSearch.maxEndOffset()), data, memory);
+          } else {
+            searchEnd(query, new Search(bounds, bounds.startOffset() + 1, bounds.endOffset()), bounds.endOffset() - 1);
+          }
         });
+  }
+
+  /** Narrows {@code search} by a Fetch at {@code offset}, and then by bisection. */
+  private void searchEnd(Query query, Search search, long offset) {
+    if (search.minEndOffset() == search.maxEndOffset()) {
+      readRange(query, search);
+      return;
+    }
+    sendFetch(searchEndpoint, query, offset, MAX_WAIT_MS, (data, memory) -> {
+      if (data.errorCode() == Errors.NONE.code() && FetchResponse.recordsSize(data) == 0) {
+        // A valid offset has a batch behind it. The source delays the error until it has read its fence.
+        data.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+      }
+      Errors error = Errors.forCode(data.errorCode());
+      if (error != Errors.NONE && error != Errors.OFFSET_OUT_OF_RANGE) {
+        deliverResult(query, null, data, memory);
+        return;
+      }
+      Search next = error == Errors.NONE
+          ? new Search(search.bounds(), search.minEndOffset(), offset)
+          : new Search(search.bounds(), offset + 1, search.maxEndOffset());
+      searchEnd(query, next, (next.minEndOffset() + next.maxEndOffset()) >>> 1);
+    });
+  }
+
+  private void deliverResult(Query query, @Nullable LostRange range, PartitionData data, ReferenceCounted memory) {
+    query.receiver().acceptRange(range, data, memory);
+    finishQuery();
   }
 
   /**
@@ -134,7 +179,7 @@ final class LostRangeProbe {
         : null;
   }
 
-  private void sendFetch(
+  private void sendFetch(SourceClient.Endpoint target,
       Query query, long offset, int waitMs, BiConsumer<PartitionData, ReferenceCounted> onData) {
     Cursor cursor = query.cursor();
     int epoch = requireNonNull(cursor.leader).epoch();
@@ -146,7 +191,7 @@ final class LostRangeProbe {
             MAX_BYTES,
             epoch < 0 ? Optional.empty() : Optional.of(epoch));
     sendRequest(
-        query,
+        target, query,
         FetchRequest.Builder.forConsumer(
                 ApiKeys.FETCH.latestVersion(),
                 waitMs,
@@ -166,10 +211,10 @@ final class LostRangeProbe {
                 response.memory()));
   }
 
-  private void sendRequest(
+  private void sendRequest(SourceClient.Endpoint target,
       Query query, AbstractRequest.Builder<?> request, Consumer<SourceClient.Response> onResponse) {
     client.sendRequest(
-        endpoint,
+        target,
         request,
         TIMEOUT_MS,
         response -> {
