@@ -156,6 +156,38 @@ class MirrorReplicationTest {
     assertDecision(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decisionsResumeWithEitherTheBucketOrTheFailedService(boolean bucketReturns) {
+    assertDecision(100);
+    cluster.getObjects().setUnavailable(true);
+    getNode(0).restartProcess();
+    getNode(2).killProcess();
+    cluster.getScheduler().runFor(600_000);
+
+    if (bucketReturns) {
+      cluster.getObjects().setUnavailable(false);
+    } else {
+      getNode(2).restartProcess();
+    }
+    cluster.getScheduler().runFor(20_000);
+
+    assertDecision(100);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unlisted-20")
+  void decisionsResumeWithoutTheBucketAfterOneServiceRestartsAndAnotherIsLost() {
+    cluster.getObjects().setUnavailable(true);
+    getNode(0).restartProcess();
+    getNode(2).killProcess();
+
+    var result = controller.submitCommand(new BrokerCommand.AllocateProducerIds(1));
+    cluster.getScheduler().runFor(600_000);
+
+    assertEquals(Future.State.SUCCESS, result.state());
+  }
+
   @Test
   void decisionsResumeOnTheFormerVolumesIfNoDiskHasSpaceForNewOnes() {
     assertDecision(100);
