@@ -19,6 +19,20 @@ No response can end a sleep that has no request. Only Metadata can prevent it, i
 - Every listed broker leads a partition of every member. That is impossible for a member with fewer partitions than brokers, and gives up the home, which prevents the skips at moves and resizes.
 - Only the home is listed. KafkaJS then knows no other broker when its home fails, and its Admin client lists only that broker's groups. It sends Metadata to a random broker, so the consumer's requests cannot be told from the Admin client's.
 
+## Why no broker can prevent the skip
+
+This holds for any state that the brokers keep, and also for [interop-6](interop-6-kafka-go-consumer-skips-records-when.md). A member at the latest offset starts at 0 on an empty partition, and leaves its generation without a commit.
+A record arrives. A member with the same address and client id then joins without a member id, and sends OffsetFetch and ListOffsets. Compare two runs:
+
+1. It is the same consumer after its session has expired, or after KafkaJS has restarted itself. It needs offset 0.
+2. It is a new process, which is documented to start at the latest offset, 1.
+
+The requests are the same, and the client keeps no position that it could combine with an answer. Any response is therefore wrong in one run.
+A rejoin that keeps its member id can be told apart, but its ListOffsets names no group. Only OffsetFetch can carry the position, and the coordinator does not know whether that member had started at the earliest or the latest offset:
+its lookup may have come from another consumer of that address. [Start offsets](../decisions/start-offsets.md) let the operator say so.
+
+The length of KafkaJS's gap is a separate matter, which the table above leaves open.
+
 ## Moves
 
 A consumer with a [home](../decisions/home-brokers.md) sees no move, and so does not rejoin. It can when its home exits, and does when another member joins.

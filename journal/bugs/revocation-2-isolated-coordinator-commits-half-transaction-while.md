@@ -25,3 +25,16 @@ can confirm nothing. The trigger then takes two lost replicas of one WAL, and tw
 | A commit waits for the upload of its records | It would depend on the object store, and take seconds |
 
 Only the last prevents a half transaction, because any commit whose records are in one WAL becomes half when that WAL is lost.
+
+## A proof for any format
+
+Let a transaction's records be in WAL W, and let its coordinator's broker, its WAL and the producer be cut off from the rest. Compare three runs:
+
+1. W stays intact, and the rest of the cluster is only unreachable.
+2. W is lost just before EndTxn.
+3. W is lost just after the commit's acknowledgement, with no cut at all.
+
+The coordinator receives the same messages in the first two, so it commits in both or in neither. A design can choose neither, at the price of commits during a cut.
+It still commits in the third, and the result there is the same half transaction, since the records are gone. So a design is free of half transactions only if each committed record has a copy outside W
+before the acknowledgement. With such a copy, in a second WAL or at the coordinator, W is no longer all that holds the record: that is a higher `wal.replicas`, and the bug returns with the loss of all copies.
+Only the bucket is assumed never to be lost, and a commit that waits for it stops in its outages.

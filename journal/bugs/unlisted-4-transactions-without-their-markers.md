@@ -2,6 +2,7 @@
 
 **State:** open. Only after the loss of a whole WAL or of the mirror, which is outside the failure model; see the proof below.
 **Test:** `AbandonWalTest` and `QuorumRestoreTest.aRepeatedLossyRestoreReportsTheLossAndKeepsATransactionWithoutItsMarker` check that the commands list these transactions
+**Expected-to-fail test:** `LostProducerStateTest`, with one case for each of the three effects
 
 **Found by** the comparison of the documented limits with the promises.
 

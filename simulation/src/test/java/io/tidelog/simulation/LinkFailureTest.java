@@ -313,7 +313,8 @@ class LinkFailureTest {
 
   @ParameterizedTest
   @CsvSource({"1, 3", "1000, 0", "1000, 1", "1073741824, 3"})
-  void aCopiedLostRangeExcludesTheOffsetsThatCompactionHasRemovedBehindIt(int offsetCount, int removedCount) {
+  void aCopiedLostRangeExcludesTheOffsetsThatCompactionHasRemovedBehindIt(
+      int offsetCount, int removedCount) {
     startLink(Map.of(), Map.of(), 0);
     appendRecords(3);
     waitUntilCopied();
@@ -328,7 +329,9 @@ class LinkFailureTest {
     setPaused(false);
     waitUntilCopied();
 
-    assertEquals(List.of(new LostRange(LostRange.SOURCE_EPOCH, 3, 3 + offsetCount)), findPartition().getLostRanges());
+    assertEquals(
+        List.of(new LostRange(LostRange.SOURCE_EPOCH, 3, 3 + offsetCount)),
+        findPartition().getLostRanges());
   }
 
   @Test

@@ -87,21 +87,30 @@ final class LostRangeProbe {
   }
 
   private void provokeError(Query query) {
-    sendFetch(endpoint, query, query.cursor().getFetchOffset(), MAX_WAIT_MS, (_, _) -> listLogStart(query));
+    sendFetch(
+        endpoint,
+        query,
+        query.cursor().getFetchOffset(),
+        MAX_WAIT_MS,
+        (_, _) -> listLogStart(query));
   }
 
   private void listLogStart(Query query) {
     Cursor cursor = query.cursor();
     sendRequest(
-        endpoint, query,
+        endpoint,
+        query,
         OffsetProbe.createStartRequest(Map.of(cursor.topicPartition.topic(), List.of(cursor))),
-        _ -> sendFetch(endpoint, query, query.logStartOffset(), 0, (_, _) -> readRange(query, null)));
+        _ ->
+            sendFetch(
+                endpoint, query, query.logStartOffset(), 0, (_, _) -> readRange(query, null)));
   }
 
   /** Runs again after the search, because a response's memory does not outlast its callback. */
   private void readRange(Query query, @Nullable Search finishedSearch) {
     Cursor cursor = query.cursor();
-    sendFetch(endpoint,
+    sendFetch(
+        endpoint,
         query,
         cursor.getFetchOffset(),
         MAX_WAIT_MS,
@@ -110,9 +119,17 @@ final class LostRangeProbe {
           if (bounds == null) {
             deliverResult(query, null, data, memory);
           } else if (finishedSearch != null && finishedSearch.bounds().equals(bounds)) {
-            deliverResult(query, new LostRange(LostRange.SOURCE_EPOCH, bounds.startOffset(), finishedSearch.maxEndOffset()), data, memory);
+            deliverResult(
+                query,
+                new LostRange(
+                    LostRange.SOURCE_EPOCH, bounds.startOffset(), finishedSearch.maxEndOffset()),
+                data,
+                memory);
           } else {
-            searchEnd(query, new Search(bounds, bounds.startOffset() + 1, bounds.endOffset()), bounds.endOffset() - 1);
+            searchEnd(
+                query,
+                new Search(bounds, bounds.startOffset() + 1, bounds.endOffset()),
+                bounds.endOffset() - 1);
           }
         });
   }
@@ -123,24 +140,32 @@ final class LostRangeProbe {
       readRange(query, search);
       return;
     }
-    sendFetch(searchEndpoint, query, offset, MAX_WAIT_MS, (data, memory) -> {
-      if (data.errorCode() == Errors.NONE.code() && FetchResponse.recordsSize(data) == 0) {
-        // A valid offset has a batch behind it. The source delays the error until it has read its fence.
-        data.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
-      }
-      Errors error = Errors.forCode(data.errorCode());
-      if (error != Errors.NONE && error != Errors.OFFSET_OUT_OF_RANGE) {
-        deliverResult(query, null, data, memory);
-        return;
-      }
-      Search next = error == Errors.NONE
-          ? new Search(search.bounds(), search.minEndOffset(), offset)
-          : new Search(search.bounds(), offset + 1, search.maxEndOffset());
-      searchEnd(query, next, (next.minEndOffset() + next.maxEndOffset()) >>> 1);
-    });
+    sendFetch(
+        searchEndpoint,
+        query,
+        offset,
+        MAX_WAIT_MS,
+        (data, memory) -> {
+          if (data.errorCode() == Errors.NONE.code() && FetchResponse.recordsSize(data) == 0) {
+            // A valid offset has a batch behind it. The source delays the error until it has read
+            // its fence.
+            data.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+          }
+          Errors error = Errors.forCode(data.errorCode());
+          if (error != Errors.NONE && error != Errors.OFFSET_OUT_OF_RANGE) {
+            deliverResult(query, null, data, memory);
+            return;
+          }
+          Search next =
+              error == Errors.NONE
+                  ? new Search(search.bounds(), search.minEndOffset(), offset)
+                  : new Search(search.bounds(), offset + 1, search.maxEndOffset());
+          searchEnd(query, next, (next.minEndOffset() + next.maxEndOffset()) >>> 1);
+        });
   }
 
-  private void deliverResult(Query query, @Nullable LostRange range, PartitionData data, ReferenceCounted memory) {
+  private void deliverResult(
+      Query query, @Nullable LostRange range, PartitionData data, ReferenceCounted memory) {
     query.receiver().acceptRange(range, data, memory);
     finishQuery();
   }
@@ -179,8 +204,12 @@ final class LostRangeProbe {
         : null;
   }
 
-  private void sendFetch(SourceClient.Endpoint target,
-      Query query, long offset, int waitMs, BiConsumer<PartitionData, ReferenceCounted> onData) {
+  private void sendFetch(
+      SourceClient.Endpoint target,
+      Query query,
+      long offset,
+      int waitMs,
+      BiConsumer<PartitionData, ReferenceCounted> onData) {
     Cursor cursor = query.cursor();
     int epoch = requireNonNull(cursor.leader).epoch();
     var partition =
@@ -191,7 +220,8 @@ final class LostRangeProbe {
             MAX_BYTES,
             epoch < 0 ? Optional.empty() : Optional.of(epoch));
     sendRequest(
-        target, query,
+        target,
+        query,
         FetchRequest.Builder.forConsumer(
                 ApiKeys.FETCH.latestVersion(),
                 waitMs,
@@ -211,8 +241,11 @@ final class LostRangeProbe {
                 response.memory()));
   }
 
-  private void sendRequest(SourceClient.Endpoint target,
-      Query query, AbstractRequest.Builder<?> request, Consumer<SourceClient.Response> onResponse) {
+  private void sendRequest(
+      SourceClient.Endpoint target,
+      Query query,
+      AbstractRequest.Builder<?> request,
+      Consumer<SourceClient.Response> onResponse) {
     client.sendRequest(
         target,
         request,
