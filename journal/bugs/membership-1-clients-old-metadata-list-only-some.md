@@ -1,7 +1,8 @@
 # membership-1: clients with old metadata list only some groups after a scale-out
 
-**State:** fixed.
+**State:** open for a reassignment, a drain, a takeover, or an election during the wait. Fixed for a plain scale-out.
 **Test:** `CoordinatorPlacementTest.movesNoCoordinatorInResize` and `movesCoordinatorsToNewBrokerOnlyOnceClientsKnowIt`, `findings/membership/listing-omits-new-brokers.py`
+**Expected-to-fail test:** `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove`
 
 **Found by** the independent check of the fixes for groups. Existing admin clients of librdkafka and kafka-python listed 48 of 100 groups without an error, until their
 metadata refresh after about 5 minutes.
@@ -22,5 +23,14 @@ before any I/O. The first call needs all groups, and the second is documented to
 ## After 0.3.0
 
 The text above describes 0.3.0. Coordinators now [stay on the lowest ids](../decisions/stable-brokers.md), and a new broker gets none for 11 minutes.
-The script no longer requires that a coordinator moves. The expected-to-fail test was deleted, because its trigger was a manual reassignment.
+The script no longer requires that a coordinator moves. The expected-to-fail test's trigger is a manual reassignment.
 As [on Kafka](../reports/client-defects-on-kafka.md), that, or replacing the coordinators' brokers with new ids, still needs a metadata refresh.
+
+## What remains
+
+A new leader takes every broker for known, which an entry with the known ids would prevent. The moves that cannot wait remain in any case. The argument above shows only that no answer suits both calls while FindCoordinator names the real owner, so it is no proof that the bug cannot be fixed.
+
+| Design, not built | Assessment |
+|---|---|
+| For 11 minutes, FindCoordinator names a known broker, which forwards the group's requests and lists the group | Both calls are then right. It needs listings of single shards between brokers, a `ListingGuard` for the advertised owners, and forwarding for clients that now reach the owner directly. The end of the period is a second move for every member |
+| A reassignment waits too | An operator's command would take 11 minutes, and a takeover still cannot wait |
