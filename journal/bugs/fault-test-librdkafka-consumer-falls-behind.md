@@ -21,7 +21,7 @@ The workload, its limits and its checks are unchanged. The load generator's libr
 | CPU, the first 20,000 with the default compilers | 16 µs | 2.6 µs |
 | Allocation | 6,474 bytes | 546 bytes |
 
-With the fix, `aged` on 3 cores had no violation, and the group kept pace with the Java groups before the faults. It read new records 6 s after the faults, and caught up within 30 s after a later rejoin.
+With the fix, two runs of `aged` on 3 cores had no violation, and the group kept pace with the Java groups before the faults. It read new records 6 s and 8 s after the faults. Each run had one later rejoin, after which it caught up within about 30 s.
 Another run is void, because other programs exhausted the host's memory and every process stopped for 4 minutes.
 
 **Wrong guesses.**
@@ -34,4 +34,4 @@ Another run is void, because other programs exhausted the host's memory and ever
 
 **Not tried.** `rd_kafka_consume_batch_queue` would save the call that polls, but each message still needs one to destroy it, and the rebalance events would need another path.
 
-**Remaining margin.** On 3 cores the share group with one member needed 42 s and 68 s of its 90 s after the faults.
+**Remaining margin.** On 3 cores the share group with one member needed 42 s (before the fix), 68 s and 10 s of its 90 s after the faults.
