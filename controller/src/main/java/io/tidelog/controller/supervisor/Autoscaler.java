@@ -83,14 +83,14 @@ final class Autoscaler {
     Settings settings = context.settings;
 
     downDelayMs = settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
-    // A new leader has no load reports, so desiredBrokerCount starts at the current size.
-    desiredBrokerCount = clampBrokerCount(context.getFleet().getActiveBrokers().size());
+    desiredBrokerCount = clampBrokerCount(computeRecoverableCount());
     nextStepTimeMs = context.getTimeMs() + downDelayMs;
     nextCallTimeMs = context.getTimeMs() + CALL_INTERVAL_MS;
   }
 
+  /** Omits a rise that is not stored yet, since an election would withdraw it. */
   int getDesiredBrokerCount() {
-    return desiredBrokerCount;
+    return Math.min(desiredBrokerCount, computeRecoverableCount());
   }
 
   /** Returns the count that the recent load and the minimum need, without the delay of a step. */
@@ -163,12 +163,13 @@ final class Autoscaler {
         Math.max(
             desiredBrokerCount, clampBrokerCount(Math.max(demand + missingCount, retainedCount)));
     outlook.recordDesiredCount(desiredBrokerCount);
+    StoredDesiredCount.storeCount(context, desiredBrokerCount);
     if (nowMs >= nextCallTimeMs
-        && desiredBrokerCount != context.getFleet().getActiveBrokers().size()) {
+        && getDesiredBrokerCount() != context.getFleet().getActiveBrokers().size()) {
       nextCallTimeMs = Long.MAX_VALUE;
       Runnable allowNextCall = () -> nextCallTimeMs = context.getTimeMs() + CALL_INTERVAL_MS;
       context.onCompletion(
-          provisioner.resizeFleet(desiredBrokerCount),
+          provisioner.resizeFleet(getDesiredBrokerCount()),
           _ -> allowNextCall.run(),
           error -> {
             LOG.warn("The provisioner failed: {}", error.toString());
@@ -176,6 +177,11 @@ final class Autoscaler {
             allowNextCall.run();
           });
     }
+  }
+
+  /** Returns the count that a new leader finds in the state. */
+  private int computeRecoverableCount() {
+    return Math.max(context.getMinBrokerCount(), Math.max(StoredDesiredCount.readCount(context), context.getFleet().getActiveBrokers().size()));
   }
 
   /** Counts the lost capacity of only the brokers that would remain, which are the lowest ids. */

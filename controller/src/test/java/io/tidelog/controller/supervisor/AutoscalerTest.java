@@ -3,7 +3,6 @@ package io.tidelog.controller.supervisor;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.common.ExpectedFailure;
 import io.tidelog.metadata.model.DynamicSettings;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.charset.StandardCharsets;
@@ -43,7 +42,6 @@ class AutoscalerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "overload-5")
   void keepsTheDesiredCountOfAGrowingFleetAcrossAnElection() {
     var growing = new SimulatedFleet(1, 3, Map.of());
     growing.createTopic(30);
@@ -53,6 +51,36 @@ class AutoscalerTest {
     growing.replaceLeader();
 
     assertEquals(8, growing.describeCluster().desiredBrokerCount());
+    growing.provisionerCalls.clear();
+    growing.scheduler.runFor(30_000);
+    assertEquals(List.of(8), growing.provisionerCalls.stream().distinct().toList());
+  }
+
+  @Test
+  void publishesARiseOnlyOnceTheNextLeaderWouldKnowIt() {
+    fleet.scheduler.runFor(5000);
+    fleet.commitDelayMs = 20_000;
+    setTotalRate(140e6);
+
+    fleet.scheduler.runFor(15_000);
+
+    assertEquals(3, fleet.describeCluster().desiredBrokerCount());
+    fleet.commitDelayMs = 2;
+    fleet.runUntil(() -> fleet.describeCluster().desiredBrokerCount() >= 6);
+  }
+
+  @Test
+  void aStoredCountFallsOnceTheLoadHasFallen() {
+    setTotalRate(140e6);
+    fleet.runUntil(() -> fleet.describeCluster().desiredBrokerCount() >= 6);
+    setTotalRate(10e6);
+    fleet.replaceLeader();
+    fleet.runUntil(() -> fleet.describeCluster().desiredBrokerCount() == 3);
+    fleet.scheduler.runFor(2000);
+
+    fleet.replaceLeader();
+
+    assertEquals(3, fleet.describeCluster().desiredBrokerCount());
   }
 
   @Test

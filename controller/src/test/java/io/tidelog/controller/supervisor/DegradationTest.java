@@ -335,10 +335,9 @@ class DegradationTest {
   }
 
   private static void assertStateUnchangedFor(SimulatedFleet fleet, long durationMs) {
-    long version = fleet.state.getVersion();
+    long commandCount = fleet.broadcastCommandCount;
     fleet.scheduler.runFor(durationMs);
-    assertFalse(
-        fleet.state.hasUpdate(Broker.NO_BROKER, version), () -> fleet.describeCluster().toString());
+    assertEquals(commandCount, fleet.broadcastCommandCount, () -> fleet.describeCluster().toString());
   }
 
   private static void setRoundTrips(

@@ -81,6 +81,9 @@ final class SimulatedFleet {
   long attemptCount;
   int fencedCount;
 
+  /** The commands with an update for all brokers, apart from those that store the desired count. */
+  long broadcastCommandCount;
+
   private Settings settings;
   private final IntFunction<String> zoneByBrokerId;
   private final boolean zonalVolumes;
@@ -329,6 +332,11 @@ final class SimulatedFleet {
     attemptCount +=
         command instanceof SupervisorCommand.BeginHandoffs begin ? begin.moves().size() : 0;
     fencedCount += command instanceof SupervisorCommand.FenceBroker ? 1 : 0;
+    boolean storesDesiredCount = command instanceof TopicCommand.UpdateEntries update
+        && update.updates().containsKey(StoredDesiredCount.ENTRY_KEY);
+    if (!storesDesiredCount && state.hasUpdate(Broker.NO_BROKER, state.getVersion() - 1)) {
+      broadcastCommandCount++;
+    }
     supervisor.onCommandApplied(command, result);
     return result;
   }
