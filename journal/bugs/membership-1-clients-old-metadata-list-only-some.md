@@ -1,6 +1,6 @@
 # membership-1: clients with old metadata list only some groups after a scale-out
 
-**State:** open for a reassignment, a drain, a takeover, or an election during the wait. Fixed for a plain scale-out.
+**State:** open for a reassignment, a drain or a takeover. Fixed for a scale-out, also across an election.
 **Test:** `CoordinatorPlacementTest.movesNoCoordinatorInResize` and `movesCoordinatorsToNewBrokerOnlyOnceClientsKnowIt`, `findings/membership/listing-omits-new-brokers.py`
 **Expected-to-fail test:** `GroupCoordinatorTest.listsAllGroupsOrFailsIfTheClientDoesNotKnowTheTargetOfAMove`
 
@@ -26,9 +26,17 @@ The text above describes 0.3.0. Coordinators now [stay on the lowest ids](../dec
 The script no longer requires that a coordinator moves. The expected-to-fail test's trigger is a manual reassignment.
 As [on Kafka](../reports/client-defects-on-kafka.md), that, or replacing the coordinators' brokers with new ids, still needs a metadata refresh.
 
+## An election ended the wait
+
+The wait was only in the leader's memory, and a new leader took every broker for known. The entry `known-brokers.v1` now lists the brokers whose wait has ended (`BrokerDiscovery`),
+and a new leader repeats the wait of the others. `CoordinatorPlacementTest.anElectionDoesNotEndTheWaitOfANewBroker` shows it.
+Taking only the owners of coordinators for known would need no entry, but after a rolling restart with elections the coordinators would stay on the last brokers for 11 minutes.
+
+**Cost.** One decision when a broker's wait ends or a broker is removed. Each election during the wait starts it again.
+
 ## What remains
 
-A new leader takes every broker for known, which an entry with the known ids would prevent. The moves that cannot wait remain in any case. The argument above shows only that no answer suits both calls while FindCoordinator names the real owner, so it is no proof that the bug cannot be fixed.
+The moves that cannot wait remain. The argument above shows only that no answer suits both calls while FindCoordinator names the real owner, so it is no proof that the bug cannot be fixed.
 
 | Design, not built | Assessment |
 |---|---|

@@ -27,4 +27,4 @@ connections would cause the failures that homes prevent.
 - **The balancer no longer counts internal partitions.** Three brokers with 33 each would otherwise get few user partitions in a small cluster.
 - **The state limits apply to each broker,** so concentration lowers the cluster's limit. The set grows at 2/3 of it, and the autoscaler keeps those brokers.
 - **Wrong guess:** that the lowest ids suffice for membership-1. Its script grows from one broker to three, within the minimum, and still listed 52 of 100 groups.
-  A new broker now waits 11 minutes, above Sarama's refresh interval. That time is in the leader's memory, so an election ends the wait early.
+  A new broker now waits 11 minutes, above Sarama's refresh interval. That time was only in the leader's memory, so an election ended the wait early, until an entry listed the known brokers.

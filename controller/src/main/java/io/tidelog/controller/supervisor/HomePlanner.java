@@ -6,11 +6,9 @@ import io.tidelog.metadata.model.Homes;
 import io.tidelog.metadata.protocol.TopicCommand;
 import io.tidelog.metadata.state.CoordinatorCapacity;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,19 +28,16 @@ final class HomePlanner {
   /** The coordinators get enough brokers for their state to grow by this factor. */
   private static final double STATE_HEADROOM = 1.5;
 
-  /** Exceeds the longest default interval between a client's metadata refreshes, Sarama's. */
-  private static final long DISCOVERY_MS = TimeUnit.MINUTES.toMillis(11);
-
   private static final int SMOOTHING_REPORT_COUNT = 10;
 
   private final LeaderContext context;
   private final LoadTracker loads;
   private final HomePins pins;
+  private final BrokerDiscovery discovery;
 
   private final long requestCapacity;
   private final long downDelayMs;
   private Map<Integer, Double> utilizationByBrokerId = Map.of();
-  private final Map<Integer, Long> discoveryTimeMsByBrokerId = new HashMap<>();
   private int homeCount;
   private long nextShrinkTimeMs;
 
@@ -55,12 +50,12 @@ final class HomePlanner {
     downDelayMs = context.settings.getValue(SupervisorSettings.AUTOSCALE_DOWN_DELAY_MS);
     homeCount = context.getHomes().brokerIds().size();
     nextShrinkTimeMs = context.getTimeMs() + downDelayMs;
-    trackNewBrokers(0);
+    discovery = new BrokerDiscovery(context);
   }
 
   /** Must be called once a second. */
   void reconcileHomes() {
-    trackNewBrokers(context.listInternalTopics().isEmpty() ? 0 : DISCOVERY_MS);
+    discovery.reconcileKnownBrokers();
     updateUtilizations();
     double totalUtilization =
         utilizationByBrokerId.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -88,7 +83,7 @@ final class HomePlanner {
 
   /** Returns whether clients have had the time to learn of the broker's id. */
   boolean isKnownToClients(int brokerId) {
-    return context.getTimeMs() >= discoveryTimeMsByBrokerId.getOrDefault(brokerId, Long.MAX_VALUE);
+    return discovery.isKnownToClients(brokerId);
   }
 
   int getCoordinatorBrokerCount() {
@@ -124,15 +119,6 @@ final class HomePlanner {
       availableCount += broker.acceptsLoad() ? 1 : 0;
     }
     return brokerIds;
-  }
-
-  private void trackNewBrokers(long discoveryMs) {
-    discoveryTimeMsByBrokerId
-        .keySet()
-        .removeIf(brokerId -> context.getFleet().findBroker(brokerId) == null);
-    for (Broker broker : context.getFleet().getBrokers()) {
-      discoveryTimeMsByBrokerId.putIfAbsent(broker.brokerId(), context.getTimeMs() + discoveryMs);
-    }
   }
 
   private void updateHomeCount(double demand) {

@@ -47,6 +47,35 @@ class CoordinatorPlacementTest {
   }
 
   @Test
+  void anElectionDoesNotEndTheWaitOfANewBroker() {
+    var fleet = new SimulatedFleet(1, 1, Map.of());
+    List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50);
+    fleet.scheduler.runFor(2000);
+    fleet.startBroker(1);
+    fleet.startBroker(2);
+    fleet.scheduler.runFor(500);
+
+    fleet.replaceLeader();
+
+    fleet.scheduler.runFor(600_000);
+    assertEquals(Map.of(0, 50), countByOwner(fleet, coordinatorIds));
+    fleet.scheduler.runFor(90_000);
+    assertEquals(Set.of(0, 1, 2), countByOwner(fleet, coordinatorIds).keySet());
+  }
+
+  @Test
+  void anElectionDoesNotDelayCoordinatorsForAKnownBroker() {
+    var fleet = new SimulatedFleet(1, 3, Map.of());
+    fleet.scheduler.runFor(2000);
+    List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 50, 0);
+
+    fleet.replaceLeader();
+
+    fleet.scheduler.runFor(60_000);
+    assertEquals(Set.of(0, 1, 2), countByOwner(fleet, coordinatorIds).keySet());
+  }
+
+  @Test
   void gathersUnpinnedCoordinatorsOnLowestIds() {
     var fleet = new SimulatedFleet(1, 10, Map.of());
     List<Long> coordinatorIds = fleet.createTopic(Topic.CONSUMER_OFFSETS, 49);
