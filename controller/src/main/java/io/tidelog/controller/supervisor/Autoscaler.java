@@ -181,7 +181,10 @@ final class Autoscaler {
 
   /** Returns the count that a new leader finds in the state. */
   private int computeRecoverableCount() {
-    return Math.max(context.getMinBrokerCount(), Math.max(StoredDesiredCount.readCount(context), context.getFleet().getActiveBrokers().size()));
+    return Math.max(
+        context.getMinBrokerCount(),
+        Math.max(
+            StoredDesiredCount.readCount(context), context.getFleet().getActiveBrokers().size()));
   }
 
   /** Counts the lost capacity of only the brokers that would remain, which are the lowest ids. */

@@ -3,10 +3,10 @@ package io.tidelog.controller.supervisor;
 import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.protocol.TopicCommand;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -46,7 +46,11 @@ final class BrokerDiscovery {
       return;
     }
     trackNewBrokers(DISCOVERY_MS);
-    List<Integer> knownIds = discoveryTimeMsByBrokerId.keySet().stream().filter(this::isKnownToClients).sorted().toList();
+    List<Integer> knownIds =
+        discoveryTimeMsByBrokerId.keySet().stream()
+            .filter(this::isKnownToClients)
+            .sorted()
+            .toList();
     var value = ByteBuffer.allocate(knownIds.size() * Integer.BYTES);
     knownIds.forEach(value::putInt);
     if (!Arrays.equals(value.array(), context.getEntries().get(ENTRY_KEY))) {

@@ -1,12 +1,10 @@
 package io.tidelog.controller.supervisor;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tidelog.metadata.model.Broker;
 import io.tidelog.metadata.model.BrokerHealth;
 import io.tidelog.metadata.model.Degradation;
 import io.tidelog.metadata.model.Degradation.Cause;
@@ -337,7 +335,8 @@ class DegradationTest {
   private static void assertStateUnchangedFor(SimulatedFleet fleet, long durationMs) {
     long commandCount = fleet.broadcastCommandCount;
     fleet.scheduler.runFor(durationMs);
-    assertEquals(commandCount, fleet.broadcastCommandCount, () -> fleet.describeCluster().toString());
+    assertEquals(
+        commandCount, fleet.broadcastCommandCount, () -> fleet.describeCluster().toString());
   }
 
   private static void setRoundTrips(

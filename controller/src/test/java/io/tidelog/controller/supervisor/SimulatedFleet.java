@@ -332,8 +332,9 @@ final class SimulatedFleet {
     attemptCount +=
         command instanceof SupervisorCommand.BeginHandoffs begin ? begin.moves().size() : 0;
     fencedCount += command instanceof SupervisorCommand.FenceBroker ? 1 : 0;
-    boolean storesDesiredCount = command instanceof TopicCommand.UpdateEntries update
-        && update.updates().containsKey(StoredDesiredCount.ENTRY_KEY);
+    boolean storesDesiredCount =
+        command instanceof TopicCommand.UpdateEntries update
+            && update.updates().containsKey(StoredDesiredCount.ENTRY_KEY);
     if (!storesDesiredCount && state.hasUpdate(Broker.NO_BROKER, state.getVersion() - 1)) {
       broadcastCommandCount++;
     }
