@@ -295,15 +295,16 @@ Generated by `journal/generate-index`.
 - [ledger-5: a transaction coordinator's power loss was fatal for a librdkafka producer](bugs/ledger-5-transaction-coordinator-power-loss-fatal-librdkafka.md)
 - [Slow machines paused stock producers for up to 18.5 s](bugs/machines-4-slow-machines-pause-writes.md)
 - [machines-7: relief spreads through a fleet with many slow machines](bugs/machines-7-relief-spreads-through-a-slow-fleet.md)
+- [membership-1: clients with old metadata list only some groups after a scale-out](bugs/membership-1-clients-old-metadata-list-only-some.md)
 - [newcomer-3: KafkaJS stops for minutes when its home loses power](bugs/newcomer-3-kafkajs-waits-for-silent-home.md)
 - [outages-4: a commit that was refused after `abandon-wal` was fatal for kafka-python and Java 2.8](bugs/outages-4-commit-refused-after-abandon-wal-fatal.md)
-- [overload-5: an election resets the desired broker count to the fleet's size](bugs/overload-5-election-resets-desired-count.md)
 - [positions-2: a librdkafka consumer never starts its partitions after its coordinator is killed](bugs/positions-2-librdkafka-consumer-never-starts-partitions-after.md)
 - [pressure-3: slow consumers of large batches stop all fast replays](bugs/pressure-3-slow-large-batches-stop-replays.md)
 - [record-2: `REBOOTSTRAP_REQUIRED` stops a Java producer whose bootstrap address no longer answers](bugs/record-2-rebootstrap-required-stops-java-producer-whose.md)
 - [record-7: a former owner answered Fetch with stale offsets and deleted records](bugs/record-7-former-owner-answered-fetch-stale-offsets.md)
 - [revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits](bugs/revocation-2-isolated-coordinator-commits-half-transaction-while.md)
 - [rotation-2: the run lists' fixed size stops producers long before the WAL is full](bugs/rotation-2-run-lists-fixed-size-stops-producers.md)
+- [saturation-6: Slow lagging consumers delay tail consumers](bugs/saturation-6-slow-consumers-delay-tail-consumers.md)
 - [services-2: the failure of the mirror's only service stops all writes, although the other has returned](bugs/services-2-failure-mirror-only-service-stops-all.md)
 - [soak-1: A broker ran out of direct memory after 37 minutes of faults](bugs/soak-1-idle-allocator-chunks-exhaust-direct-memory.md)
 - [storage-6: batches after the wrap of a sequence were acknowledged and not stored](bugs/storage-6-batches-after-wrap-sequence-acknowledged-not.md)
@@ -311,6 +312,7 @@ Generated by `journal/generate-index`.
 - [unlisted-17: after a power loss, one volume service that stays down needs an operator](bugs/unlisted-17-power-loss-with-one-service-down.md)
 - [unlisted-19: a compacted topic fails once its copy lags beyond `delete.retention.ms`](bugs/unlisted-19-compacted-copy-fails-after-long-lag.md)
 - [unlisted-2: a promotion misses a source producer that is silent for 4 s](bugs/unlisted-2-promotion-misses-silent-producer.md)
+- [unlisted-20: decisions need the bucket after one volume service restarts and another fails](bugs/unlisted-20-restarted-and-failed-service-need-the-bucket.md)
 - [unlisted-21: with two of three disks full, starting brokers wait and the controllers later stop](bugs/unlisted-21-two-full-volume-disks.md)
 - [unlisted-22: damage to the only copy of an unconfirmed frame counts as corruption](bugs/unlisted-22-damaged-only-copy-of-unconfirmed-frame.md)
 - [unlisted-4, unlisted-5: a transaction's outcome after its WAL was lost](bugs/unlisted-4-transactions-without-their-markers.md)
@@ -518,6 +520,7 @@ Generated by `journal/generate-index`.
 - [evidence-4: two containers on one machine outvoted a right clock](bugs/evidence-4-two-containers-one-machine-outvoted-right.md)
 - [expiries-1: an expiry after a Heartbeat was not stored](bugs/expiries-1-expiry-after-heartbeat-not-stored.md)
 - [expiries-2: a repeated `add-missing-offsets` rewound a group whose topic was deleted on Kafka](bugs/expiries-2-repeated-add-missing-offsets-rewound-group.md)
+- [The fault test's librdkafka consumer read slower than its producers wrote](bugs/fault-test-librdkafka-consumer-falls-behind.md)
 - [The fault test's moves starved its other administrative calls](bugs/fault-test-moves-starve-its-admin-client.md)
 - [fleet-1: a writer that Ceph rejected once was never taken over](bugs/fleet-1-writer-ceph-rejected-once-never-taken.md)
 - [fleet-10: with a large WAL, a recoverer ends with `OutOfMemoryError`](bugs/fleet-10-large-wal-recoverer-ends-outofmemoryerror.md)
@@ -674,7 +677,6 @@ Generated by `journal/generate-index`.
 - [maintenance-9: `volumes replace` lowered the replica count](bugs/maintenance-9-replace-lowers-the-replica-count.md)
 - [markers-1: after one aborted transaction, brod dropped that producer's committed records](bugs/markers-1-after-one-aborted-transaction-brod-dropped.md)
 - [markers-2: brod skipped records that needed a cold read](bugs/markers-2-brod-skipped-records-needed-cold-read.md)
-- [membership-1: clients with old metadata list only some groups after a scale-out](bugs/membership-1-clients-old-metadata-list-only-some.md)
 - [membership-2: the heap limit refused groups that the previous release admits](bugs/membership-2-heap-limit-refused-groups-previous-release.md)
 - [membership-3: listings failed on a stable cluster after a rolling restart](bugs/membership-3-listings-failed-stable-cluster-after-rolling.md)
 - [`check-copy` approved a topic that was re-created on Kafka](bugs/migration-recreated-topic.md)
@@ -720,6 +722,7 @@ Generated by `journal/generate-index`.
 - [overload-2: aborted transactions filled the heap, and every restart failed](bugs/overload-2-aborted-transactions-fill-the-heap.md)
 - [overload-3: producers that disconnect from a saturated broker exhaust its direct memory](bugs/overload-3-disconnects-exhaust-direct-memory.md)
 - [overload-4: full Metadata over TLS exhausts the direct memory](bugs/overload-4-tls-metadata-exhausts-direct-memory.md)
+- [overload-5: an election resets the desired broker count to the fleet's size](bugs/overload-5-election-resets-desired-count.md)
 - [owners-1: an isolated broker made kafka-python take the cluster for Kafka 0.9](bugs/owners-1-isolated-broker-made-kafka-python-take.md)
 - [owners-2: an unfinished classic join expired a KIP-848 group's offsets](bugs/owners-2-unfinished-classic-join-expired-kip-848.md)
 - [owners-3: during an upgrade, an identical retry was taken for a restart of the sequences](bugs/owners-3-during-upgrade-identical-retry-taken-restart.md)
@@ -817,12 +820,20 @@ Generated by `journal/generate-index`.
 - [reports-7: 37,412 ACLs filled the store, which then refused DENY ACLs](bugs/reports-7-full-acl-store-refused-revocations.md)
 - [reports-8: a throttled reassignment failed for 300 partitions](bugs/reports-8-throttled-reassignment-failed.md)
 - [reports-9: a commit's stored timestamp was in the future](bugs/reports-9-commit-timestamp-in-future.md)
+- [retest-1: a closing producer's first request was dropped at half of the budget](bugs/retest-1-first-request-dropped-at-close.md)
 - [retries-1: the replay of an aborted transaction was acknowledged and not stored](bugs/retries-1-replay-aborted-transaction-acknowledged-not-stored.md)
 - [review-1: a lossy restore could reuse producer ids](bugs/review-1-restore-reused-producer-ids.md)
 - [review-2: `link update` skipped the records of a new topic](bugs/review-2-link-update-skipped-records.md)
 - [review-3: a transactional id from before the upgrade cannot write to a linked topic](bugs/review-3-old-transactional-id-refused-by-linked-topic.md)
+- [review-6: a restore took a timeout for a stopped controller](bugs/review-6-restore-took-a-timeout-for-a-stopped-controller.md)
 - [review-idle-1: a producer that retried on an idle partition expired up to 64 s early](bugs/review-idle-1-retry-counted-as-idle-time.md)
 - [revocation-1: a waiting `abandon-wal` deleted a volume that had returned](bugs/revocation-1-waiting-abandon-wal-deleted-volume-returned.md)
+- [revocations-1: a cut-off reader served a user after the revocation was confirmed](bugs/revocations-1-cut-off-reader-served-after-a-revocation.md)
+- [revocations-2: "The change is committed" for ACLs that were not changed](bugs/revocations-2-uncommitted-acls-reported-as-committed.md)
+- [revocations-3: a client that omitted its intermediate skipped the root's revocation list](bugs/revocations-3-omitted-intermediate-skipped-the-roots-list.md)
+- [revocations-4: the copy of a compacted topic's lost range is too wide](bugs/revocations-4-copied-lost-range-too-wide.md)
+- [revocations-5: a cluster whose only traffic is a link's copy evacuates its brokers in turn](bugs/revocations-5-link-traffic-evacuates-brokers.md)
+- [revocations-6: a deletion just after a restart with a shorter erase deadline kept the former grace period](bugs/revocations-6-deletion-before-the-first-report.md)
 - [rotation-1: sealed tails and run lists together exhaust the state ring](bugs/rotation-1-sealed-tails-run-lists-together-exhaust.md)
 - [routing-1: ordinary consumers halt their home](bugs/routing-1-forwarded-responses-halt-home.md)
 - [routing-4: a deleted password still deletes topics through a reader](bugs/routing-4-revoked-password-through-reader.md)
@@ -840,7 +851,6 @@ Generated by `journal/generate-index`.
 - [saturation-3: A slow handler never receives a cold partition](bugs/saturation-3-slow-handler-never-gets-a-cold-partition.md)
 - [saturation-4: After a pause of 15 s, consumers never catch up](bugs/saturation-4-paused-consumers-never-catch-up.md)
 - [saturation-5: Six slow consumers block all producers](bugs/saturation-5-slow-consumers-block-producers.md)
-- [saturation-6: Slow lagging consumers delay tail consumers](bugs/saturation-6-slow-consumers-delay-tail-consumers.md)
 - [saturation-7: Slow consumers are closed forever](bugs/saturation-7-slow-consumers-are-closed-forever.md)
 - [saturation-8: one slow broker moved partitions between healthy ones](bugs/saturation-8-one-slow-broker-moved-others.md)
 - [services-1: after a graceful stop of the fleet, the first broker took every partition](bugs/services-1-after-graceful-stop-fleet-first-broker.md)

@@ -30,7 +30,10 @@ All timings are from a shared machine with steal time, so none shows a p99. "Not
 | record-7 | Up to 10 ms for a Fetch that has waited, while no controller answers | | |
 | overload-1 to -4 | A scan of the quota sensors each second, from half of their limit | In an outage, a WAL holds one transaction for each KiB of heap. TLS clients get large responses in turns, and slow ones are closed after 3 s while others wait | |
 | leads-3 | | If the controller leader and the WAL both stall for a quarter of a session, members get `NOT_COORDINATOR` | |
-| J44, unlisted-14 | One more query for a change of access; up to 3 s after an election or a node's exit | Such a change is committed but times out while a WAL cannot be fenced. An expired revocation list refuses its issuer's clients | A query of level 3 |
+| J44, unlisted-14 | One more query for a change of access; 0.5 s more beside a cut-off reader, and up to 3.5 s after an election or a node's exit | Such a change is committed but times out while a WAL cannot be fenced. An expired revocation list refuses its issuer's clients | A query of level 3, and an appended field |
 | unlisted-9, links-1, linking-5 | A DescribeConfigs and a repeated Fetch at a partition's first gap after an interruption | A group with linked positions cannot be deleted while the source is silent | The command `CopyLostRange` of level 3 |
 | integrations-2 | A reader sends a GET to each endpoint and a call to each broker every 2 s | | Appended fields |
 | undo-5, bucket-5, tools-4, unlisted-18 | | Older deletions keep their deadline. After `abandon-wal`, a partition that has deleted over 3 × 2^30 offsets can wait for a backup. A restore beside a live cluster needs `--force`. A small Ceph pool bridges a shorter outage | An appended field in two records of level 3 |
+| integrations-4 | | An older franz-go producer's first batch in each restored partition succeeds at its third attempt | |
+| revocations-4, -5, -6 | Two more requests for a lost range, or about 30 after a compaction | The rule of missing traffic does not find an unreachable new broker whose only busy partitions are copies | An appended field of level 3 |
+| overload-5, membership-1 | A decision for each change of the desired count. A rise reaches the provisioner up to 1 s later | Each election restarts a new broker's wait for coordinators | The entries `desired-brokers.v1` and `known-brokers.v1` |
