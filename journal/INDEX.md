@@ -154,6 +154,7 @@ Generated by `journal/generate-index`.
 - [Findings of `clients` at 8f42828f](reports/clients-client-libraries.md)
 - [Recorded clients, and the Fetch with min_bytes of 0 (commit 45bfb16f)](reports/closing-fetch-without-min-bytes.md)
 - [The comparison of duplicates and the recognition of brod at a99152f3](reports/comparison-duplicates-and-brod.md)
+- [Independent test of the last fixes to links, closed connections, the autoscaler and access](reports/confirmations-last-fixes.md)
 - [Independent test of clients, connectors and recorded histories](reports/connectors-and-recorded-histories.md)
 - [Clients and connectors at 8f42828f, second test](reports/connectors-clients-and-kafka-connect.md)
 - [The console at 8f42828f](reports/console-first-test.md)
@@ -277,6 +278,7 @@ Generated by `journal/generate-index`.
 - [adapters-8: one move keeps concurrent sends of @platformatic/kafka slow](bugs/adapters-8-one-move-keeps-concurrent-sends-platformatic.md)
 - [assignors-4: after a move and a conversion, a group refuses a member with its second assignor](bugs/assignors-4-after-move-conversion-group-refuses-member.md)
 - [closing-1: a librdkafka pipeline stalled after all brokers were killed](bugs/closing-1-librdkafka-pipeline-stalled-after-all-brokers.md)
+- [confirmations-2: a forwarded commit of a closed connection can follow a later commit](bugs/confirmations-2-unanswered-commit-runs-after-a-later-one.md)
 - [core-7: moving partitions stay paused while the controllers have no leader](bugs/core-7-moving-partitions-stay-paused-while-controllers.md)
 - [detection-2: a client's power loss behind NAT evacuates a healthy broker](bugs/detection-2-client-power-loss-behind-nat-evacuates.md)
 - [detection-4: a client host with packet loss evacuated a healthy broker](bugs/detection-4-client-host-packet-loss-evacuated-healthy.md)
@@ -441,6 +443,7 @@ Generated by `journal/generate-index`.
 - [comparison-2: values that end with their own CRC passed for duplicates](bugs/comparison-2-values-end-own-crc-passed-duplicates.md)
 - [comparison-3: a true retry to 3,000 partitions never succeeded](bugs/comparison-3-true-retry-3-000-partitions-never.md)
 - [comparison-4: a true retry failed during an outage of the object store](bugs/comparison-4-true-retry-failed-during-outage-object.md)
+- [confirmations-1: first requests with `acks=all` took the budget of `acks=0` producers](bugs/confirmations-1-first-requests-displace-unacknowledged.md)
 - [connectors-1: the migration guide omits or renames some topics](bugs/connectors-1-migration-guide-omits-renames-some-topics.md)
 - [connectors-1: one share group's config halts every broker](bugs/connectors-1-share-reset-duration-halts-brokers.md)
 - [connectors-2: a future timestamp stops the migration unnoticed](bugs/connectors-2-future-timestamp-stops-migration-unnoticed.md)

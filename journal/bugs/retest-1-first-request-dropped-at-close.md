@@ -11,6 +11,6 @@
 
 **Fix.** The half applies only to a connection that has started Produce requests, none of them with `acks=0`. Parsing `acks` from the buffered bytes was rejected, because it needs a second parser for every version of the request.
 
-**Cost.** Connections that close during their first `acks=all` request can use the whole budget too, until their close is handled.
+**Cost.** Such connections then displaced known `acks=0` producers: [confirmations-1](confirmations-1-first-requests-displace-unacknowledged.md).
 
-**Changed test.** `DisconnectMemoryTest` sends only first requests, and expected less than half of the budget to start. It now expects between half and all of it.
+**Changed test.** `DisconnectMemoryTest` sends only first requests, and expected less than half of the budget to start. It now expects between half and three quarters of it.

@@ -328,8 +328,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
   /**
    * Keeps the bytes that precede the client's close and have no memory of their own, but starts
-   * none of them yet. Connections that have produced, but never with acks=0, leave half of the
-   * budget to the others.
+   * none of them yet. Only a connection that has used acks=0 may fill the budget. One that has not
+   * produced yet leaves a quarter, and the others half.
    */
   void bufferLastInput(ByteBuf received) {
     if (closed) {
@@ -337,8 +337,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
     MemoryBudget memory = resources.closedConnectionMemory();
     long usedBytes = input.getOtherUsedBytes(memory);
-    boolean mayOutliveConnection = hasOutlivingRequests || !hasProduceRequests;
-    if (usedBytes >= memory.getLimitBytes() / (mayOutliveConnection ? 1 : 2)) {
+    int allowedQuarterCount = hasOutlivingRequests ? 4 : hasProduceRequests ? 2 : 3;
+    if (usedBytes >= memory.getLimitBytes() / 4 * allowedQuarterCount) {
       closeChannel(
           "its client has disconnected, and closed connections already hold %d bytes, so its unread requests are dropped"
               .formatted(usedBytes));

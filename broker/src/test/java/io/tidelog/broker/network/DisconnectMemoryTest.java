@@ -72,10 +72,10 @@ class DisconnectMemoryTest implements ConnectionAdmission, RequestProcessor, Pen
         }
       }
 
-      // Each request is its connection's first, and may use the whole budget.
+      // Each request is its connection's first, and leaves a quarter to known acks=0 producers.
       long startedBytes = (long) startedCount.get() * REQUEST_BYTES;
       assertTrue(
-          LIMIT_BYTES / 2 < startedBytes && startedBytes < LIMIT_BYTES,
+          LIMIT_BYTES / 2 < startedBytes && startedBytes < LIMIT_BYTES / 4 * 3,
           "startedBytes=" + startedBytes);
     } finally {
       Transport.closeGroup(loops);
