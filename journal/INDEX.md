@@ -304,6 +304,7 @@ Generated by `journal/generate-index`.
 - [pressure-3: slow consumers of large batches stop all fast replays](bugs/pressure-3-slow-large-batches-stop-replays.md)
 - [record-2: `REBOOTSTRAP_REQUIRED` stops a Java producer whose bootstrap address no longer answers](bugs/record-2-rebootstrap-required-stops-java-producer-whose.md)
 - [record-7: a former owner answered Fetch with stale offsets and deleted records](bugs/record-7-former-owner-answered-fetch-stale-offsets.md)
+- [retest-1: a closing producer's first request was dropped at half of the budget](bugs/retest-1-first-request-dropped-at-close.md)
 - [revocation-2: an isolated coordinator commits half a transaction while `abandon-wal` waits](bugs/revocation-2-isolated-coordinator-commits-half-transaction-while.md)
 - [rotation-2: the run lists' fixed size stops producers long before the WAL is full](bugs/rotation-2-run-lists-fixed-size-stops-producers.md)
 - [saturation-6: Slow lagging consumers delay tail consumers](bugs/saturation-6-slow-consumers-delay-tail-consumers.md)
@@ -823,7 +824,6 @@ Generated by `journal/generate-index`.
 - [reports-7: 37,412 ACLs filled the store, which then refused DENY ACLs](bugs/reports-7-full-acl-store-refused-revocations.md)
 - [reports-8: a throttled reassignment failed for 300 partitions](bugs/reports-8-throttled-reassignment-failed.md)
 - [reports-9: a commit's stored timestamp was in the future](bugs/reports-9-commit-timestamp-in-future.md)
-- [retest-1: a closing producer's first request was dropped at half of the budget](bugs/retest-1-first-request-dropped-at-close.md)
 - [retries-1: the replay of an aborted transaction was acknowledged and not stored](bugs/retries-1-replay-aborted-transaction-acknowledged-not-stored.md)
 - [review-1: a lossy restore could reuse producer ids](bugs/review-1-restore-reused-producer-ids.md)
 - [review-2: `link update` skipped the records of a new topic](bugs/review-2-link-update-skipped-records.md)

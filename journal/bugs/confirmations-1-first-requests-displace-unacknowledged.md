@@ -9,3 +9,6 @@ During a saturated broker's pause, 450 connections sent their first request and 
 **Cause.** A connection that had not produced yet could fill the whole budget of closed connections.
 
 **Fix.** It may fill three quarters. Known `acks=0` producers have the last quarter to themselves.
+The finder's script stores 50 of 50 records, in one run.
+
+**Cost.** Part of retest-1 returns: its script loses 23 of 230 records instead of none. Established producers were preferred, since other clients' traffic caused their loss.
